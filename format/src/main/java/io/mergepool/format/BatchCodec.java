@@ -2,7 +2,6 @@ package io.mergepool.format;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.format.encoding.ByteInput;
 import io.mergepool.format.encoding.ByteOutput;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,11 +82,6 @@ public final class BatchCodec {
                     "The batch has %d rows; the limit is %d".formatted(batch.rowCount(), MAX_ROW_COUNT));
         }
         return batch.rowCount();
-    }
-
-    /** Returns the row count without decoding the columns. A malformed header fails with CORRUPT_DATA. */
-    public static int readRowCount(byte[] data) {
-        return EncodedBatch.Header.read(new ByteInput(data, 0, data.length)).rowCount();
     }
 
     /** Decodes one or more batches that have the same column types into one. */

@@ -49,17 +49,18 @@ public final class ColumnBuffer {
         return (int) slice;
     }
 
+    public static int getSliceEnd(long slice) {
+        return getSliceStart(slice) + getSliceLength(slice);
+    }
+
     public static int compareSlices(ColumnType type, byte[] data, long left, long right) {
-        int leftStart = getSliceStart(left);
-        int rightStart = getSliceStart(right);
         return Values.compareBytes(
-                type,
-                data,
-                leftStart,
-                leftStart + getSliceLength(left),
-                data,
-                rightStart,
-                rightStart + getSliceLength(right));
+                type, data, getSliceStart(left), getSliceEnd(left), data, getSliceStart(right), getSliceEnd(right));
+    }
+
+    public static boolean areSlicesEqual(byte[] data, long left, long right) {
+        return Arrays.equals(
+                data, getSliceStart(left), getSliceEnd(left), data, getSliceStart(right), getSliceEnd(right));
     }
 
     /** Removes all rows. Byte strings appended later become codes of {@code dictionary}, if there is one. */
@@ -150,8 +151,7 @@ public final class ColumnBuffer {
             return new LongVector(new long[] {values[rowIndex]}, null);
         }
         long slice = getSlice(rowIndex);
-        int start = getSliceStart(slice);
-        return new BytesVector(getData(), new int[] {start, start + getSliceLength(slice)}, null, null);
+        return new BytesVector(getData(), new int[] {getSliceStart(slice), getSliceEnd(slice)}, null, null);
     }
 
     /** Adds {@code count} rows, none NULL, whose values the caller sets. Returns the index of the first value. */
@@ -242,8 +242,8 @@ public final class ColumnBuffer {
             return;
         }
         for (int index = firstValue; index < valueCount; index++) {
-            int start = getSliceStart(values[index]);
-            values[index] = dictionary.addValue(data.getData(), start, start + getSliceLength(values[index]));
+            values[index] =
+                    dictionary.addValue(data.getData(), getSliceStart(values[index]), getSliceEnd(values[index]));
         }
         data.setSize(0);
     }

@@ -1,11 +1,7 @@
 package io.mergepool.merge;
 
-import static io.mergepool.format.ColumnBuffer.getSliceLength;
-import static io.mergepool.format.ColumnBuffer.getSliceStart;
-
 import io.mergepool.format.ColumnBuffer;
 import io.mergepool.format.encoding.Prefetcher;
-import java.util.Arrays;
 
 /** Compares the keys of many pairs of rows, in short loops whose cache misses overlap. */
 final class KeyEquality {
@@ -35,22 +31,10 @@ final class KeyEquality {
             }
             column.gatherSlices(rows, 0, 2 * pairCount, slices);
             for (int pair = 0; pair < pairCount; pair++) {
-                if (!areSlicesEqual(data, slices[2 * pair], slices[2 * pair + 1])) {
+                if (!ColumnBuffer.areSlicesEqual(data, slices[2 * pair], slices[2 * pair + 1])) {
                     flags[indexes[firstPair + pair]] = 0;
                 }
             }
         }
-    }
-
-    private static boolean areSlicesEqual(byte[] data, long left, long right) {
-        int leftStart = getSliceStart(left);
-        int rightStart = getSliceStart(right);
-        return Arrays.equals(
-                data,
-                leftStart,
-                leftStart + getSliceLength(left),
-                data,
-                rightStart,
-                rightStart + getSliceLength(right));
     }
 }

@@ -157,7 +157,7 @@ class InputFormatPropertyTest {
                 base.rows());
         List<byte[]> encodedBatches = batches.stream().map(BatchCodec::encode).toList();
         assertSameRows(BatchCodec.decodeAll(encodedBatches), base.rows());
-        assertThat(BatchCodec.readRowCount(encodedBatches.getFirst())).isEqualTo(splitRow);
+        assertThat(BatchCodec.decode(encodedBatches.getFirst()).rowCount()).isEqualTo(splitRow);
         assertThat(DeltaFile.read(delta.data()).firstSequence()).isEqualTo(17);
         assertThat(delta.metadata().getMaxSequence()).isEqualTo(16 + codedRows.rowCount());
         assertThat(delta.metadata().getMinKey())

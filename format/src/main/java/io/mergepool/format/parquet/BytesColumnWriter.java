@@ -1,5 +1,6 @@
 package io.mergepool.format.parquet;
 
+import static io.mergepool.format.ColumnBuffer.getSliceEnd;
 import static io.mergepool.format.ColumnBuffer.getSliceLength;
 import static io.mergepool.format.ColumnBuffer.getSliceStart;
 
@@ -128,14 +129,13 @@ final class BytesColumnWriter extends ColumnWriter {
             }
             scratch.prefetcher.prefetchSlices(data, slices, count);
             for (int index = 0; index < count; index++) {
-                int entryStart = getSliceStart(slices[index]);
-                dictionary.appendDistinctValue(data, entryStart, entryStart + getSliceLength(slices[index]));
+                dictionary.appendDistinctValue(data, getSliceStart(slices[index]), getSliceEnd(slices[index]));
             }
         }
     }
 
     private int addEntry(byte[] data, long slice) {
-        return dictionary.addValue(data, getSliceStart(slice), getSliceStart(slice) + getSliceLength(slice));
+        return dictionary.addValue(data, getSliceStart(slice), getSliceEnd(slice));
     }
 
     /** Extends entryBounds to the entries of the current page. Overwrites the scratch's values. */
@@ -273,7 +273,7 @@ final class BytesColumnWriter extends ColumnWriter {
     }
 
     private static ScalarValue createScalar(byte[] data, long slice) {
-        return Values.createScalar(data, getSliceStart(slice), getSliceStart(slice) + getSliceLength(slice));
+        return Values.createScalar(data, getSliceStart(slice), getSliceEnd(slice));
     }
 
     @Override

@@ -187,9 +187,10 @@ public final class ColumnCursor {
                 } else if (sourceEntries != null) {
                     builder.appendValue(sourceEntries, (int) values[index]);
                 } else {
-                    int sliceStart = ColumnBuffer.getSliceStart(values[index]);
                     builder.appendBytes(
-                            page.getData(), sliceStart, sliceStart + ColumnBuffer.getSliceLength(values[index]));
+                            page.getData(),
+                            ColumnBuffer.getSliceStart(values[index]),
+                            ColumnBuffer.getSliceEnd(values[index]));
                 }
             }
         }

@@ -115,7 +115,7 @@ final class ValueFrames {
             scratch.compressedValues.writeBytes(data, start, getSliceLength(slice));
         } else {
             scratch.compressor.compress(
-                    data, start, start + getSliceLength(slice), Mode.LEVEL_1, scratch.compressedValues);
+                    data, start, ColumnBuffer.getSliceEnd(slice), Mode.LEVEL_1, scratch.compressedValues);
         }
     }
 }
