@@ -25,6 +25,7 @@ final class BaseFile extends Segment {
     final FileMetadata metadata;
     final TableSchema schema;
     final BaseFileReader reader;
+    final FilePrefetcher prefetcher;
 
     final byte[] minKey;
     final byte[] maxKey;
@@ -40,6 +41,7 @@ final class BaseFile extends Segment {
         super(FIRST_FILE_LOCATION + ((long) fileNumber << 31), reader.getRowCount());
         this.metadata = metadata;
         this.reader = reader;
+        this.prefetcher = new FilePrefetcher(metadata, reader, cache);
         this.cache = cache;
         this.schema = schema;
         this.keyCodec = new KeyCodec(schema);
@@ -116,20 +118,6 @@ final class BaseFile extends Segment {
         return reader.getPageStartRow(pageIndex + 1) - reader.getPageStartRow(pageIndex);
     }
 
-    /** Announces {@link #open}, which reads the metadata at the end of the file. */
-    static void prefetchMetadata(FileMetadata metadata, FileCache cache) {
-        int length = (int) Math.min(metadata.getSizeBytes(), StoreReader.BLOCK_BYTES);
-        cache.prefetchRange(metadata, metadata.getSizeBytes() - length, length);
-    }
-
-    /** Announces a read of one column from {@code firstPage} to the end of its row group, and returns that end. */
-    int prefetchPages(int columnIndex, int firstPage) {
-        int endPage = reader.getRowGroupFirstPage(reader.findRowGroupOfPage(firstPage) + 1);
-        BaseFileReader.ByteRange range = reader.getPagesRange(columnIndex, firstPage, endPage);
-        cache.prefetchRange(metadata, range.offset(), range.length());
-        return endPage;
-    }
-
     /** Reads one page of a fixed-width column without NULLs, such as the sequences, into {@code values}. */
     long[] readLongPage(ColumnCursor cursor, int pageIndex, long[] values) {
         return readWithRetry(() -> {
@@ -156,15 +144,45 @@ final class BaseFile extends Segment {
     /** Like {@link #getKeyPage}, but returns null if the Bloom filter saves decoding the page. */
     @Nullable
     KeyPage getKeyPageForKey(int pageIndex, byte[] key, int start, int end) {
-        if (keyPages.get(pageIndex) == null
-                && !cache.getKeyPageCache().hasFreeCapacity()
-                && !readWithRetry(() -> reader.mightContainKey(key, start, end))) {
-            return null;
+        return keyPages.get(pageIndex) == null && isKeyFilteredOut(key, start, end) ? null : getKeyPage(pageIndex);
+    }
+
+    private boolean isKeyFilteredOut(byte[] key, int start, int end) {
+        return usesBloomFilter() && !readWithRetry(() -> reader.mightContainKey(key, start, end));
+    }
+
+    private boolean usesBloomFilter() {
+        return !cache.getKeyPageCache().hasFreeCapacity();
+    }
+
+    /** Returns whether a search of a page's keys would wait for the object store. */
+    boolean isKeyPageRemote(int pageIndex) {
+        return keyPages.get(pageIndex) == null && !prefetcher.isLocal();
+    }
+
+    /** Announces {@link #prefetchKeyPageForKey}. Does not block. */
+    void prefetchKeyFilter(int pageIndex) {
+        if (usesBloomFilter()) {
+            prefetcher.prefetchBloomFilter(pageIndex);
         }
-        return getKeyPage(pageIndex);
+    }
+
+    /** Announces {@link #getKeyPageForKey}. Blocks only to read the Bloom filter. */
+    void prefetchKeyPageForKey(int pageIndex, byte[] key, int start, int end) {
+        if (!isKeyFilteredOut(key, start, end)) {
+            prefetchKeyPage(pageIndex);
+        }
+    }
+
+    /** Announces {@link #getKeyPage}. Does not block. */
+    void prefetchKeyPage(int pageIndex) {
+        if (keyPages.get(pageIndex) == null) {
+            prefetcher.prefetchPage(schema.keyColumnIndexes(), pageIndex);
+        }
     }
 
     private KeyPage loadKeyPage(int pageIndex) {
+        prefetchKeyPage(pageIndex);
         int rowCount = getPageRowCount(pageIndex);
         int startRow = reader.getPageStartRow(pageIndex);
         List<ColumnVector> keyColumns = readWithRetry(() -> schema.keyColumnIndexes().stream()
@@ -177,6 +195,9 @@ final class BaseFile extends Segment {
 
     /** Decodes key pages for as long as that evicts none. */
     void preloadKeyPages() {
+        if (cache.getKeyPageCache().hasFreeCapacity()) {
+            schema.keyColumnIndexes().forEach(prefetcher::prefetchColumn);
+        }
         for (int pageIndex = 0;
                 pageIndex < keyPages.length() && cache.getKeyPageCache().hasFreeCapacity();
                 pageIndex++) {
@@ -201,6 +222,16 @@ final class BaseFile extends Segment {
     /** Returns the first row at or above the exclusive {@code bound}; an empty bound gives the row count. */
     int findEndRow(byte[] bound) {
         return bound.length == 0 ? reader.getRowCount() : findLowerBound(bound);
+    }
+
+    /** Returns the fraction of this file's pages that overlap the key range of {@code other}. */
+    double estimateOverlapFraction(FileMetadata other) {
+        byte[] otherMinKey = other.getMinKey().toByteArray();
+        if (Arrays.compareUnsigned(otherMinKey, maxKey) > 0) {
+            return 0;
+        }
+        int endPage = reader.findPageOfKey(other.getMaxKey().toByteArray()) + 1;
+        return (double) (endPage - Math.max(0, reader.findPageOfKey(otherMinKey))) / reader.getPageCount();
     }
 
     boolean overlapsFile(BaseFile other) {

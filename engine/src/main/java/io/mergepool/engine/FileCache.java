@@ -18,8 +18,20 @@ public interface FileCache {
         files.forEach(file -> consumer.accept(readFile(file)));
     }
 
-    /** Copies those of the open {@code files} that fit into the cache. Blocks, and limits its transfer rate. */
-    default void loadFiles(List<FileMetadata> files) {}
+    /**
+     * Copies those of the open {@code files} that fit into the cache. Blocks, and limits its transfer rate.
+     *
+     * @param hasNewRows whether the files replace in-memory rows, and so may evict files that are read more often
+     */
+    default void loadFiles(List<FileMetadata> files, boolean hasNewRows) {}
+
+    /** Counts {@code fraction} of the recent reads of a merge's open input as reads of its open output too. */
+    default void inheritReads(FileMetadata input, FileMetadata output, double fraction) {}
+
+    /** Returns whether reads of an open file need no request to the object store, so that prefetching is useless. */
+    default boolean isLocal(FileMetadata file) {
+        return true;
+    }
 
     /** Announces a read of a file's bytes, so that their transfer overlaps other work. Does not block. */
     default void prefetchRange(FileMetadata file, long offset, int length) {}

@@ -91,6 +91,9 @@ final class FileScanner {
                 undecidedPredicates.add(predicate);
             }
         }
+        if (isSparse && RowWindow.countBits(rowBits) > 0) {
+            file.prefetcher.prefetchPage(context.windowColumnIndexes, pageIndex);
+        }
         return RowWindow.selectRows(columns, rowBits, undecidedPredicates, isOrdered || isSparse, buffers);
     }
 

@@ -19,6 +19,7 @@ final class KeyResolver {
     private final BytesVector keys;
     private final long[] hashes;
     private final @Nullable RowReference[] rows;
+    private final KeyPagePrefetch remotePages = new KeyPagePrefetch();
 
     // By position in the group of keys that is being searched.
     private final int[] keyIndexes = new int[GROUP_SIZE];
@@ -143,8 +144,16 @@ final class KeyResolver {
             if (page != null) {
                 probes[position] = page.computeProbe(
                         keys.data(), getKeyStart(keyIndex), getKeyStart(keyIndex + 1), hashes[keyIndex]);
+            } else if (runPages[position] >= 0) {
+                remotePages.addSearch(
+                        keyRuns[position],
+                        runPages[position],
+                        keys.data(),
+                        getKeyStart(keyIndex),
+                        getKeyStart(keyIndex + 1));
             }
         }
+        remotePages.requestPages();
         for (int position = 0; position < count; position++) {
             KeyPage page = pages[position];
             slots[position] = page == null ? 0 : page.readSlot(probes[position]);

@@ -1,6 +1,7 @@
 package io.mergepool.engine;
 
 import com.google.common.base.Preconditions;
+import com.google.common.base.Ticker;
 import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.RateLimiter;
 import io.mergepool.format.RandomAccessSource;
@@ -19,8 +20,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -37,36 +40,46 @@ import org.slf4j.LoggerFactory;
  * Keeps whole base files in a bounded local directory and maps them into memory. A file that is not there is read from
  * the object store in blocks while one background thread copies it, so no read waits for a whole download.
  *
+ * <p>When the directory is full, it keeps the files with the most recent reads per byte.
+ *
  * <p>A copy is used only after its checksum was verified in this process. Local disk errors cost speed only.
  */
 public final class LocalFileCache implements FileCache, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(LocalFileCache.class);
-    private static final int MAX_PREFETCH_BYTES = 4 << 20;
+    /** A file evicts only files with at most this fraction of its reads per byte, so that equal files do not alternate. */
+    private static final double MAX_VICTIM_DENSITY_RATIO = 0.5;
+    /** A file of new rows starts with one read for this many bytes, about as if it had been scanned once. */
+    private static final int BYTES_PER_INITIAL_READ = 32 << 10;
+
     private static final String FILE_SUFFIX = ".cached";
 
     private final StoreReader storeReader;
     private final Path directory;
     private final long capacityBytes;
     private final RateLimiter downloadLimiter;
+    private final Ticker ticker;
     /** Each queue holds at most one task per open file. */
     private final ExecutorService warmUpThread = createThread("file-cache-warm-up");
 
     private final ExecutorService cleanupThread = createThread("file-cache-cleanup");
 
-    // Guarded by this.
-    private final Map<String, OpenFile> openFiles = new HashMap<>();
+    /** Modified only while holding the monitor, which also guards the fields below. */
+    private final Map<String, OpenFile> openFiles = new ConcurrentHashMap<>();
     /** Unverified copies that an earlier process left, by the hash of their object key. They are evicted first. */
     private final Map<String, LocalCopy> inheritedCopies = new LinkedHashMap<>();
 
     private long usedBytes;
-    /** Rises with each copy. Files record it when they are read, which orders them for eviction. */
-    private volatile long usageClock;
 
     /** @throws UncheckedIOException if {@code directory} cannot be created or listed */
     public LocalFileCache(ObjectStore store, Path directory, long capacityBytes, long downloadBytesPerSecond) {
+        this(store, directory, capacityBytes, downloadBytesPerSecond, Ticker.systemTicker());
+    }
+
+    LocalFileCache(ObjectStore store, Path directory, long capacityBytes, long downloadBytesPerSecond, Ticker ticker) {
         Preconditions.checkArgument(capacityBytes >= 0, "capacityBytes=%s is negative", capacityBytes);
         this.storeReader = new StoreReader(store);
         this.directory = directory;
+        this.ticker = ticker;
         this.capacityBytes = capacityBytes;
         this.downloadLimiter = RateLimiter.create((double) downloadBytesPerSecond);
         try (Stream<Path> paths = Files.list(Files.createDirectories(directory))) {
@@ -79,7 +92,7 @@ public final class LocalFileCache implements FileCache, AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot use the cache directory " + directory, e);
         }
-        reserveSpace(0, false);
+        reserveSpace(0, 0);
     }
 
     private static ExecutorService createThread(String name) {
@@ -96,16 +109,23 @@ public final class LocalFileCache implements FileCache, AutoCloseable {
 
     private final class OpenFile implements RandomAccessSource {
         final FileMetadata metadata;
-        final AtomicLong fetchedBytes = new AtomicLong();
+        /** The cost of the block reads since the last attempt to copy the file. */
+        final AtomicLong blockCostBytes = new AtomicLong();
+
+        final ReadFrequency frequency = new ReadFrequency(ticker.read());
         final AtomicBoolean isLoading = new AtomicBoolean();
         /** Guarded by the cache. */
         int referenceCount;
 
         volatile @Nullable LocalCopy copy;
-        volatile long lastUsage;
 
         OpenFile(FileMetadata metadata) {
             this.metadata = metadata;
+        }
+
+        /** Returns the recent reads per byte. The caller holds the cache's monitor. */
+        double computeReadDensity() {
+            return frequency.computeReadCount(ticker.read()) / (double) getSize();
         }
 
         @Override
@@ -115,9 +135,7 @@ public final class LocalFileCache implements FileCache, AutoCloseable {
 
         @Override
         public void read(long position, byte[] target, int offset, int length) {
-            if (lastUsage != usageClock) {
-                lastUsage = usageClock;
-            }
+            frequency.recordRead();
             LocalCopy current = copy;
             if (current != null) {
                 if (current.tryRead(position, target, offset, length)) {
@@ -125,16 +143,14 @@ public final class LocalFileCache implements FileCache, AutoCloseable {
                 }
                 invalidateFile(metadata);
             }
-            storeReader.readRange(metadata, position, target, offset, length, fetchedBytes);
-            // A file displaces others only once its block reads have cost as much as copying it, which limits
-            // thrashing.
-            boolean canEvict = fetchedBytes.get() >= getSize();
+            storeReader.readRange(metadata, position, target, offset, length, blockCostBytes);
+            // A file evicts others only once its block reads have cost as much as a copy, which limits thrashing.
             if (!isLoading.get()
-                    && (canEvict || getUsedBytes() + getSize() <= capacityBytes)
+                    && (blockCostBytes.get() >= getSize() || getUsedBytes() + getSize() <= capacityBytes)
                     && !isLoading.getAndSet(true)) {
                 warmUpThread.execute(() -> {
                     try {
-                        copyFiles(List.of(this), canEvict);
+                        copyFiles(List.of(this), /* hasNewRows= */ false);
                     } catch (RuntimeException e) {
                         LOGGER.warn("Cannot cache {}: {}", metadata.getName(), e.toString());
                     }
@@ -170,28 +186,45 @@ public final class LocalFileCache implements FileCache, AutoCloseable {
     }
 
     @Override
-    public void loadFiles(List<FileMetadata> files) {
+    public boolean isLocal(FileMetadata file) {
+        OpenFile openFile = openFiles.get(file.getName());
+        return openFile != null && openFile.copy != null;
+    }
+
+    @Override
+    public synchronized void inheritReads(FileMetadata input, FileMetadata output, double fraction) {
+        OpenFile inputFile = openFiles.get(input.getName());
+        OpenFile outputFile = openFiles.get(output.getName());
+        if (inputFile != null && outputFile != null) {
+            long nowNanos = ticker.read();
+            outputFile.frequency.addReads(fraction * inputFile.frequency.computeReadCount(nowNanos), nowNanos);
+        }
+    }
+
+    @Override
+    public void loadFiles(List<FileMetadata> files, boolean hasNewRows) {
         List<OpenFile> claimedFiles = new ArrayList<>();
         synchronized (this) {
             for (FileMetadata file : files) {
                 OpenFile openFile = openFiles.get(file.getName());
                 if (openFile != null && !openFile.isLoading.getAndSet(true)) {
                     claimedFiles.add(openFile);
+                    if (hasNewRows) {
+                        openFile.frequency.addReads(
+                                Math.ceilDiv(file.getSizeBytes(), BYTES_PER_INITIAL_READ), ticker.read());
+                    }
                 }
             }
         }
-        copyFiles(claimedFiles, true);
+        copyFiles(claimedFiles, hasNewRows);
     }
 
     /** Copies files whose isLoading flag the caller has set, and clears the flags. */
-    private void copyFiles(List<OpenFile> files, boolean canEvict) {
+    private void copyFiles(List<OpenFile> files, boolean hasNewRows) {
         Map<String, LocalCopy> downloads = new HashMap<>();
         try {
             for (OpenFile file : files) {
-                if (file.copy == null
-                        && !adoptInheritedCopy(file)
-                        && isOpen(file)
-                        && reserveSpace(file.getSize(), canEvict)) {
+                if (file.copy == null && !adoptInheritedCopy(file) && admitFile(file, hasNewRows)) {
                     String name = hashName(file.metadata) + "-" + UUID.randomUUID() + FILE_SUFFIX;
                     downloads.put(file.metadata.getName(), new LocalCopy(directory.resolve(name), file.getSize()));
                 }
@@ -219,7 +252,7 @@ public final class LocalFileCache implements FileCache, AutoCloseable {
         } finally {
             downloads.values().forEach(this::discardCopy);
             for (OpenFile file : files) {
-                file.fetchedBytes.set(0);
+                file.blockCostBytes.set(0);
                 file.isLoading.set(false);
             }
         }
@@ -244,42 +277,54 @@ public final class LocalFileCache implements FileCache, AutoCloseable {
         return false;
     }
 
-    private synchronized boolean isOpen(OpenFile file) {
-        return file.referenceCount > 0;
+    private synchronized boolean admitFile(OpenFile file, boolean hasNewRows) {
+        return file.referenceCount > 0
+                && reserveSpace(
+                        file.getSize(),
+                        hasNewRows ? Double.POSITIVE_INFINITY : MAX_VICTIM_DENSITY_RATIO * file.computeReadDensity());
     }
 
-    @SuppressWarnings("NonAtomicVolatileUpdate") // Updates hold the monitor.
     private synchronized void attachCopy(FileMetadata file, LocalCopy copy) {
         OpenFile openFile = openFiles.get(file.getName());
         if (openFile == null || openFile.copy != null) {
             discardCopy(copy);
         } else {
-            openFile.lastUsage = ++usageClock;
             openFile.copy = copy;
         }
     }
 
-    private synchronized boolean reserveSpace(long sizeBytes, boolean canEvict) {
-        while (sizeBytes <= capacityBytes && usedBytes + sizeBytes > capacityBytes) {
-            if (!inheritedCopies.isEmpty()) {
-                discardCopy(inheritedCopies.remove(
-                        inheritedCopies.keySet().iterator().next()));
-                continue;
-            }
-            Optional<OpenFile> victim = openFiles.values().stream()
-                    .filter(file -> canEvict && file.copy != null)
-                    .min(Comparator.comparingLong(file -> file.lastUsage));
-            if (victim.isEmpty()) {
-                break;
-            }
-            detachCopy(victim.get());
-        }
-        if (usedBytes + sizeBytes > capacityBytes) {
+    /** Evicts files with fewer reads per byte than {@code densityLimit}, but none unless that frees enough space. */
+    private synchronized boolean reserveSpace(long sizeBytes, double densityLimit) {
+        if (sizeBytes > capacityBytes) {
             return false;
+        }
+        while (usedBytes + sizeBytes > capacityBytes && !inheritedCopies.isEmpty()) {
+            discardCopy(
+                    inheritedCopies.remove(inheritedCopies.keySet().iterator().next()));
+        }
+        long missingBytes = usedBytes + sizeBytes - capacityBytes;
+        if (missingBytes > 0) {
+            Queue<Victim> candidates = new PriorityQueue<>(Comparator.comparingDouble(Victim::readDensity));
+            openFiles.values().stream()
+                    .filter(file -> file.copy != null)
+                    .map(file -> new Victim(file, file.computeReadDensity()))
+                    .filter(victim -> victim.readDensity < densityLimit)
+                    .forEach(candidates::add);
+            List<OpenFile> victims = new ArrayList<>();
+            while (missingBytes > 0 && !candidates.isEmpty()) {
+                victims.add(candidates.remove().file);
+                missingBytes -= victims.getLast().getSize();
+            }
+            if (missingBytes > 0) {
+                return false;
+            }
+            victims.forEach(this::detachCopy);
         }
         usedBytes += sizeBytes;
         return true;
     }
+
+    private record Victim(OpenFile file, double readDensity) {}
 
     private synchronized void detachCopy(OpenFile file) {
         LocalCopy copy = file.copy;
@@ -296,16 +341,10 @@ public final class LocalFileCache implements FileCache, AutoCloseable {
 
     @Override
     public void prefetchRange(FileMetadata file, long offset, int length) {
-        OpenFile openFile;
-        synchronized (this) {
-            openFile = openFiles.get(file.getName());
-        }
-        if (openFile == null || openFile.copy == null) {
+        OpenFile openFile = openFiles.get(file.getName());
+        if (length > 0 && (openFile == null || openFile.copy == null)) {
             storeReader.requestBlocks(
-                    file,
-                    offset,
-                    Math.min(length, MAX_PREFETCH_BYTES),
-                    openFile == null ? new AtomicLong() : openFile.fetchedBytes);
+                    file, offset, length, openFile == null ? new AtomicLong() : openFile.blockCostBytes);
         }
     }
 

@@ -20,6 +20,9 @@ final class OrderedResult extends ResultIterator {
     private final ScanContext context;
     private final List<Integer> columnIndexes;
     private final List<ColumnType> columnTypes;
+    /** The sources in base files of the batch that is being built. */
+    private final List<FileRows> batchFileRows = new ArrayList<>();
+
     private CursorHeap<RowCursor> heap = new CursorHeap<>(List.of());
 
     OrderedResult(List<ShardSnapshot> snapshots, ScanContext context, Runnable closeInputs) {
@@ -57,6 +60,9 @@ final class OrderedResult extends ResultIterator {
                 break;
             }
         }
+        batchFileRows.forEach(
+                source -> source.scanner.file.prefetcher.prefetchRows(columnIndexes, source.rowIndexes, source.count));
+        batchFileRows.clear();
         return rows.buildBatch(columnIndexes.size());
     }
 
@@ -198,7 +204,12 @@ final class OrderedResult extends ResultIterator {
         RunCursor(ShardSnapshot snapshot, SortedRun run, KeyBounds bounds) {
             this.snapshot = snapshot;
             this.bounds = bounds;
-            this.remainingFiles = run.findFiles(bounds).iterator();
+            List<BaseFile> files = run.findFiles(bounds);
+            this.remainingFiles = files.iterator();
+            if (!files.isEmpty() && !files.getFirst().prefetcher.isLocal()) {
+                BaseFile file = files.getFirst();
+                file.prefetchKeyPage(Math.max(0, file.reader.findPageOfKey(bounds.start())));
+            }
         }
 
         @Override
@@ -244,6 +255,7 @@ final class OrderedResult extends ResultIterator {
         void takeRow(InterleavedRows rows) {
             if (takenRows == null || !takenRows.batchRows.equals(rows)) {
                 takenRows = new FileRows(rows, Objects.requireNonNull(scanner));
+                batchFileRows.add(takenRows);
             }
             takenRows.addRow(pageStartRow + selection[selectionIndex]);
         }

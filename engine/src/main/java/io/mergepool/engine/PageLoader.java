@@ -63,7 +63,7 @@ final class PageLoader {
             return cachedPage;
         }
         if (pageIndex >= prefetchedEndPages[columnIndex]) {
-            prefetchedEndPages[columnIndex] = file.prefetchPages(columnIndex, pageIndex);
+            prefetchedEndPages[columnIndex] = file.prefetcher.prefetchPages(columnIndex, pageIndex);
         }
         ColumnPage page = file.readWithRetry(() -> decodePage(columnIndex, pageIndex, shouldCache));
         if (shouldCache && page instanceof PackedColumn packed) {

@@ -82,6 +82,9 @@ public final class PreparedInstall implements AutoCloseable {
         }
         long[] sequences = new long[BaseFileWriter.MAX_PAGE_ROW_COUNT];
         for (BaseFile file : inputFiles) {
+            if (file.getHiddenRowCount() > 0) {
+                file.prefetcher.prefetchColumn(file.reader.getSequenceColumnIndex());
+            }
             ColumnCursor cursor = file.reader.createCursor(file.reader.getSequenceColumnIndex());
             for (int pageIndex = 0; pageIndex < file.reader.getPageCount(); pageIndex++) {
                 int startRow = file.reader.getPageStartRow(pageIndex);
@@ -110,6 +113,7 @@ public final class PreparedInstall implements AutoCloseable {
     }
 
     private static void hideSequences(BaseFile file, SequenceSet hiddenSequences) {
+        file.prefetcher.prefetchColumn(file.reader.getSequenceColumnIndex());
         long[] sequences = new long[BaseFileWriter.MAX_PAGE_ROW_COUNT];
         int[] selection = new int[BaseFileWriter.MAX_PAGE_ROW_COUNT];
         ColumnCursor cursor = file.reader.createCursor(file.reader.getSequenceColumnIndex());

@@ -55,9 +55,10 @@ final class RunReader {
     /** Requests the rest of a page's row group and the next row group, and returns the first page of the latter. */
     private int prefetchColumn(int columnIndex, int firstRunPage) {
         int pageIndex = run.getPageIndex(firstRunPage);
-        int nextRunPage = firstRunPage + run.getFile(firstRunPage).prefetchPages(columnIndex, pageIndex) - pageIndex;
+        int nextRunPage =
+                firstRunPage + run.getFile(firstRunPage).prefetcher.prefetchPages(columnIndex, pageIndex) - pageIndex;
         if (nextRunPage < run.getPageCount()) {
-            run.getFile(nextRunPage).prefetchPages(columnIndex, run.getPageIndex(nextRunPage));
+            run.getFile(nextRunPage).prefetcher.prefetchPages(columnIndex, run.getPageIndex(nextRunPage));
         }
         return nextRunPage;
     }

@@ -1,13 +1,18 @@
 package io.mergepool.engine;
 
 import io.mergepool.format.TableSchema;
+import io.mergepool.protocol.Aggregate;
 import io.mergepool.protocol.ScanRequest;
+import java.util.ArrayList;
 import java.util.List;
 
 /** What the readers of one scan's files and chunks share. For one thread at a time. */
 final class ScanContext {
     final ScanRequest request;
     final List<ColumnPredicate> predicates;
+
+    /** The columns that a scan reads for a row before it goes on to the next window. */
+    final List<Integer> windowColumnIndexes;
 
     /** Receive a whole page while it is decoded. */
     final ScanBuffers decodeBuffers = new ScanBuffers();
@@ -17,6 +22,17 @@ final class ScanContext {
         this.predicates = request.getFiltersList().stream()
                 .map(filter -> new ColumnPredicate(filter, schema))
                 .toList();
+        this.windowColumnIndexes = new ArrayList<>();
+        predicates.forEach(predicate -> windowColumnIndexes.add(predicate.columnIndex));
+        // An ordered scan reads its projection later, and only for the rows that it returns.
+        if (!request.getIsOrdered() || request.getKeysCount() > 0) {
+            windowColumnIndexes.addAll(request.getColumnIndexesList());
+            for (Aggregate aggregate : request.getAggregatesList()) {
+                if (aggregate.getFunction() != Aggregate.Function.COUNT_ROWS) {
+                    windowColumnIndexes.add(aggregate.getColumnIndex());
+                }
+            }
+        }
     }
 
     /** Returns whether the scan filters or aggregates a column that it reads. An export must not fill the page cache. */

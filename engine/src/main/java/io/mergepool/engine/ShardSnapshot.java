@@ -112,8 +112,14 @@ public final class ShardSnapshot implements AutoCloseable {
         if (sequence != Segment.NO_LOCATION && isMemoryRowVisible(sequence)) {
             return memoryRows.getRow(sequence);
         }
+        boolean isPrefetched = false;
         for (SortedRun run : fileSet.runs) {
-            RowReference row = run.findRow(run.findPage(key, 0, key.length), key, 0, key.length, hash);
+            int runPage = run.findPage(key, 0, key.length);
+            if (!isPrefetched && run.isKeyPageRemote(runPage)) {
+                KeyPagePrefetch.prefetchKey(fileSet.runs, key);
+                isPrefetched = true;
+            }
+            RowReference row = run.findRow(runPage, key, 0, key.length, hash);
             if (row != null && isVisible(row.segment(), row.rowIndex())) {
                 return row;
             }

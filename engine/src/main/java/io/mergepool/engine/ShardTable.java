@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +57,7 @@ public final class ShardTable implements AutoCloseable {
         ShardTable table = new ShardTable(schema, cache);
         List<FileMetadata> baseFiles =
                 files.stream().filter(file -> file.getKind() != FileKind.DELTA).toList();
-        baseFiles.stream().limit(CONCURRENT_OPEN_COUNT).forEach(file -> BaseFile.prefetchMetadata(file, cache));
+        baseFiles.stream().limit(CONCURRENT_OPEN_COUNT).forEach(file -> FilePrefetcher.prefetchMetadata(file, cache));
         cache.readFiles(SequenceRanges.sortDeltaFiles(files), data -> table.publishDeltaFile(DeltaFile.read(data)));
         table.addBaseFiles(baseFiles);
         return table;
@@ -97,7 +98,7 @@ public final class ShardTable implements AutoCloseable {
         List<BaseFile> openFiles = new ArrayList<>();
         try {
             for (List<FileMetadata> group : Lists.partition(files, CONCURRENT_OPEN_COUNT)) {
-                group.forEach(file -> BaseFile.prefetchMetadata(file, cache));
+                group.forEach(file -> FilePrefetcher.prefetchMetadata(file, cache));
                 group.forEach(
                         file -> openFiles.add(BaseFile.open(file, schema, nextFileNumber.getAndIncrement(), cache)));
             }
@@ -171,7 +172,8 @@ public final class ShardTable implements AutoCloseable {
         outputs.forEach(cache::openFile);
         List<BaseFile> outputFiles;
         try {
-            cache.loadFiles(outputs);
+            inheritReads(inputs, outputs);
+            cache.loadFiles(outputs, inputs.stream().anyMatch(file -> file.getKind() == FileKind.DELTA));
             outputFiles = openBaseFiles(outputs);
         } finally {
             outputs.forEach(cache::removeFile);
@@ -184,6 +186,23 @@ public final class ShardTable implements AutoCloseable {
         } catch (RuntimeException e) {
             outputFiles.forEach(BaseFile::close);
             throw e;
+        }
+    }
+
+    /** Lets the cache rank the outputs of a merge by how often their rows were read in the inputs. */
+    private void inheritReads(List<FileMetadata> inputs, List<FileMetadata> outputs) {
+        Set<String> inputNames = inputs.stream().map(FileMetadata::getName).collect(Collectors.toSet());
+        for (BaseFile input : state.fileSet().files) {
+            if (inputNames.contains(input.metadata.getName())) {
+                double[] fractions = outputs.stream()
+                        .mapToDouble(input::estimateOverlapFraction)
+                        .toArray();
+                // A page can overlap several outputs.
+                double total = Math.max(1, Arrays.stream(fractions).sum());
+                for (int index = 0; index < fractions.length; index++) {
+                    cache.inheritReads(input.metadata, outputs.get(index), fractions[index] / total);
+                }
+            }
         }
     }
 

@@ -116,6 +116,11 @@ final class SortedRun {
         return pageFiles[runPage].getCachedKeyPage(pageIndexes[runPage]);
     }
 
+    /** Returns whether {@link #findRow} may wait for the object store, given the result of {@link #findPage}. */
+    boolean isKeyPageRemote(int runPage) {
+        return runPage >= 0 && pageFiles[runPage].isKeyPageRemote(pageIndexes[runPage]);
+    }
+
     /** Returns the row with the key {@code key[start, end)}, visible or not, given the result of {@link #findPage}. */
     @Nullable
     RowReference findRow(int runPage, byte[] key, int start, int end, long hash) {

@@ -9,6 +9,7 @@ import io.mergepool.store.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -22,7 +23,12 @@ import java.util.zip.CRC32C;
 /** Blocking reads of immutable files from the object store, with several requests in flight. Thread-safe. */
 final class StoreReader {
     /** Ranged reads of files that are not on local disk fetch aligned blocks of this size. */
-    static final int BLOCK_BYTES = 256 << 10;
+    static final int BLOCK_BYTES = 32 << 10;
+
+    /** Adjacent blocks are fetched with one request of at most this many. */
+    private static final int MAX_REQUEST_BLOCK_COUNT = 32;
+    /** A request costs about as much as the transfer of this many bytes. */
+    private static final int REQUEST_COST_BYTES = 128 << 10;
 
     /** From about 4 MiB on, collectors give an array regions of its own; under G1 each may start a marking cycle. */
     private static final int DOWNLOAD_RANGE_BYTES = 2 << 20;
@@ -51,27 +57,60 @@ final class StoreReader {
         this.store = store;
     }
 
-    /** Requests the blocks of a range that are not cached, and adds their size to {@code requestedBytes}. */
-    List<CompletableFuture<byte[]>> requestBlocks(
-            FileMetadata file, long position, int length, AtomicLong requestedBytes) {
+    /** Requests the blocks of a range that are not cached, and adds the cost of the requests to {@code costBytes}. */
+    List<CompletableFuture<byte[]>> requestBlocks(FileMetadata file, long position, int length, AtomicLong costBytes) {
         Objects.checkFromIndexSize(position, length, file.getSizeBytes());
-        List<CompletableFuture<byte[]>> requests = new ArrayList<>();
+        List<CompletableFuture<byte[]>> rangeBlocks = new ArrayList<>();
+        List<CompletableFuture<byte[]>> missingBlocks = new ArrayList<>();
+        long missingOffset = 0;
         for (long offset = position - position % BLOCK_BYTES; offset < position + length; offset += BLOCK_BYTES) {
-            requests.add(blocks.asMap().compute(new BlockId(file.getName(), offset), (id, request) -> {
-                if (request != null && !request.isCompletedExceptionally()) {
-                    return request;
-                }
-                int blockLength = (int) Math.min(BLOCK_BYTES, file.getSizeBytes() - id.offset);
-                requestedBytes.addAndGet(blockLength);
-                return store.getRange(id.fileName, id.offset, blockLength);
-            }));
+            CompletableFuture<byte[]> newBlock = new CompletableFuture<>();
+            CompletableFuture<byte[]> block = blocks.asMap()
+                    .merge(
+                            new BlockId(file.getName(), offset),
+                            newBlock,
+                            (cachedBlock, _) -> cachedBlock.isCompletedExceptionally() ? newBlock : cachedBlock);
+            rangeBlocks.add(block);
+            boolean isMissing = block.equals(newBlock);
+            if (isMissing) {
+                missingOffset = missingBlocks.isEmpty() ? offset : missingOffset;
+                missingBlocks.add(block);
+            }
+            boolean isRequestComplete = !isMissing
+                    || missingBlocks.size() == MAX_REQUEST_BLOCK_COUNT
+                    || offset + BLOCK_BYTES >= position + length;
+            if (isRequestComplete && !missingBlocks.isEmpty()) {
+                fetchBlocks(file, missingOffset, missingBlocks, costBytes);
+                missingBlocks = new ArrayList<>();
+            }
         }
-        return requests;
+        return rangeBlocks;
+    }
+
+    /** Completes {@code targets}, the adjacent blocks from {@code offset} on, with one request. */
+    private void fetchBlocks(
+            FileMetadata file, long offset, List<CompletableFuture<byte[]>> targets, AtomicLong costBytes) {
+        int length = (int) Math.min((long) targets.size() * BLOCK_BYTES, file.getSizeBytes() - offset);
+        costBytes.addAndGet(REQUEST_COST_BYTES + length);
+        // Other readers wait for the targets, so an exception that the store throws must complete them too.
+        CompletableFuture.completedFuture(file.getName())
+                .thenCompose(name -> store.getRange(name, offset, length))
+                .thenAccept(data -> {
+                    for (int index = 0; index < targets.size(); index++) {
+                        int start = index * BLOCK_BYTES;
+                        targets.get(index)
+                                .complete(Arrays.copyOfRange(data, start, Math.min(data.length, start + BLOCK_BYTES)));
+                    }
+                })
+                .exceptionally(error -> {
+                    targets.forEach(target -> target.completeExceptionally(error));
+                    return null;
+                });
     }
 
     /** Reads through the block cache; see {@link #requestBlocks}. */
-    void readRange(FileMetadata file, long position, byte[] target, int offset, int length, AtomicLong requestedBytes) {
-        List<CompletableFuture<byte[]>> requests = requestBlocks(file, position, length, requestedBytes);
+    void readRange(FileMetadata file, long position, byte[] target, int offset, int length, AtomicLong costBytes) {
+        List<CompletableFuture<byte[]>> requests = requestBlocks(file, position, length, costBytes);
         int copiedLength = 0;
         for (CompletableFuture<byte[]> request : requests) {
             byte[] block = awaitBytes(request);

@@ -105,9 +105,7 @@ final class VisibilityRecovery {
                 .toList();
         for (List<BaseFile> group : Lists.partition(filesWithTombstones, CONCURRENT_FILE_COUNT)) {
             for (BaseFile file : group) {
-                for (int pageIndex = 0; pageIndex < file.reader.getPageCount(); ) {
-                    pageIndex = file.prefetchPages(file.reader.getDeletedColumnIndex(), pageIndex);
-                }
+                file.prefetcher.prefetchColumn(file.reader.getDeletedColumnIndex());
             }
             group.forEach(VisibilityRecovery::hideTombstones);
         }

@@ -3,7 +3,10 @@ package io.mergepool.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Ticker;
+import io.mergepool.format.RandomAccessSource;
 import io.mergepool.format.TableSchema;
+import io.mergepool.format.encoding.Bytes;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.store.InMemoryObjectStore;
@@ -31,6 +34,15 @@ final class LocalFileCacheTest {
     @TempDir
     Path directory;
 
+    private static final class FakeTicker extends Ticker {
+        long nowNanos;
+
+        @Override
+        public long read() {
+            return nowNanos;
+        }
+    }
+
     /** Stores base files that overlap each other and one delta file, and returns the base files. */
     private List<FileMetadata> storeFiles() {
         for (int firstId = 0; firstId < 30_000; firstId += 10_000) {
@@ -47,7 +59,7 @@ final class LocalFileCacheTest {
     private LocalFileCache createWarmCache(List<FileMetadata> files, long capacityBytes) {
         LocalFileCache cache = new LocalFileCache(store, directory, capacityBytes, UNLIMITED_BYTES);
         files.forEach(cache::openFile);
-        files.forEach(file -> cache.loadFiles(List.of(file)));
+        files.forEach(file -> cache.loadFiles(List.of(file), true));
         return cache;
     }
 
@@ -97,6 +109,60 @@ final class LocalFileCacheTest {
                 .isLessThanOrEqualTo(capacityBytes);
     }
 
+    /** Stores and opens a file of 1,000 bytes, and reads it {@code readCount} times. */
+    private FileMetadata openAndReadFile(FileCache cache, String name, int readCount) {
+        byte[] content = new byte[1000];
+        store.put(name, ByteBuffer.wrap(content)).join();
+        FileMetadata file = FileMetadata.newBuilder()
+                .setName(name)
+                .setSizeBytes(content.length)
+                .setChecksum(Bytes.computeCrc32c(content, 0, content.length))
+                .build();
+        RandomAccessSource source = cache.openFile(file);
+        if (readCount > 0) {
+            // Reads of a file without a copy would start a copy in the background.
+            cache.loadFiles(List.of(file), true);
+        }
+        for (int index = 0; index < readCount; index++) {
+            source.read(0, content, 0, 1);
+        }
+        return file;
+    }
+
+    @Test
+    void admitsAMergeOutputOnlyInPlaceOfFilesThatAreReadLess() {
+        try (LocalFileCache cache = new LocalFileCache(store, directory, 2000, UNLIMITED_BYTES, new FakeTicker())) {
+            FileMetadata hot = openAndReadFile(cache, "hot", 1000);
+            FileMetadata warm = openAndReadFile(cache, "warm", 100);
+            FileMetadata output = openAndReadFile(cache, "output", 0);
+
+            cache.inheritReads(hot, output, 0.15);
+            cache.loadFiles(List.of(output), false);
+            assertThat(Stream.of(hot, warm, output).filter(cache::isLocal)).containsExactly(hot, warm);
+
+            cache.inheritReads(hot, output, 0.15);
+            cache.loadFiles(List.of(output), false);
+            assertThat(Stream.of(hot, warm, output).filter(cache::isLocal)).containsExactly(hot, output);
+        }
+    }
+
+    @Test
+    void evictsAFileWhoseReadsAreOld() {
+        FakeTicker ticker = new FakeTicker();
+        try (LocalFileCache cache = new LocalFileCache(store, directory, 2000, UNLIMITED_BYTES, ticker)) {
+            FileMetadata old = openAndReadFile(cache, "old", 1000);
+            FileMetadata first = openAndReadFile(cache, "first", 10);
+            FileMetadata second = openAndReadFile(cache, "second", 10);
+            assertThat(Stream.of(old, first, second).filter(cache::isLocal)).containsExactly(old, second);
+
+            ticker.nowNanos += ReadFrequency.HALF_LIFE.multipliedBy(10).toNanos();
+            FileMetadata third = openAndReadFile(cache, "third", 10);
+            FileMetadata fourth = openAndReadFile(cache, "fourth", 10);
+            assertThat(Stream.of(old, second, third, fourth).filter(cache::isLocal))
+                    .containsExactly(third, fourth);
+        }
+    }
+
     @Test
     void reusesTheCopiesOfAnEarlierProcess() {
         List<FileMetadata> files = storeFiles();
@@ -135,7 +201,7 @@ final class LocalFileCacheTest {
                 new LocalFileCache(store, directory.resolve("cache"), UNLIMITED_BYTES, UNLIMITED_BYTES)) {
             Files.delete(directory.resolve("cache"));
             files.forEach(cache::openFile);
-            cache.loadFiles(files);
+            cache.loadFiles(files, true);
             assertThat(cache.getUsedBytes()).isZero();
             verifyRows(cache);
         }
@@ -156,7 +222,7 @@ final class LocalFileCacheTest {
         FileMetadata file = storeFiles().getFirst().toBuilder().setChecksum(1).build();
         try (LocalFileCache cache = new LocalFileCache(store, directory, UNLIMITED_BYTES, UNLIMITED_BYTES)) {
             cache.openFile(file);
-            assertThatThrownBy(() -> cache.loadFiles(List.of(file))).hasMessageContaining("expected 00000001");
+            assertThatThrownBy(() -> cache.loadFiles(List.of(file), true)).hasMessageContaining("expected 00000001");
             assertThat(cache.getUsedBytes()).isZero();
         }
     }

@@ -61,6 +61,8 @@ final class MergePolicy {
     private static final int TRIGGER_DELTA_COUNT = 8;
     /** The runs of one tier have at most this multiple of its smallest run's rows. */
     private static final int TIER_SIZE_RATIO = 3;
+    /** A run below this fraction of the target file size joins any tier: a file costs more than rewriting it does. */
+    private static final double TINY_RUN_FRACTION = 1.0 / 128;
     /** An idle range is rewritten if that merges or reclaims at least this fraction of its rows. */
     private static final double IDLE_MIN_GAIN_FRACTION = 0.05;
 
@@ -164,7 +166,8 @@ final class MergePolicy {
         for (int start = 0; start + configuration.tierRunCount() <= runs.size(); start++) {
             long maxRowCount = TIER_SIZE_RATIO * KeyRanges.sumRows(runs.get(start));
             List<List<FileMetadata>> selectedRuns = runs.stream()
-                    .filter(run -> KeyRanges.sumRows(run) <= maxRowCount)
+                    .filter(run -> KeyRanges.sumRows(run) <= maxRowCount
+                            || KeyRanges.sumBytes(run) <= TINY_RUN_FRACTION * configuration.targetFileBytes())
                     .toList();
             if (selectedRuns.size() - start >= configuration.tierRunCount()) {
                 return Optional.of(createPlan(Trigger.SIZE_TIER, selectedRuns));

@@ -9,6 +9,7 @@ import io.mergepool.protocol.Manifest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -91,6 +92,19 @@ class MergePolicyTest {
                                 Manifest.newBuilder().addAllFiles(files).build(), files)
                         .getSplitByPartition())
                 .isTrue();
+    }
+
+    @Test
+    void mergesTinyRunsOfDifferentSizesAsOneTier() {
+        List<FileMetadata> tinyRuns = IntStream.range(0, 6)
+                .mapToObj(index ->
+                        createBaseFile(2 + index, "b", "y", 1L << 2 * index).build())
+                .toList();
+        List<FileMetadata> files = new ArrayList<>(tinyRuns);
+        files.add(createBaseFile(1, "a", "z", 100_000).build());
+
+        assertThat(selectRunMerges(files, false, 0))
+                .containsExactly(new MergePolicy.Plan(MergePolicy.Trigger.SIZE_TIER, tinyRuns));
     }
 
     @Test

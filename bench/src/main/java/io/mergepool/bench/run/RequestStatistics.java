@@ -25,6 +25,7 @@ final class RequestStatistics implements LoadListener {
     private static final int MIN_SAMPLE_COUNT = 200;
     private static final long MIN_STALL_NANOS = 250_000_000;
     private static final int MAX_STALL_COUNT = 2_000_000;
+    private static final int WINDOW_SECONDS = 300;
     private static final int MAX_ERROR_EXAMPLE_COUNT = 40;
 
     private record CellKey(String group, int phaseIndex, RequestClass requestClass) {}
@@ -223,6 +224,25 @@ final class RequestStatistics implements LoadListener {
                         getPercentileMs(entry.getValue().micros, 99),
                         getPercentileMs(entry.getValue().micros, 100)))
                 .toList();
+    }
+
+    /** Returns each class's latencies over all groups, by the {@link #WINDOW_SECONDS} in which the responses arrived. */
+    List<RunReport.LatencyWindow> listLatencyWindows() {
+        Map<Integer, Map<RequestClass, Histogram>> windows = new TreeMap<>();
+        seconds.forEach((index, second) -> second.micros.forEach((requestClass, micros) -> windows.computeIfAbsent(
+                        index - index % WINDOW_SECONDS, _ -> new EnumMap<>(RequestClass.class))
+                .computeIfAbsent(requestClass, _ -> new Histogram(2))
+                .add(micros)));
+        List<RunReport.LatencyWindow> latencies = new ArrayList<>();
+        windows.forEach((startSeconds, histograms) ->
+                histograms.forEach((requestClass, micros) -> latencies.add(new RunReport.LatencyWindow(
+                        startSeconds,
+                        requestClass.toString(),
+                        micros.getTotalCount(),
+                        getPercentileMs(micros, 50),
+                        getPercentileMs(micros, 99),
+                        getPercentileMs(micros, 100)))));
+        return latencies;
     }
 
     void addToTimeSeries(TimeSeries series) {

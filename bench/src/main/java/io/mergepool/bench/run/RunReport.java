@@ -37,6 +37,7 @@ public record RunReport(
         List<String> errorExamples,
         List<EventResult> events,
         List<Latency> latencies,
+        List<LatencyWindow> latencyWindows,
         List<Map<String, Object>> timeSeries) {
 
     public record Storage(
@@ -67,6 +68,9 @@ public record RunReport(
             double writeStallSeconds,
             double queryStallSeconds,
             @Nullable Double jobRestartSeconds) {}
+
+    public record LatencyWindow(
+            int startSeconds, String requestClass, long sampleCount, double p50Ms, double p99Ms, double maxMs) {}
 
     public record Latency(
             String group,

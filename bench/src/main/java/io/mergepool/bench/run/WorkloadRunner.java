@@ -281,6 +281,7 @@ public final class WorkloadRunner {
                 statistics.listErrorExamples(),
                 context.events().listResults(statistics),
                 statistics.listLatencies(),
+                statistics.listLatencyWindows(),
                 monitor.getSeries().listRows());
     }
 

@@ -172,6 +172,18 @@ public final class BaseFileReader {
         return new ByteRange(section.offset(), section.length());
     }
 
+    /** Returns whether a dictionary is in memory, so that reading its column does not read the dictionary page. */
+    public boolean hasCachedDictionary(int columnIndex, int groupIndex) {
+        SoftReference<ColumnVector> reference = dictionaries.get(columnIndex * getRowGroupCount() + groupIndex);
+        return reference != null && !reference.refersTo(null);
+    }
+
+    /** Returns the bytes that {@link #mightContainKey} would read for a row group, which are empty after its first call. */
+    public ByteRange getUnreadBloomFilterRange(int groupIndex) {
+        Section section = index.bloomFilters[groupIndex];
+        return new ByteRange(section.offset(), bloomFilters.get(groupIndex) == null ? section.length() : 0);
+    }
+
     public ColumnCursor createCursor(int columnIndex) {
         ColumnType type = layout.getType(columnIndex);
         return new ColumnCursor(this, columnIndex, type, new PageDecoder(type));

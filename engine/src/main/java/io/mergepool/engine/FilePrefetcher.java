@@ -1,0 +1,93 @@
+package io.mergepool.engine;
+
+import io.mergepool.format.parquet.BaseFileReader;
+import io.mergepool.format.parquet.BaseFileReader.ByteRange;
+import io.mergepool.protocol.FileMetadata;
+import java.util.List;
+
+/**
+ * Announces the reads of one base file to the cache. For a file without a local copy, the requests of several columns and
+ * files then overlap, and a query waits for one round trip to the object store instead of one for each page.
+ * Thread-safe; no method blocks.
+ */
+final class FilePrefetcher {
+    private static final int METADATA_BYTES = 256 << 10;
+    private static final int MAX_READAHEAD_BYTES = 4 << 20;
+
+    private final FileMetadata metadata;
+    private final BaseFileReader reader;
+    private final FileCache cache;
+
+    FilePrefetcher(FileMetadata metadata, BaseFileReader reader, FileCache cache) {
+        this.metadata = metadata;
+        this.reader = reader;
+        this.cache = cache;
+    }
+
+    /** Announces {@link BaseFile#open}, which reads the metadata at the end of the file. */
+    static void prefetchMetadata(FileMetadata metadata, FileCache cache) {
+        int length = (int) Math.min(metadata.getSizeBytes(), METADATA_BYTES);
+        cache.prefetchRange(metadata, metadata.getSizeBytes() - length, length);
+    }
+
+    boolean isLocal() {
+        return cache.isLocal(metadata);
+    }
+
+    /** Announces a sequential read of one column within the row group of {@code firstPage}, and returns the end page. */
+    int prefetchPages(int columnIndex, int firstPage) {
+        int endPage = reader.getRowGroupFirstPage(reader.findRowGroupOfPage(firstPage) + 1);
+        while (endPage > firstPage + 1
+                && reader.getPagesRange(columnIndex, firstPage, endPage).length() > MAX_READAHEAD_BYTES) {
+            endPage = (firstPage + endPage) / 2;
+        }
+        prefetchPageRange(columnIndex, firstPage, endPage);
+        return endPage;
+    }
+
+    /** Announces a read of a whole narrow column, such as the sequences. */
+    void prefetchColumn(int columnIndex) {
+        if (!isLocal()) {
+            for (int pageIndex = 0; pageIndex < reader.getPageCount(); ) {
+                pageIndex = prefetchPages(columnIndex, pageIndex);
+            }
+        }
+    }
+
+    /** Announces a read of one page of each of {@code columnIndexes}. */
+    void prefetchPage(List<Integer> columnIndexes, int pageIndex) {
+        if (!isLocal()) {
+            columnIndexes.forEach(columnIndex -> prefetchPageRange(columnIndex, pageIndex, pageIndex + 1));
+        }
+    }
+
+    /** Announces a read of the first {@code count} of {@code ascendingRowIndexes}. */
+    void prefetchRows(List<Integer> columnIndexes, int[] ascendingRowIndexes, int count) {
+        if (!isLocal()) {
+            for (int index = 0, pageEndRow = 0; index < count; index++) {
+                if (ascendingRowIndexes[index] >= pageEndRow) {
+                    int pageIndex = reader.findPageOfRow(ascendingRowIndexes[index]);
+                    prefetchPage(columnIndexes, pageIndex);
+                    pageEndRow = reader.getPageStartRow(pageIndex + 1);
+                }
+            }
+        }
+    }
+
+    /** Announces a use of the Bloom filter that covers a page. */
+    void prefetchBloomFilter(int pageIndex) {
+        prefetchRange(reader.getUnreadBloomFilterRange(reader.findRowGroupOfPage(pageIndex)));
+    }
+
+    private void prefetchPageRange(int columnIndex, int firstPage, int endPage) {
+        int groupIndex = reader.findRowGroupOfPage(firstPage);
+        if (!reader.hasCachedDictionary(columnIndex, groupIndex)) {
+            prefetchRange(reader.getDictionaryRange(columnIndex, groupIndex));
+        }
+        prefetchRange(reader.getPagesRange(columnIndex, firstPage, endPage));
+    }
+
+    private void prefetchRange(ByteRange range) {
+        cache.prefetchRange(metadata, range.offset(), range.length());
+    }
+}
