@@ -72,12 +72,18 @@ final class Arm implements AutoCloseable {
         this.cluster = benchCluster.findLocalCluster().orElseThrow();
         this.node = cluster.listProcesses(Role.STORAGE_NODE).getFirst();
         this.otherNode = cluster.listProcesses(Role.STORAGE_NODE).getLast();
-        cluster.setCommandRewriter((name, command) -> name.equals(otherNode.name())
-                ? Stream.concat(command.stream(), Stream.of("--group", "other")).toList()
-                : command);
+        cluster.setCommandRewriter((name, command) -> name.equals(otherNode.name()) ? createOtherCommand(command) : command);
         this.client = connectToNode(node);
         this.generator = new LoadGenerator(workload, new LoadOptions(1, ""), client);
         generator.setAggregateCheckInterval(AGGREGATE_CHECK_INTERVAL);
+    }
+
+    /** The second node gets a small heap that grows on demand, however large that of the measured node is. */
+    private static List<String> createOtherCommand(List<String> command) {
+        return Stream.concat(command.stream(), Stream.of("--group", "other"))
+                .filter(argument -> !argument.startsWith("-Xms") && !argument.equals("-XX:+AlwaysPreTouch"))
+                .map(argument -> argument.startsWith("-Xmx") ? "-Xmx2g" : argument)
+                .toList();
     }
 
     private MergepoolClient connectToNode(ProcessStatus process) {

@@ -31,9 +31,9 @@ final class PairRun {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(PairRun.class);
     private static final double SLOWDOWN_FRACTION = 0.20;
-    /** The writes of one window, settling included, as a fraction of the bound. It keeps both arms in their bands. */
-    private static final double WINDOW_BACKLOG_FRACTION = 0.09;
-    /** The part of a window that is not sampled, while the cleanup after the preceding merges ends. */
+    /** The writes between two resets of the backlogs, as a fraction of the bound. It keeps both arms in their bands. */
+    private static final double PERIOD_BACKLOG_FRACTION = 0.09;
+    /** The first part of a period and of a window, which is not sampled while cleanups end and caches fill. */
     private static final double SETTLING_FRACTION = 0.1;
 
     /** The load rises in steps, because interpreted code cannot sustain the full rate. */
@@ -64,12 +64,27 @@ final class PairRun {
     private final RunClock clock = RunClock.startAfter(Duration.ZERO);
     private final List<String> violations = Collections.synchronizedList(new ArrayList<>());
 
+    /** The longest load between two resets of the backlogs. It is one window at a bound of 1M rows. */
+    private final double periodSeconds;
+
+    private final double windowSeconds;
+
+    /** The windows that still fit into the current period. */
+    private int remainingWindowCount;
+
+    /** The treatment's backlog at the start of the current period, as a fraction of the bound. */
+    private double periodStartFraction;
+
     private PairRun(Workload workload, Settings settings, int pairIndex, Arm baseline, Arm treatment) {
         this.workload = workload;
         this.settings = settings;
         this.pairIndex = pairIndex;
         this.baseline = baseline;
         this.treatment = treatment;
+        this.periodSeconds = PERIOD_BACKLOG_FRACTION
+                * workload.limits().maxBacklogRowsPerNode()
+                / IsolationWorkloads.computeWriteRate(workload);
+        this.windowSeconds = Math.min(MAX_WINDOW_SECONDS, periodSeconds);
     }
 
     /** Consecutive pairs swap the CPU sets of their arms, and the order in which the arms start. */
@@ -146,13 +161,7 @@ final class PairRun {
         ArmSamples baselineSamples = new ArmSamples();
         ArmSamples treatmentSamples = new ArmSamples();
         do {
-            resetBacklogs(
-                    condition == Condition.CONTINUOUS_INSTALLS
-                            ? backlogFraction
-                                    * listAllTables().size()
-                                    / (listAllTables().size()
-                                            - listMergedTables().size())
-                            : backlogFraction);
+            prepareBacklogs(condition, backlogFraction);
             try (Arm.Saturation saturation = treatment.new Saturation()) {
                 switch (condition) {
                     case POOL_KILLED -> treatment.signalPool(Signal.KILL);
@@ -186,6 +195,29 @@ final class PairRun {
                 .toList();
     }
 
+    /** Starts a new period, unless the current one has the backlog of {@code condition} and room for a window. */
+    private void prepareBacklogs(Condition condition, double backlogFraction) throws InterruptedException {
+        double unmergedFraction =
+                1 - (double) listMergedTables().size() / listAllTables().size();
+        double startFraction = condition == Condition.CONTINUOUS_INSTALLS
+                        && backlogFraction * unmergedFraction < MIN_TREATMENT_BACKLOG_FRACTION
+                ? backlogFraction / unmergedFraction
+                : backlogFraction;
+        if (remainingWindowCount > 0 && startFraction == periodStartFraction) {
+            return;
+        }
+        resetBacklogs(startFraction);
+        LOGGER.info("Pair {}: reset the backlogs after {} s", pairIndex, Math.round(clock.getSeconds()));
+        // The first window's own settling is the rest of the period's.
+        double settlingSeconds = SETTLING_FRACTION * (periodSeconds - windowSeconds);
+        if (settlingSeconds > 0) {
+            runOnBothArms(arm -> arm.pinProcesses(true));
+            runUnmeasuredLoad(settlingSeconds, 1, 1);
+        }
+        periodStartFraction = startFraction;
+        remainingWindowCount = (int) ((periodSeconds - settlingSeconds) / windowSeconds);
+    }
+
     /** Leaves the baseline fully compacted, and the treatment with {@code backlogFraction} of the bound un-compacted. */
     private void resetBacklogs(double backlogFraction) throws InterruptedException {
         runOnBothArms(arm -> {
@@ -206,14 +238,10 @@ final class PairRun {
             Condition condition, ArmSamples baselineSamples, ArmSamples treatmentSamples, Arm.Saturation saturation)
             throws InterruptedException {
         runOnBothArms(arm -> arm.pinProcesses(true));
-        double durationSeconds = Math.min(
-                MAX_WINDOW_SECONDS,
-                WINDOW_BACKLOG_FRACTION
-                        * workload.limits().maxBacklogRowsPerNode()
-                        / IsolationWorkloads.computeWriteRate(workload));
+        remainingWindowCount--;
         double startSeconds = clock.getSeconds() + START_DELAY_SECONDS;
-        double samplingStartSeconds = startSeconds + SETTLING_FRACTION * durationSeconds;
-        List<Phase> phases = IsolationWorkloads.createPhases(workload, startSeconds, durationSeconds, 1, 1);
+        double samplingStartSeconds = startSeconds + SETTLING_FRACTION * windowSeconds;
+        List<Phase> phases = IsolationWorkloads.createPhases(workload, startSeconds, windowSeconds, 1, 1);
         try (TaskGroup tasks = new TaskGroup()) {
             for (Arm arm : pairIndex % 2 == 1 ? List.of(treatment, baseline) : List.of(baseline, treatment)) {
                 ArmSamples samples = arm.equals(baseline) ? baselineSamples : treatmentSamples;
@@ -224,7 +252,7 @@ final class PairRun {
                     clock.sleepUntil(samplingStartSeconds);
                     NodeStatus previous = arm.fetchStatus();
                     for (int tick = 1;
-                            tick * MONITOR_INTERVAL_SECONDS < startSeconds + durationSeconds - samplingStartSeconds;
+                            tick * MONITOR_INTERVAL_SECONDS < startSeconds + windowSeconds - samplingStartSeconds;
                             tick++) {
                         clock.sleepUntil(samplingStartSeconds + tick * MONITOR_INTERVAL_SECONDS);
                         NodeStatus current = arm.fetchStatus();

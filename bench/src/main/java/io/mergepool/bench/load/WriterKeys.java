@@ -6,7 +6,6 @@ import io.mergepool.bench.workload.OperationMix;
 import io.mergepool.bench.workload.Skew;
 import io.mergepool.bench.workload.Tenant;
 import io.mergepool.bench.workload.TenantGroup;
-import java.util.Arrays;
 import java.util.random.RandomGenerator;
 
 /**
@@ -17,39 +16,40 @@ final class WriterKeys {
     private final TenantGroup group;
     private final int writerIndex;
     private final RandomGenerator random;
-    private final SlotList liveSlots = new SlotList();
-    private final SlotList deletedSlots = new SlotList();
-    private int[] operationCounts = new int[16];
+    private final SlotList liveSlots;
+    private final SlotList deletedSlots = new SlotList(0);
+    private final SparseIntArray operationCounts;
     private int slotCount;
 
     /** A list of ints with constant-time removal. */
     private static final class SlotList {
-        private int[] slots = new int[16];
+        private final SparseIntArray slots = new SparseIntArray(position -> position);
         private int head;
         private int size;
 
+        /** Creates the list of the slots below {@code size}. */
+        SlotList(int size) {
+            this.size = size;
+        }
+
         int getSlot(int position) {
-            return slots[head + position];
+            return slots.getValue(head + position);
         }
 
         void appendSlot(int slot) {
-            if (head + size == slots.length) {
-                slots = Arrays.copyOfRange(slots, head, head + Math.max(16, 2 * size));
-                head = 0;
-            }
-            slots[head + size++] = slot;
+            slots.setValue(head + size++, slot);
         }
 
         /** Fills {@code position} with the last slot. */
         int removeSlot(int position) {
             int slot = getSlot(position);
-            slots[head + position] = getSlot(--size);
+            slots.setValue(head + position, getSlot(--size));
             return slot;
         }
 
         int removeHead() {
             size--;
-            return slots[head++];
+            return slots.getValue(head++);
         }
     }
 
@@ -57,10 +57,10 @@ final class WriterKeys {
         this.group = tenant.group();
         this.writerIndex = writerIndex;
         this.random = tenant.createRandom("operations", writerIndex);
-        while (toIndex(slotCount) < group.preloadedRows()) {
-            int slot = insertKey();
-            operationCounts[slot] = 1;
-        }
+        int preloadedCount = Math.ceilDiv(group.preloadedRows() - writerIndex, group.writerCount());
+        this.slotCount = preloadedCount;
+        this.liveSlots = new SlotList(preloadedCount);
+        this.operationCounts = new SparseIntArray(slot -> slot < preloadedCount ? 1 : 0);
     }
 
     synchronized OperationBatch generateBatch(int size, OperationMix mix) {
@@ -91,7 +91,8 @@ final class WriterKeys {
         for (int row = 0; row < size; row++) {
             int slot = WriterLog.getKeyIndex(batch.operations[row]);
             batch.operations[row] = WriterLog.isDelete(batch.operations[row]) ? ~toIndex(slot) : toIndex(slot);
-            batch.versions[row] = operationCounts[slot]++;
+            batch.versions[row] = operationCounts.getValue(slot);
+            operationCounts.setValue(slot, batch.versions[row] + 1);
         }
         return batch;
     }
@@ -109,7 +110,7 @@ final class WriterKeys {
         } else {
             return new SampledRow(0, 0);
         }
-        return new SampledRow(toIndex(slot), operationCounts[slot] - 1);
+        return new SampledRow(toIndex(slot), operationCounts.getValue(slot) - 1);
     }
 
     private int selectLivePosition(Skew skew, RandomGenerator source) {
@@ -117,9 +118,6 @@ final class WriterKeys {
     }
 
     private int insertKey() {
-        if (slotCount == operationCounts.length) {
-            operationCounts = Arrays.copyOf(operationCounts, 2 * slotCount);
-        }
         liveSlots.appendSlot(slotCount);
         return slotCount++;
     }
