@@ -1,6 +1,5 @@
 package io.mergepool.engine;
 
-import com.google.common.collect.AbstractIterator;
 import io.mergepool.format.ColumnVector;
 import io.mergepool.format.parquet.ColumnStatistics;
 import java.util.ArrayList;
@@ -8,14 +7,11 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /** Reads the visible, matching rows of one base file for one scan. */
-final class FileScanner {
+final class FileScanner implements RowBlock.PageSource {
     /** A window of at most this many rows decodes only those rows, and bypasses the {@link ColumnPageCache}. */
     private static final int MAX_SPARSE_ROW_COUNT = 64;
-
-    private static final int BLOCK_PAGE_COUNT = RowBlock.TARGET_ROW_COUNT / RowBlock.MAX_PAGE_ROW_COUNT;
 
     final BaseFile file;
     private final ShardSnapshot snapshot;
@@ -32,31 +28,24 @@ final class FileScanner {
         this.loader = new PageLoader(file, context.decodeBuffers);
     }
 
-    /** Identifies the rows [startRow, endRow) of a file. */
-    private record BlockId(Object fileIdentity, int startRow, int endRow) {}
-
-    /** Returns the rows within {@code bounds}. Except at the bounds, every scan gets the same blocks. */
+    /** Returns the rows within {@code bounds}. */
     Iterator<RowBlock> readBlocks(KeyBounds bounds) {
-        int endRow = file.findEndRow(bounds.end());
-        return new AbstractIterator<>() {
-            private int nextRow = file.findLowerBound(bounds.start());
+        return RowBlock.splitRows(file, this, file.findLowerBound(bounds.start()), file.findEndRow(bounds.end()));
+    }
 
-            @Override
-            protected @Nullable RowBlock computeNext() {
-                if (nextRow >= endRow) {
-                    return endOfData();
-                }
-                int startRow = nextRow;
-                List<RowBlock.Page> pages = new ArrayList<>();
-                int pageIndex = file.reader.findPageOfRow(startRow);
-                do {
-                    int pageEndRow = Math.min(endRow, file.reader.getPageStartRow(pageIndex + 1));
-                    pages.add(createPage(pageIndex, nextRow, pageEndRow, false));
-                    nextRow = pageEndRow;
-                } while (++pageIndex % BLOCK_PAGE_COUNT != 0 && nextRow < endRow);
-                return new RowBlock(new BlockId(file.cacheIdentity, startRow, nextRow), pages);
-            }
-        };
+    @Override
+    public int findPageOfRow(int rowIndex) {
+        return file.reader.findPageOfRow(rowIndex);
+    }
+
+    @Override
+    public int getPageStartRow(int pageIndex) {
+        return file.reader.getPageStartRow(pageIndex);
+    }
+
+    @Override
+    public RowBlock.Page createPage(int pageIndex, int startRow, int endRow) {
+        return createPage(pageIndex, startRow, endRow, false);
     }
 
     /** Selects among rows [startRow, endRow) of one page. The selection ascends and is relative to that page. */

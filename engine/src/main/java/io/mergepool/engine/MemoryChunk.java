@@ -8,13 +8,17 @@ import io.mergepool.format.TableSchema;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The in-memory rows of one aligned range of sequences, in primitive arrays. A row's location is its sequence. One
  * thread appends while others read the rows that were published before.
+ *
+ * <p>A <em>clustered</em> chunk replaces a full one in later versions of {@link MemoryRows}. It shares the keys and
+ * bitmaps of that chunk, and the columns of its visible rows are in {@link ClusteredRows}.
  */
-final class MemoryChunk extends Segment {
+final class MemoryChunk extends Segment implements IntFunction<ColumnPage> {
     static final int ROW_BITS = 11;
     static final int ROW_CAPACITY = 1 << ROW_BITS;
     private static final MemoryColumn[] NO_COLUMNS = {};
@@ -31,7 +35,13 @@ final class MemoryChunk extends Segment {
     private final int @Nullable [] keyOffsets;
 
     private final int keyLength;
-    private final long[] tombstoneBits = new long[ROW_CAPACITY / Long.SIZE];
+    private final long[] tombstoneBits;
+
+    /** Null unless the chunk is clustered. */
+    final @Nullable ClusteredRows clusteredRows;
+
+    /** For each row that was visible when the chunk was clustered, its index in clusteredRows. */
+    private final int[] clusteredRowIndexes;
     /** Empty once the next chunk exists. */
     private volatile MemoryColumn[] openColumns;
     /** Assigned before openColumns is emptied. */
@@ -44,6 +54,9 @@ final class MemoryChunk extends Segment {
 
     MemoryChunk(long firstSequence, TableSchema schema, @Nullable MemoryChunk previous) {
         super(firstSequence, ROW_CAPACITY);
+        tombstoneBits = new long[ROW_CAPACITY / Long.SIZE];
+        clusteredRows = null;
+        clusteredRowIndexes = new int[0];
         List<ColumnType> types = schema.getColumnTypes();
         keyLength = previous == null ? new KeyCodec(schema).getFixedLength() : previous.keyLength;
         keyOffsets = keyLength > 0 ? null : new int[ROW_CAPACITY + 1];
@@ -58,8 +71,56 @@ final class MemoryChunk extends Segment {
         Arrays.setAll(
                 columns,
                 index -> new MemoryColumn(
-                        types.get(index).isBytes(), previousColumns.length == 0 ? null : previousColumns[index]));
+                        types.get(index).isBytes(),
+                        ROW_CAPACITY,
+                        previousColumns.length == 0 ? null : previousColumns[index]));
         openColumns = columns;
+    }
+
+    /** Creates the clustered replacement of {@code original}. */
+    MemoryChunk(MemoryChunk original, ClusteredRows clusteredRows, int[] clusteredRowIndexes) {
+        super(original.firstLocation, original.visibleBits);
+        this.clusteredRows = clusteredRows;
+        this.clusteredRowIndexes = clusteredRowIndexes;
+        tombstoneBits = original.tombstoneBits;
+        keyData = original.keyData;
+        keyOffsets = original.keyOffsets;
+        keyLength = original.keyLength;
+        keyDataLength = original.keyDataLength;
+        averageRowBytes = original.averageRowBytes;
+        sealedBytes = (long) Integer.BYTES * clusteredRowIndexes.length;
+        openColumns = NO_COLUMNS;
+    }
+
+    @Override
+    boolean hideRow(int rowIndex) {
+        boolean wasVisible = super.hideRow(rowIndex);
+        if (wasVisible && clusteredRows != null) {
+            clusteredRows.hideRow(clusteredRowIndexes[rowIndex]);
+        }
+        return wasVisible;
+    }
+
+    /** Returns the index in {@link #clusteredRows} of a row that was visible when the chunk was clustered. */
+    int getClusteredRow(int rowIndex) {
+        return clusteredRowIndexes[rowIndex];
+    }
+
+    /** Returns the columns that have the values of a row, which some snapshot with this chunk sees. */
+    IntFunction<ColumnPage> getPage(int rowIndex) {
+        return clusteredRows == null
+                ? this
+                : clusteredRows.getPage(clusteredRowIndexes[rowIndex] / ClusteredRows.PAGE_ROW_COUNT);
+    }
+
+    /** Returns the index of a row in the result of {@link #getPage}. */
+    int getRowInPage(int rowIndex) {
+        return clusteredRows == null ? rowIndex : clusteredRowIndexes[rowIndex] % ClusteredRows.PAGE_ROW_COUNT;
+    }
+
+    /** Returns a window that selects one row; see {@link #getPage}. */
+    RowWindow selectRow(int rowIndex, ScanBuffers buffers) {
+        return new RowWindow(getPage(rowIndex), new int[] {getRowInPage(rowIndex)}, 1, buffers);
     }
 
     /** Replaces the columns with compact pages, unless that is done. No row may be appended afterwards. */
@@ -80,7 +141,9 @@ final class MemoryChunk extends Segment {
         return (int) sequence & (ROW_CAPACITY - 1);
     }
 
-    ColumnPage getColumnPage(int columnIndex) {
+    /** Returns a column of a chunk that is not clustered. */
+    @Override
+    public ColumnPage apply(int columnIndex) {
         MemoryColumn[] columns = openColumns;
         return columns.length == 0 ? sealedPages[columnIndex] : columns[columnIndex].getPage();
     }

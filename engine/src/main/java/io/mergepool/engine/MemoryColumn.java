@@ -9,7 +9,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One column of the {@link MemoryChunk} that is being filled. One thread appends while others read the rows that were
+ * One column of the {@link MemoryChunk}, or the page of {@link ClusteredRows}, that is being filled. One thread appends while others read the rows that were
  * published before.
  *
  * <p>Byte strings are dictionary-coded until a chunk has many distinct values; from then on each row adds an entry. The
@@ -18,12 +18,12 @@ import org.jspecify.annotations.Nullable;
 final class MemoryColumn {
     private static final int MAX_DEDUPLICATED_ENTRY_COUNT = 256;
     private static final int MAX_SHARED_DICTIONARY_BYTES = 16 << 10;
-    private static final int MAX_OFFSET_COUNT = MemoryChunk.ROW_CAPACITY + MAX_DEDUPLICATED_ENTRY_COUNT + 2;
     private static final int INITIAL_DATA_BYTES = 256;
     private static final int MAX_PREDICTED_DATA_BYTES = 1 << 22;
     /** After this many plain chunks, one tries a dictionary again. */
     private static final int MAX_PLAIN_CHUNK_COUNT = 31;
 
+    private final int rowCapacity;
     private final long[] values;
     private final int @Nullable [] codes;
     /** The plain chunks in a row that end with this one. */
@@ -37,18 +37,19 @@ final class MemoryColumn {
     private volatile VectorColumn page;
 
     /** @param previous the same column of the preceding chunk, which predicts this one's size and cardinality */
-    MemoryColumn(boolean isBytes, @Nullable MemoryColumn previous) {
-        values = new long[isBytes ? 0 : MemoryChunk.ROW_CAPACITY];
+    MemoryColumn(boolean isBytes, int rowCapacity, @Nullable MemoryColumn previous) {
+        this.rowCapacity = rowCapacity;
+        values = new long[isBytes ? 0 : rowCapacity];
         plainChunkCount = previous != null
-                        && previous.entryCount > MemoryChunk.ROW_CAPACITY / 2
+                        && previous.entryCount > previous.rowCapacity / 2
                         && previous.plainChunkCount < MAX_PLAIN_CHUNK_COUNT
                 ? previous.plainChunkCount + 1
                 : 0;
-        codes = isBytes && plainChunkCount == 0 ? new int[MemoryChunk.ROW_CAPACITY] : null;
+        codes = isBytes && plainChunkCount == 0 ? new int[rowCapacity] : null;
         if (previous != null && plainChunkCount > 0) {
             data = new byte
                     [Math.min(previous.getDataLength() + previous.getDataLength() / 16, MAX_PREDICTED_DATA_BYTES)];
-            offsets = new int[MemoryChunk.ROW_CAPACITY + 1];
+            offsets = new int[rowCapacity + 1];
         } else if (previous != null
                 && previous.dictionary != null
                 && previous.getDataLength() <= MAX_SHARED_DICTIONARY_BYTES) {
@@ -91,7 +92,7 @@ final class MemoryColumn {
     /** Returns the rows in their most compact form. No row may be appended afterwards. */
     SealedPage sealPage() {
         if (plainChunkCount > 0) {
-            skipPlainRows(MemoryChunk.ROW_CAPACITY);
+            skipPlainRows(rowCapacity);
         }
         if (dictionary == null && data.length - getDataLength() > data.length / 8) {
             data = Arrays.copyOf(data, getDataLength());
@@ -100,7 +101,7 @@ final class MemoryColumn {
         if (plainChunkCount > 0) {
             return new SealedPage(trimmedPage, getEntryBytes());
         }
-        PackedColumn packed = PackedColumn.packVector(trimmedPage.vector(), MemoryChunk.ROW_CAPACITY);
+        PackedColumn packed = PackedColumn.packVector(trimmedPage.vector(), rowCapacity);
         return new SealedPage(packed, packed.getMemoryBytes() + 4L * offsets.length + data.length);
     }
 
@@ -109,7 +110,7 @@ final class MemoryColumn {
         boolean[] sourceNulls = source.nulls();
         if (sourceNulls != null) {
             if (nulls == null) {
-                nulls = new boolean[MemoryChunk.ROW_CAPACITY];
+                nulls = new boolean[rowCapacity];
                 page = createPage();
             }
             System.arraycopy(sourceNulls, sourceStart, nulls, firstRow, count);
@@ -169,7 +170,8 @@ final class MemoryColumn {
 
     private int appendEntry(byte[] source, int start, int end) {
         if (entryCount + 1 == offsets.length) {
-            offsets = Arrays.copyOf(offsets, Math.min(4 * offsets.length, MAX_OFFSET_COUNT));
+            offsets = Arrays.copyOf(
+                    offsets, Math.min(4 * offsets.length, rowCapacity + MAX_DEDUPLICATED_ENTRY_COUNT + 2));
             page = createPage();
         }
         offsets[entryCount + 1] = appendData(source, start, end);

@@ -15,14 +15,15 @@ final class MemoryKeyCursor extends KeyCursor {
     MemoryKeyCursor(ShardSnapshot snapshot, KeyBounds bounds) {
         this.snapshot = snapshot;
         this.bounds = bounds;
-        this.heap = new CursorHeap<>(Lists.transform(listRuns(snapshot, bounds), RunCursor::new));
+        this.heap = new CursorHeap<>(
+                Lists.transform(addUnsortedRows(snapshot.memoryRows.listAllRuns(), snapshot, bounds), RunCursor::new));
     }
 
-    /** Returns in ascending order the sequences that a cursor would return. It compares no keys of different runs. */
+    /** Returns in ascending order the unclustered sequences that a cursor would return, without merging runs. */
     static long[] listSequences(ShardSnapshot snapshot, KeyBounds bounds) {
         MemoryRows rows = snapshot.memoryRows;
         LongStream.Builder sequences = LongStream.builder();
-        for (MemoryRun run : listRuns(snapshot, bounds)) {
+        for (MemoryRun run : addUnsortedRows(new ArrayList<>(rows.runs), snapshot, bounds)) {
             int endIndex = run.findEndIndex(rows, bounds.end());
             for (int index = run.findLowerBound(rows, bounds.start()); index < endIndex; index++) {
                 sequences.add(run.getSequence(index));
@@ -31,9 +32,9 @@ final class MemoryKeyCursor extends KeyCursor {
         return sequences.build().sorted().filter(snapshot::isMemoryRowVisible).toArray();
     }
 
-    private static List<MemoryRun> listRuns(ShardSnapshot snapshot, KeyBounds bounds) {
+    /** Adds a run of the unsorted rows within {@code bounds} to {@code runs}, and returns that list. */
+    private static List<MemoryRun> addUnsortedRows(List<MemoryRun> runs, ShardSnapshot snapshot, KeyBounds bounds) {
         MemoryRows rows = snapshot.memoryRows;
-        List<MemoryRun> runs = new ArrayList<>(rows.runs);
         if (rows.unsortedSequence <= rows.lastSequence) {
             runs.add(MemoryRun.sortRows(rows, rows.unsortedSequence, rows.lastSequence + 1, (chunk, wordIndex) -> {
                 // Rows after the snapshot are being appended, so their keys must not be read.

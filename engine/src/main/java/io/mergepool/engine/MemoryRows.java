@@ -5,6 +5,7 @@ import io.mergepool.format.RowBatch;
 import io.mergepool.format.TableSchema;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * chunks and the hash index always show the latest state. Only the latest version may be appended to, by one thread.
  *
  * <p>Key order comes from a few sorted runs, which hold at least the visible rows below {@link #unsortedSequence}. A
- * reader sorts the remaining rows itself.
+ * reader sorts the remaining rows itself. Below {@link #clusteredSequence}, the values are in key order too.
  */
 final class MemoryRows {
     /** A smaller value shortens range scans and sorts each row more often. */
@@ -32,12 +33,18 @@ final class MemoryRows {
     final long removalCount;
 
     final KeyHashIndex hashIndex;
-    /** In sequence order. */
+    /** The runs of the rows below clusteredSequence, in sequence order. */
+    final List<ClusteredRun> clusteredRuns;
+
+    /** The chunks below this multiple of their capacity are clustered. */
+    final long clusteredSequence;
+
+    /** The runs of the other rows, in sequence order. */
     final List<MemoryRun> runs;
 
     final long unsortedSequence;
 
-    private final TableSchema schema;
+    final TableSchema schema;
     /** Element {@code i} is null or has the number {@code firstChunkNumber + i}. Later versions add elements. */
     private final @Nullable MemoryChunk[] chunks;
 
@@ -50,6 +57,8 @@ final class MemoryRows {
         this.lastSequence = Segment.NO_LOCATION;
         this.removalCount = 0;
         this.hashIndex = new KeyHashIndex();
+        this.clusteredRuns = List.of();
+        this.clusteredSequence = 0;
         this.runs = List.of();
         this.unsortedSequence = 0;
         this.chunks = new MemoryChunk[0];
@@ -63,6 +72,17 @@ final class MemoryRows {
             @Nullable MemoryChunk[] chunks,
             List<MemoryRun> runs,
             long unsortedSequence) {
+        this(previous, sequences, removalCount, chunks, previous.clusteredRuns, runs, unsortedSequence);
+    }
+
+    private MemoryRows(
+            MemoryRows previous,
+            SequenceRanges sequences,
+            long removalCount,
+            @Nullable MemoryChunk[] chunks,
+            List<ClusteredRun> clusteredRuns,
+            List<MemoryRun> runs,
+            long unsortedSequence) {
         boolean isEmpty = sequences.getRangeCount() == 0;
         this.schema = previous.schema;
         this.sequences = sequences;
@@ -70,6 +90,9 @@ final class MemoryRows {
                 Math.max(previous.lastSequence, isEmpty ? -1 : sequences.getEnd(sequences.getRangeCount() - 1) - 1);
         this.removalCount = removalCount;
         this.hashIndex = previous.hashIndex;
+        this.clusteredRuns = clusteredRuns;
+        this.clusteredSequence =
+                clusteredRuns.isEmpty() ? 0 : clusteredRuns.getLast().index().endSequence;
         this.runs = runs;
         this.unsortedSequence = unsortedSequence;
         this.chunks = chunks;
@@ -168,7 +191,7 @@ final class MemoryRows {
                     && 2L * newRuns.getLast().getRowCount() < 3 * rowCount
                     && end - newRuns.getLast().startSequence <= MemoryRun.MAX_SEQUENCE_COUNT) {
                 rowCount += newRuns.getLast().getRowCount();
-                start = newRuns.removeLast().startSequence;
+                start = Math.max(clusteredSequence, newRuns.removeLast().startSequence);
             }
             newRuns.add(MemoryRun.sortRows(this, start, end, (chunk, wordIndex) -> chunk.visibleBits[wordIndex]));
         }
@@ -188,7 +211,7 @@ final class MemoryRows {
         return newRuns;
     }
 
-    /** Returns the version that has only {@code remainingSequences}. Its cost is per chunk and run, not per row. */
+    /** Returns the version that has only {@code remainingSequences}. It reads the rows of partly removed runs only. */
     MemoryRows retainRows(SequenceRanges remainingSequences) {
         int rangeCount = remainingSequences.getRangeCount();
         int chunkCount = rangeCount == 0
@@ -196,21 +219,70 @@ final class MemoryRows {
                 : getChunkIndex(remainingSequences.getEnd(rangeCount - 1) - 1)
                         - getChunkIndex(remainingSequences.getStart(0))
                         + 1;
-        List<MemoryRun> remainingRuns = runs.stream()
-                .map(run -> run.retainRows(remainingSequences))
-                .filter(run -> run.getRowCount() > 0)
-                .toList();
         MemoryRows retained = new MemoryRows(
                 this,
                 remainingSequences,
                 removalCount + 1,
                 new MemoryChunk[chunkCount],
-                remainingRuns,
+                retainClusteredRuns(clusteredRuns, remainingSequences),
+                retainRuns(remainingSequences),
                 unsortedSequence);
         for (ChunkSlice slice : getSlices(remainingSequences)) {
             retained.chunks[retained.getChunkIndex(slice.chunk.firstLocation)] = slice.chunk;
         }
         return retained;
+    }
+
+    private static List<ClusteredRun> retainClusteredRuns(List<ClusteredRun> runs, SequenceRanges sequences) {
+        return runs.stream()
+                .map(run -> run.retainRows(sequences))
+                .filter(run -> run.sequenceCount() > 0)
+                .toList();
+    }
+
+    /**
+     * Returns the version in which {@code run}, the result of {@code job} on this or an earlier version, replaces the
+     * runs and chunks of its range. This must be the latest version, and no write may be published meanwhile.
+     */
+    MemoryRows replaceRuns(ClusteringJob job, ClusteredRun run) {
+        @Nullable MemoryChunk[] newChunks = chunks.clone();
+        listChunks(sequences.intersectRange(job.startSequence, job.endSequence))
+                .forEach(chunk -> newChunks[getChunkIndex(chunk.firstLocation)] = job.replaceChunk(chunk, run.rows()));
+        List<ClusteredRun> newClusteredRuns = new ArrayList<>(clusteredRuns);
+        newClusteredRuns.removeIf(other ->
+                other.index().startSequence >= job.startSequence && other.index().endSequence <= job.endSequence);
+        newClusteredRuns.add(run);
+        newClusteredRuns.sort(Comparator.comparingLong(other -> other.index().startSequence));
+        return new MemoryRows(
+                this,
+                sequences,
+                removalCount,
+                newChunks,
+                retainClusteredRuns(newClusteredRuns, sequences),
+                retainRuns(sequences.intersectRange(job.endSequence, Long.MAX_VALUE)),
+                unsortedSequence);
+    }
+
+    private List<MemoryRun> retainRuns(SequenceRanges remainingSequences) {
+        return runs.stream()
+                .map(run -> run.retainRows(remainingSequences))
+                .filter(run -> run.getRowCount() > 0)
+                .toList();
+    }
+
+    /** Returns the clustered and the other runs, in a new list. */
+    List<MemoryRun> listAllRuns() {
+        List<MemoryRun> allRuns = new ArrayList<>(runs);
+        clusteredRuns.forEach(run -> allRuns.add(run.index()));
+        return allRuns;
+    }
+
+    List<ChunkSlice> getSlices(long startSequence, long endSequence) {
+        return getSlices(sequences.intersectRange(startSequence, endSequence));
+    }
+
+    SequenceRanges getUnclusteredSequences() {
+        return sequences.intersectRange(clusteredSequence, Long.MAX_VALUE);
     }
 
     List<ChunkSlice> getSlices() {
@@ -233,16 +305,23 @@ final class MemoryRows {
     }
 
     Stream<MemoryChunk> listChunks() {
-        return getSlices().stream().map(ChunkSlice::chunk).distinct();
+        return listChunks(sequences);
+    }
+
+    Stream<MemoryChunk> listChunks(SequenceRanges subset) {
+        return getSlices(subset).stream().map(ChunkSlice::chunk).distinct();
     }
 
     long getMemoryBytes() {
         return hashIndex.getMemoryBytes()
-                + runs.stream().mapToLong(MemoryRun::getRowCount).sum() * MemoryRun.BYTES_PER_ROW
+                + clusteredRuns.stream()
+                        .mapToLong(run -> run.rows().memoryBytes)
+                        .sum()
+                + listAllRuns().stream().mapToLong(MemoryRun::getRowCount).sum() * MemoryRun.BYTES_PER_ROW
                 + listChunks().mapToLong(MemoryChunk::getMemoryBytes).sum();
     }
 
-    /** Returns the approximate fraction of the rows whose keys are within {@code bounds}. */
+    /** Returns the approximate fraction of the unclustered rows whose keys are within {@code bounds}. */
     double estimateFraction(KeyBounds bounds) {
         long matchingCount = 0;
         long sortedCount = 0;

@@ -16,7 +16,7 @@ import java.util.List;
 final class MemoryRun {
     private static final int OFFSET_BITS = 17;
 
-    /** The longest range of sequences. It limits the time for which one sort delays a shard's writes. */
+    /** The longest range of sequences that is sorted at once. It limits the time for which one sort delays a shard's writes. */
     static final int MAX_SEQUENCE_COUNT = 1 << OFFSET_BITS;
 
     static final int BYTES_PER_ROW = Integer.BYTES;
@@ -37,7 +37,7 @@ final class MemoryRun {
     /** The sequence of each row, less startSequence. */
     private final int[] offsets;
 
-    private MemoryRun(long startSequence, long endSequence, int[] offsets) {
+    MemoryRun(long startSequence, long endSequence, int[] offsets) {
         this.startSequence = startSequence;
         this.endSequence = endSequence;
         this.offsets = offsets;
@@ -47,7 +47,7 @@ final class MemoryRun {
     static MemoryRun sortRows(MemoryRows rows, long startSequence, long endSequence, RowSelector selector) {
         long[] entries = new long[(int) (endSequence - startSequence)];
         int count = 0;
-        for (MemoryRows.ChunkSlice slice : rows.getSlices(rows.sequences.intersectRange(startSequence, endSequence))) {
+        for (MemoryRows.ChunkSlice slice : rows.getSlices(startSequence, endSequence)) {
             for (int firstRow = slice.startRow() & -Long.SIZE; firstRow < slice.endRow(); firstRow += Long.SIZE) {
                 long bits = selector.selectRows(slice.chunk(), firstRow / Long.SIZE)
                         & (firstRow < slice.startRow() ? -1L << slice.startRow() : -1L)

@@ -1,6 +1,5 @@
 package io.mergepool.engine;
 
-import io.mergepool.format.ColumnBuilder;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.ColumnVector;
 import io.mergepool.format.RowBatch;
@@ -105,8 +104,7 @@ final class OrderedResult extends ResultIterator {
     }
 
     private final class ChunkRows extends TakenRows {
-        /** The chunk of each row. */
-        final List<MemoryChunk> chunks = new ArrayList<>();
+        final ScatteredRows rows = new ScatteredRows();
 
         ChunkRows(InterleavedRows batchRows) {
             super(batchRows);
@@ -114,17 +112,8 @@ final class OrderedResult extends ResultIterator {
 
         @Override
         ColumnVector readColumn(int position) {
-            int columnIndex = columnIndexes.get(position);
-            // The rows are in different chunks. A short loop lets the processor overlap the cache misses.
-            ColumnPage[] pages = new ColumnPage[count];
-            for (int index = 0; index < count; index++) {
-                pages[index] = chunks.get(index).getColumnPage(columnIndex);
-            }
-            ColumnBuilder builder = new ColumnBuilder(columnTypes.get(position).isBytes(), count);
-            for (int index = 0; index < count; index++) {
-                pages[index].appendValue(rowIndexes[index], builder);
-            }
-            return builder.build();
+            return rows.readColumn(
+                    columnIndexes.get(position), columnTypes.get(position).isBytes(), 0, count);
         }
     }
 
@@ -162,7 +151,7 @@ final class OrderedResult extends ResultIterator {
 
         private boolean matchesPredicates() {
             MemoryChunk chunk = snapshot.memoryRows.getChunk(sequence);
-            return new RowWindow(chunk::getColumnPage, new int[] {MemoryChunk.getRowIndex(sequence)}, 1, buffers)
+            return chunk.selectRow(MemoryChunk.getRowIndex(sequence), buffers)
                             .applyPredicates(context.predicates)
                             .selectedCount
                     > 0;
@@ -173,7 +162,7 @@ final class OrderedResult extends ResultIterator {
             if (takenRows == null || !takenRows.batchRows.equals(rows)) {
                 takenRows = new ChunkRows(rows);
             }
-            takenRows.chunks.add(snapshot.memoryRows.getChunk(sequence));
+            takenRows.rows.addRow(snapshot.memoryRows, sequence);
             takenRows.addRow(MemoryChunk.getRowIndex(sequence));
         }
 

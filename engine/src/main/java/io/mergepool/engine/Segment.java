@@ -1,12 +1,12 @@
 package io.mergepool.engine;
 /**
- * Rows with a visibility bitmap: a base file or a chunk of in-memory rows.
+ * Rows with a visibility bitmap: a base file, a chunk of in-memory rows, or a copy of such rows in key order.
  *
  * <p>A row's <em>location</em> is {@code firstLocation + rowIndex} and is unique in its shard. The bitmap always shows
  * the latest state, and the bit of a published row only changes from 1 to 0. {@link ShardSnapshot} restores the bits
  * that were cleared after it was taken.
  */
-abstract sealed class Segment permits BaseFile, MemoryChunk {
+abstract sealed class Segment permits BaseFile, MemoryChunk, ClusteredRows {
     /** The location of no row. */
     static final long NO_LOCATION = -1;
 
@@ -17,8 +17,12 @@ abstract sealed class Segment permits BaseFile, MemoryChunk {
     final Object cacheIdentity = new Object();
 
     Segment(long firstLocation, int rowCapacity) {
+        this(firstLocation, new long[Math.ceilDiv(rowCapacity, Long.SIZE)]);
+    }
+
+    Segment(long firstLocation, long[] visibleBits) {
         this.firstLocation = firstLocation;
-        this.visibleBits = new long[Math.ceilDiv(rowCapacity, Long.SIZE)];
+        this.visibleBits = visibleBits;
     }
 
     final boolean isVisible(int rowIndex) {

@@ -5,6 +5,7 @@ import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +88,9 @@ public final class ShardSnapshot implements AutoCloseable {
         }
         words[0] &= -1L << startRow;
         words[words.length - 1] &= -1L >>> -endRow;
+        if (baseRow == firstWord << 6) {
+            return words;
+        }
         int shift = baseRow & 63;
         int wordOffset = (baseRow >>> 6) - firstWord;
         long[] bits = new long[Math.ceilDiv(endRow - baseRow, Long.SIZE)];
@@ -146,13 +150,22 @@ public final class ShardSnapshot implements AutoCloseable {
         for (ChangeLogEntry change = lastAppliedChange.next; change != null; change = change.next) {
             for (long location : change.hiddenLocations) {
                 if (location > lastSequence ? BaseFile.isFileLocation(location) : location != Segment.NO_LOCATION) {
-                    long[] block = overlay.computeIfAbsent(
-                            location >>> OVERLAY_BLOCK_BITS, _ -> new long[OVERLAY_BLOCK_WORD_COUNT]);
-                    block[getOverlayWordIndex(location)] |= 1L << location;
+                    addToOverlay(location);
+                    if (location < memoryRows.clusteredSequence) {
+                        MemoryChunk chunk = memoryRows.getChunk(location);
+                        addToOverlay(Objects.requireNonNull(chunk.clusteredRows).firstLocation
+                                + chunk.getClusteredRow(MemoryChunk.getRowIndex(location)));
+                    }
                 }
             }
             lastAppliedChange = change;
         }
+    }
+
+    private void addToOverlay(long location) {
+        long[] block =
+                overlay.computeIfAbsent(location >>> OVERLAY_BLOCK_BITS, _ -> new long[OVERLAY_BLOCK_WORD_COUNT]);
+        block[getOverlayWordIndex(location)] |= 1L << location;
     }
 
     @Override

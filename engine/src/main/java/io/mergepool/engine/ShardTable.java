@@ -41,6 +41,12 @@ public final class ShardTable implements AutoCloseable {
     private final AtomicInteger nextFileNumber = new AtomicInteger();
     /** A state with another file set is assigned while holding the monitor of pins. */
     private volatile ShardState state;
+    /** Held while a new state is derived from the current one, because clustering runs on another thread. */
+    private final Object updateLock = new Object();
+
+    /** Clustering failed for rows below this sequence, and waits until they are merged. */
+    private long unclusterableEndSequence;
+
     /** Guarded by pins. */
     private boolean isClosed;
 
@@ -121,6 +127,12 @@ public final class ShardTable implements AutoCloseable {
      * intervened and its keys are not cached; if that read fails, nothing has changed.
      */
     public void publish(PreparedBatch batch, long firstSequence) {
+        synchronized (updateLock) {
+            publishBatch(batch, firstSequence);
+        }
+    }
+
+    private void publishBatch(PreparedBatch batch, long firstSequence) {
         ShardState current = state;
         int rowCount = batch.rows.rowCount();
         if (rowCount == 0) {
@@ -208,6 +220,12 @@ public final class ShardTable implements AutoCloseable {
 
     /** Atomically replaces the inputs of {@code install} with its outputs. After a failure nothing has changed. */
     public void commitInstall(PreparedInstall install) {
+        synchronized (updateLock) {
+            replaceFiles(install);
+        }
+    }
+
+    private void replaceFiles(PreparedInstall install) {
         ShardState current = state;
         List<BaseFile> files = new ArrayList<>(current.fileSet().files);
         for (BaseFile input : install.inputFiles) {
@@ -228,6 +246,43 @@ public final class ShardTable implements AutoCloseable {
         }
         memoryRows.hashIndex.removeOtherRows(memoryRows);
         pins.releaseFileSet(current.fileSet());
+    }
+
+    /** Returns a sequence above those of the published rows. */
+    long getNextSequence() {
+        return state.memoryRows().lastSequence + 1;
+    }
+
+    /**
+     * Clusters by key the in-memory rows below {@code endSequence} that {@code policy} selects, which changes no answer.
+     * For one thread at a time, which may run beside the publishing one.
+     *
+     * @param pause is called after each page of rows, while no lock is held
+     */
+    void clusterRows(ClusteringPolicy policy, long endSequence, Runnable pause) {
+        while (true) {
+            MemoryRows source = state.memoryRows();
+            ClusteringJob job =
+                    source.sequences.intersectRange(0, unclusterableEndSequence).getRangeCount() > 0
+                            ? null
+                            : policy.selectJob(source, endSequence).orElse(null);
+            if (job == null) {
+                return;
+            }
+            if (!job.copyRows(pause)) {
+                unclusterableEndSequence = job.endSequence;
+                return;
+            }
+            ClusteredRun run = job.createRun();
+            synchronized (updateLock) {
+                ShardState current = state;
+                state = new ShardState(
+                        current.fileSet(),
+                        current.memoryRows().replaceRuns(job, run),
+                        current.lastChange(),
+                        current.liveRowCount());
+            }
+        }
     }
 
     /** Returns the latest published state, which the caller closes. Fails with NOT_OWNER once the table is closed. */

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Produces the windows of a scan, each segment by itself. The windows of whole keys are in key order. */
 final class WindowScan {
-    /** Below this fraction of the in-memory keys, reading a range through the key index beats reading every chunk. */
+    /** Below this fraction of the unclustered keys, reading a range through the key index beats reading every chunk. */
     private static final double MAX_INDEX_SCAN_FRACTION = 0.04;
 
     private final List<ShardSnapshot> snapshots;
@@ -58,8 +58,9 @@ final class WindowScan {
                     fileRowCount += block.visibleRowCount();
                     aggregation.addBlock(block);
                 }
+                readClusteredBlocks(snapshot, bounds).forEachRemaining(aggregation::addBlock);
                 // After that many file rows, reading every chunk adds little, and searching the index could cost more.
-                if (fileRowCount < snapshot.memoryRows.sequences.countSequences()
+                if (fileRowCount < snapshot.memoryRows.getUnclusteredSequences().countSequences()
                         && shouldReadIndex(snapshot, bounds)) {
                     readIndexedRows(snapshot, bounds).forEachRemaining(window -> total.addRows(window, 0));
                 } else {
@@ -90,8 +91,9 @@ final class WindowScan {
                             scanners.computeIfAbsent(file, _ -> new FileScanner(snapshot, file, context, buffers));
                     return Iterators.singletonIterator(scanner.readWindow(row.rowIndex(), row.rowIndex() + 1));
                 }
-                return Iterators.singletonIterator(
-                        createChunkWindow((MemoryChunk) row.segment(), new int[] {row.rowIndex()}, 1));
+                return Iterators.singletonIterator(((MemoryChunk) row.segment())
+                        .selectRow(row.rowIndex(), buffers)
+                        .applyPredicates(context.predicates));
             }
             return Collections.emptyIterator();
         });
@@ -102,6 +104,7 @@ final class WindowScan {
                 KeyBounds.fromRequest(request),
                 bounds -> Iterators.concat(
                         readPages(readFileBlocks(snapshot, bounds)),
+                        readPages(readClusteredBlocks(snapshot, bounds)),
                         shouldReadIndex(snapshot, bounds)
                                 ? readIndexedRows(snapshot, bounds)
                                 : readPages(readChunkBlocks(snapshot, bounds))));
@@ -124,6 +127,10 @@ final class WindowScan {
                         file -> new FileScanner(snapshot, file, context, buffers).readBlocks(bounds)));
     }
 
+    private Iterator<RowBlock> readClusteredBlocks(ShardSnapshot snapshot, KeyBounds bounds) {
+        return flatMap(snapshot.memoryRows.clusteredRuns, run -> run.readBlocks(snapshot, bounds, context, buffers));
+    }
+
     /** Identifies the chunks from a first one on, and the key bounds that select their rows. */
     private record ChunkBlockId(Object firstChunkIdentity, ByteString startKey, ByteString endKey) {}
 
@@ -134,11 +141,12 @@ final class WindowScan {
                                 .map(filter -> new ColumnPredicate(filter, snapshot.schema)),
                         context.predicates.stream())
                 .toList();
-        Map<Long, List<MemoryRows.ChunkSlice>> blockSlices = snapshot.memoryRows.getSlices().stream()
-                .collect(Collectors.groupingBy(
-                        slice -> slice.chunk().firstLocation / RowBlock.TARGET_ROW_COUNT,
-                        LinkedHashMap::new,
-                        Collectors.toList()));
+        Map<Long, List<MemoryRows.ChunkSlice>> blockSlices =
+                snapshot.memoryRows.getSlices(snapshot.memoryRows.getUnclusteredSequences()).stream()
+                        .collect(Collectors.groupingBy(
+                                slice -> slice.chunk().firstLocation / RowBlock.TARGET_ROW_COUNT,
+                                LinkedHashMap::new,
+                                Collectors.toList()));
         return Iterators.transform(
                 blockSlices.values().iterator(),
                 slices -> new RowBlock(
@@ -161,7 +169,7 @@ final class WindowScan {
         MemoryChunk chunk = slice.chunk();
         return new RowBlock.Page(
                 chunk.id, snapshot.readVisibleBits(chunk, 0, slice.startRow(), slice.endRow()), rowBits -> {
-                    RowWindow window = RowWindow.selectRows(chunk::getColumnPage, rowBits, predicates, false, buffers);
+                    RowWindow window = RowWindow.selectRows(chunk, rowBits, predicates, false, buffers);
                     if (bounds != null) {
                         filterKeys(chunk, bounds, window);
                     }
@@ -198,13 +206,8 @@ final class WindowScan {
                         && sequences[nextIndex] < chunk.firstLocation + MemoryChunk.ROW_CAPACITY) {
                     selection[count++] = MemoryChunk.getRowIndex(sequences[nextIndex++]);
                 }
-                return createChunkWindow(chunk, selection, count);
+                return new RowWindow(chunk, selection, count, buffers).applyPredicates(context.predicates);
             }
         };
-    }
-
-    private RowWindow createChunkWindow(MemoryChunk chunk, int[] selection, int selectedCount) {
-        return new RowWindow(chunk::getColumnPage, selection, selectedCount, buffers)
-                .applyPredicates(context.predicates);
     }
 }

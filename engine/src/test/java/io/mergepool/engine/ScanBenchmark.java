@@ -115,6 +115,7 @@ final class ScanBenchmark {
                         createRows(LongStream.generate(this::sampleRecentId).limit(BATCH_ROW_COUNT));
                 table.publish(table.prepare(rows), BASE_ROW_COUNT + rowCount);
             }
+            table.clusterRows(ClusteringPolicy.DEFAULT, Long.MAX_VALUE, () -> {});
             tables.add(table);
         }
         Map<String, Supplier<ScanRequest.Builder>> queries = createQueries();

@@ -78,6 +78,12 @@ final class ShardTableModelTest {
             }
         }
 
+        /** Clusters some of the in-memory rows, and runs {@code operation} while each job is unfinished. */
+        void clusterRows(Runnable operation) {
+            ClusteringPolicy policy = new ClusteringPolicy(1 + random.nextInt(3000), 1L << random.nextInt(18, 24));
+            shard.table.clusterRows(policy, shard.table.getNextSequence() - random.nextInt(500), operation);
+        }
+
         void prepareMerge() {
             List<FileMetadata> inputs = new ArrayList<>(shard.liveFiles);
             pendingInstalls.forEach(pending -> inputs.removeAll(pending.merge.inputs()));
@@ -123,6 +129,9 @@ final class ShardTableModelTest {
         List<OpenSnapshot> snapshots = new ArrayList<>();
         for (int step = 0; step < (owner.keyCount > 1000 ? 300 : 1500); step++) {
             owner.runOperation();
+            if (step % 7 == 0) {
+                owner.clusterRows(owner::runOperation);
+            }
             if (step % 3 == 0) {
                 snapshots.add(owner.acquireSnapshot());
             }
@@ -156,6 +165,9 @@ final class ShardTableModelTest {
         OpenSnapshot previous = owner.acquireSnapshot();
         for (int step = 1; step <= 12; step++) {
             shard.publishWrite(shard.prepareWrite(owner.random.ints(step % 2 == 0 ? 40 : 300, 0, owner.keyCount), 0.3));
+            if (step % 4 == 2) {
+                shard.table.clusterRows(new ClusteringPolicy(1, 1 << 30), Long.MAX_VALUE, () -> {});
+            }
             if (step % 5 == 0) {
                 FileMetadata deltaFile =
                         SequenceRanges.sortDeltaFiles(shard.liveFiles).get(1);
@@ -179,17 +191,62 @@ final class ShardTableModelTest {
     }
 
     @ParameterizedTest
+    @MethodSource("listCases")
+    void scansOfALongClusteredBacklogMatchTheModel(RandomTable table, int seed) {
+        RandomOwner owner = new RandomOwner(table, 4 * seed + 2);
+        ModelShard shard = owner.shard;
+        shard.installMerge(shard.mergeFiles(shard.liveFiles, _ -> true));
+        List<OpenSnapshot> snapshots = new ArrayList<>();
+        int[] partlyRemovedRunCount = {0};
+        Runnable changeRows = () -> {
+            List<FileMetadata> deltaFiles = SequenceRanges.sortDeltaFiles(shard.liveFiles);
+            if (deltaFiles.size() > 8 && owner.random.nextInt(4) == 0) {
+                FileMetadata deltaFile = deltaFiles.get(owner.random.nextInt(deltaFiles.size()));
+                shard.installMerge(shard.mergeFiles(List.of(deltaFile), _ -> true));
+            } else {
+                IntStream ids = owner.random.ints(1 + owner.random.nextInt(1200), 0, owner.keyCount);
+                shard.publishWrite(shard.prepareWrite(ids, 0.2));
+                shard.flushRows();
+            }
+            snapshots.add(owner.acquireSnapshot());
+            partlyRemovedRunCount[0] += (int) snapshots.getLast().snapshot.memoryRows.clusteredRuns.stream()
+                    .filter(run -> run.retainedBits() != null)
+                    .count();
+            if (snapshots.size() > 4) {
+                OpenSnapshot open = snapshots.remove(owner.random.nextInt(snapshots.size()));
+                for (int scanIndex = 0; scanIndex < 3; scanIndex++) {
+                    owner.verifyRandomScan(
+                            new OpenSnapshot(open.snapshot.duplicate(), open.expectedRows), owner.random);
+                }
+                open.snapshot.close();
+            }
+        };
+        for (int step = 0; step < 50; step++) {
+            changeRows.run();
+            owner.clusterRows(changeRows);
+        }
+        snapshots.forEach(open -> owner.verifyRandomScan(open, owner.random));
+        shard.table.verifyVisibility();
+        assertThat(partlyRemovedRunCount[0]).isPositive();
+        owner.verifyNothingLeaks();
+    }
+
+    @ParameterizedTest
     @EnumSource
     void concurrentReadersSeeTheirSnapshots(RandomTable table) throws Exception {
         RandomOwner owner = new RandomOwner(table, 1);
         Deque<Future<?>> scans = new ArrayDeque<>();
-        try (ExecutorService readers = Executors.newFixedThreadPool(3)) {
+        ClusteringPolicy policy = new ClusteringPolicy(1, 1 << 30);
+        try (ExecutorService readers = Executors.newFixedThreadPool(3);
+                ExecutorService clusterer = Executors.newSingleThreadExecutor()) {
             for (int step = 0; step < 6000; step++) {
                 OpenSnapshot open = owner.acquireSnapshot();
                 SplittableRandom requestRandom = owner.random.split();
                 scans.add(readers.submit(() -> owner.verifyRandomScan(open, requestRandom)));
+                ShardTable currentTable = owner.shard.table;
+                scans.add(clusterer.submit(() -> currentTable.clusterRows(policy, Long.MAX_VALUE, () -> {})));
                 owner.runOperation();
-                while (scans.size() > (step == 5999 ? 0 : 8)) {
+                while (scans.size() > (step == 5999 ? 0 : 16)) {
                     scans.remove().get();
                 }
             }

@@ -8,6 +8,7 @@ import io.mergepool.common.GrpcServers;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.engine.FileCache;
+import io.mergepool.engine.RowClusterer;
 import io.mergepool.format.RowMutation;
 import io.mergepool.poolclient.PoolJobQueue;
 import io.mergepool.protocol.GroupMember;
@@ -51,7 +52,8 @@ final class StorageNode implements AutoCloseable {
     private final ThreadEventLoop controlLoop;
     private final List<ManagedChannel> schedulerChannels;
     private final PoolJobQueue jobQueue;
-    private final ShardHost host;
+    private final StorageShardHost host;
+    private final RowClusterer rowClusterer;
     private final Catalog catalog;
     private final Peers peers;
     private final Membership membership;
@@ -102,6 +104,7 @@ final class StorageNode implements AutoCloseable {
                         jobQueue,
                         registry));
         createdHost.complete(host);
+        rowClusterer = new RowClusterer(host::listTables);
 
         catalog = new Catalog(settings.groupName(), store, controlLoop);
         catalog.addChangeListener(snapshot -> snapshot.getMessage()
@@ -148,6 +151,7 @@ final class StorageNode implements AutoCloseable {
     void start() throws IOException {
         CompletableFuture<Void> warmUp = CompletableFuture.runAsync(sql::warmUp, backgroundThreads);
         server.start();
+        rowClusterer.start();
         Futures.awaitResult(host.start(), STARTUP_TIMEOUT, "create the node lease in the object store");
         Futures.awaitResult(warmUp, STARTUP_TIMEOUT, "load the SQL planner");
         membership.joinGroup();
@@ -185,6 +189,7 @@ final class StorageNode implements AutoCloseable {
     @Override
     public void close() {
         membership.close();
+        rowClusterer.close();
         server.shutdownNow();
         peers.close();
         catalog.close();

@@ -3,6 +3,7 @@ package io.mergepool.shard;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.engine.ShardSnapshot;
+import io.mergepool.engine.ShardTable;
 import io.mergepool.format.EncodedBatch;
 import io.mergepool.format.RowMutation;
 import io.mergepool.format.TableSchema;
@@ -169,6 +170,11 @@ public final class StorageShardHost implements ShardHost {
     @Override
     public CompletableFuture<Void> markDraining() {
         return callAsync(shards.lease::markDraining);
+    }
+
+    /** Returns the tables of the shards that are open. Thread-safe. */
+    public List<ShardTable> listTables() {
+        return shards.listTables();
     }
 
     @Override

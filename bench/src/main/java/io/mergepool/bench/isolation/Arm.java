@@ -72,7 +72,8 @@ final class Arm implements AutoCloseable {
         this.cluster = benchCluster.findLocalCluster().orElseThrow();
         this.node = cluster.listProcesses(Role.STORAGE_NODE).getFirst();
         this.otherNode = cluster.listProcesses(Role.STORAGE_NODE).getLast();
-        cluster.setCommandRewriter((name, command) -> name.equals(otherNode.name()) ? createOtherCommand(command) : command);
+        cluster.setCommandRewriter(
+                (name, command) -> name.equals(otherNode.name()) ? createOtherCommand(command) : command);
         this.client = connectToNode(node);
         this.generator = new LoadGenerator(workload, new LoadOptions(1, ""), client);
         generator.setAggregateCheckInterval(AGGREGATE_CHECK_INTERVAL);

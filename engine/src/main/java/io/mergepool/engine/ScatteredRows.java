@@ -1,0 +1,42 @@
+package io.mergepool.engine;
+
+import io.mergepool.format.ColumnBuilder;
+import io.mergepool.format.ColumnVector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/** A list of in-memory rows from any pages, whose values are read one column at a time. */
+final class ScatteredRows {
+    private final List<IntFunction<ColumnPage>> pages = new ArrayList<>();
+    private int[] rowsInPage = new int[64];
+
+    int getRowCount() {
+        return pages.size();
+    }
+
+    /** Adds a row that some snapshot of {@code memoryRows} sees. */
+    void addRow(MemoryRows memoryRows, long sequence) {
+        if (pages.size() == rowsInPage.length) {
+            rowsInPage = Arrays.copyOf(rowsInPage, 4 * rowsInPage.length);
+        }
+        MemoryChunk chunk = memoryRows.getChunk(sequence);
+        rowsInPage[pages.size()] = chunk.getRowInPage(MemoryChunk.getRowIndex(sequence));
+        pages.add(chunk.getPage(MemoryChunk.getRowIndex(sequence)));
+    }
+
+    /** Returns a new vector with the rows {@code [start, start + count)} of the list. */
+    ColumnVector readColumn(int columnIndex, boolean isBytes, int start, int count) {
+        // A short loop lets the processor overlap the cache misses.
+        ColumnPage[] columnPages = new ColumnPage[count];
+        for (int index = 0; index < count; index++) {
+            columnPages[index] = pages.get(start + index).apply(columnIndex);
+        }
+        ColumnBuilder builder = new ColumnBuilder(isBytes, count);
+        for (int index = 0; index < count; index++) {
+            columnPages[index].appendValue(rowsInPage[start + index], builder);
+        }
+        return builder.build();
+    }
+}
