@@ -17,7 +17,7 @@ All used one 8-core virtual machine and a cache of 512 MiB.
 | ce22579 | 34 | Stopped to test newer code, so its answers were not checked. Files stayed between 649 and 689, and manifests between 110 and 115 KB |
 | 4b94da5 | 21 | Stopped likewise. Files rose from 652 to 732, and blob server memory from 810 to 832 MiB |
 | e257eac | About 24 | Meant to be the full hour. The virtual machine was lost with its samples. The cause is unknown: a machine that runs out of memory is reported in the same way as one that its host takes back |
-| e257eac | 34 | Two runs side by side, both with the same seed. [docs/scaling.md](../docs/scaling.md#endurance) has the first. The second's samples were alike up to minute 30, with up to 1,442 MiB on a node, but it was stopped before its answers were checked. Both outlasted the lost run |
+| e257eac | 34 | Two runs side by side, both with the same seed. [docs/endurance.md](../docs/endurance.md) has the first. The second's samples were alike up to minute 30, with up to 1,442 MiB on a node, but it was stopped before its answers were checked. Both outlasted the lost run |
 
 With ZGC, a node's heap is shared memory and is missing from `anonymous_mib`, which fell from 780 to 265 MiB. Compare
 `resident_mib`, which also includes the mapped cache files.

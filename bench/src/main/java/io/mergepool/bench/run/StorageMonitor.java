@@ -19,7 +19,7 @@ final class StorageMonitor {
     private final LongSupplier bucketBytes;
     private final List<Sample> samples = new ArrayList<>();
 
-    private record Sample(long liveRowCount, long liveBytes, long manifestBytes, long bucketBytes) {
+    record Sample(long liveRowCount, long liveBytes, long manifestBytes, long bucketBytes) {
         double computeManifestRatio() {
             return (double) manifestBytes / liveBytes;
         }
@@ -46,7 +46,7 @@ final class StorageMonitor {
     }
 
     /** Takes no sample if a manifest is unavailable or no table has a base file. */
-    void sampleTables() {
+    void sampleTables(TimeSeries series, double seconds) {
         long liveRowCount = 0;
         long liveBytes = 0;
         long manifestBytes = 0;
@@ -70,8 +70,10 @@ final class StorageMonitor {
             manifestBytes += sumFileBytes(files);
         }
         if (liveBytes > 0) {
+            Sample sample = new Sample(liveRowCount, liveBytes, manifestBytes, bucketBytes.getAsLong());
+            series.putValue(seconds, "storage", sample);
             synchronized (this) {
-                samples.add(new Sample(liveRowCount, liveBytes, manifestBytes, bucketBytes.getAsLong()));
+                samples.add(sample);
             }
         }
     }

@@ -145,7 +145,7 @@ public final class WorkloadRunner {
                         clock,
                         AUDIT_INTERVAL_SECONDS,
                         () -> audit.auditUnderLoad(statistics.getOperationCount(), clock.getSeconds()));
-                monitor.repeatTask(clock, AUDIT_INTERVAL_SECONDS, storage::sampleTables);
+                monitor.repeatTask(clock, AUDIT_INTERVAL_SECONDS, this::sampleStorage);
             }
             new EventRunner(context, processes).startEvents(events);
             processes.ifPresent(faults -> {
@@ -196,8 +196,12 @@ public final class WorkloadRunner {
                             .formatted(monitor.getBacklog().getBacklogRowsByNode(), timeoutSeconds));
         } else if (scenario.auditsBacklog()) {
             audit.auditAfterDrain(statistics.getOperationCount());
-            storage.sampleTables();
+            sampleStorage();
         }
+    }
+
+    private void sampleStorage() {
+        storage.sampleTables(monitor.getSeries(), clock.getSeconds() - 1);
     }
 
     private void publishProgress() {
