@@ -27,6 +27,9 @@ final class NodeConnection {
     private static final int MAX_TIMEOUT_DOUBLING_COUNT = 3;
     private static final Duration TIMEOUT_RESET_INTERVAL = Duration.ofSeconds(10);
 
+    /** A restarted server runs interpreted code at first, so its share of the requests rises over this period. */
+    static final Duration SLOW_START_DURATION = Duration.ofSeconds(30);
+
     // The first exchange includes class loading and the TLS handshake.
     private static final Duration FIRST_PROBE_TIMEOUT = Duration.ofSeconds(4);
 
@@ -45,6 +48,7 @@ final class NodeConnection {
     private volatile long failedProbeCount;
     private volatile boolean isResponsive = true;
     private volatile boolean hasResponded;
+    private volatile long lastRefusalNanos = System.nanoTime() - SLOW_START_DURATION.toNanos();
     private volatile int timeoutDoublingCount;
     private volatile long lastFailedProbeNanos;
 
@@ -63,6 +67,11 @@ final class NodeConnection {
 
     boolean isResponsive() {
         return isResponsive;
+    }
+
+    /** Returns the fraction, from 0 to 1, of its even share of the requests that the server should receive. */
+    double computeWeight(long nowNanos) {
+        return Math.clamp((double) (nowNanos - lastRefusalNanos) / SLOW_START_DURATION.toNanos(), 0, 1);
     }
 
     /** Rises when a probe goes unanswered, which fails the calls that were waiting. */
@@ -111,6 +120,9 @@ final class NodeConnection {
         isResponsive = code != Status.Code.DEADLINE_EXCEEDED && code != Status.Code.UNAVAILABLE;
         if (isResponsive) {
             hasResponded = true;
+        }
+        if (code == Status.Code.UNAVAILABLE) {
+            lastRefusalNanos = System.nanoTime();
         }
         // A server in graceful shutdown refuses new calls but still completes the old ones.
         if (code == Status.Code.DEADLINE_EXCEEDED) {

@@ -50,19 +50,27 @@ final class NodeConnections implements AutoCloseable {
         return connections.size();
     }
 
-    /** Prefers a responsive connection other than {@code failedConnection}, the one of the previous attempt. */
+    /**
+     * Prefers a responsive connection other than {@code failedConnection}, the one of the previous attempt. First attempts
+     * follow the connections' weights.
+     */
     NodeConnection selectConnection(@Nullable NodeConnection failedConnection) {
         int startIndex = failedConnection == null
                 ? Math.floorMod(nextIndex.getAndIncrement(), connections.size())
                 : connections.indexOf(failedConnection) + 1;
+        NodeConnection skippedConnection = null;
         for (int offset = 0; offset < connections.size(); offset++) {
             NodeConnection connection = connections.get((startIndex + offset) % connections.size());
-            if (connection.isResponsive()) {
+            if (!connection.isResponsive()) {
+                connection.requestProbe();
+            } else if (failedConnection != null
+                    || ThreadLocalRandom.current().nextDouble() < connection.computeWeight(System.nanoTime())) {
                 return connection;
+            } else if (skippedConnection == null) {
+                skippedConnection = connection;
             }
-            connection.requestProbe();
         }
-        return connections.get(startIndex % connections.size());
+        return skippedConnection == null ? connections.get(startIndex % connections.size()) : skippedConnection;
     }
 
     NodeConnection getConnection(String address) {

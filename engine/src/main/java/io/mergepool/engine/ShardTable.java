@@ -64,9 +64,14 @@ public final class ShardTable implements AutoCloseable {
         List<FileMetadata> baseFiles =
                 files.stream().filter(file -> file.getKind() != FileKind.DELTA).toList();
         baseFiles.stream().limit(CONCURRENT_OPEN_COUNT).forEach(file -> FilePrefetcher.prefetchMetadata(file, cache));
-        cache.readFiles(SequenceRanges.sortDeltaFiles(files), data -> table.publishDeltaFile(DeltaFile.read(data)));
+        table.publishDeltaFiles(files);
         table.addBaseFiles(baseFiles);
         return table;
+    }
+
+    /** Reads and publishes the delta files among {@code files}, whose rows must follow all others. Blocks. */
+    public void publishDeltaFiles(List<FileMetadata> files) {
+        cache.readFiles(SequenceRanges.sortDeltaFiles(files), data -> publishDeltaFile(DeltaFile.read(data)));
     }
 
     private void publishDeltaFile(DeltaFile delta) {

@@ -1,5 +1,6 @@
 package io.mergepool.node;
 
+import org.jspecify.annotations.Nullable;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.GroupCatalog;
@@ -38,6 +39,7 @@ final class Membership implements AutoCloseable {
     private final ShardHost host;
     private final ShardReconciler reconciler;
     private final LinkMonitor linkMonitor;
+    private final FailureMonitor failureMonitor;
     private final Semaphore wakeUps = new Semaphore(0);
     private final CompletableFuture<Void> drain = new CompletableFuture<>();
     private final Thread thread =
@@ -46,6 +48,9 @@ final class Membership implements AutoCloseable {
     private volatile boolean isReady;
     private GroupCatalog evaluatedCatalog = GroupCatalog.getDefaultInstance();
     private boolean willGainShards;
+    /** Reads the shards of the next step while their owners still serve them. */
+    private @Nullable CompletableFuture<?> prefetch;
+
     private long lastStepNanos;
     private long nextStepNanos;
     private long nextProbeNanos = System.nanoTime();
@@ -57,6 +62,7 @@ final class Membership implements AutoCloseable {
         this.host = host;
         this.reconciler = new ShardReconciler(catalog, peers, host);
         this.linkMonitor = new LinkMonitor(peers::sendProbe);
+        this.failureMonitor = new FailureMonitor(catalog, peers, host);
     }
 
     /** Joins the group in place of any earlier incarnation with the same name, whose shards stay assigned here. */
@@ -100,12 +106,14 @@ final class Membership implements AutoCloseable {
         long nextPollNanos = System.nanoTime();
         while (!Thread.currentThread().isInterrupted()) {
             boolean isSettled = true;
+            boolean hasSuspect = false;
             try {
                 if (poll.isDone() && System.nanoTime() - nextPollNanos >= 0) {
                     nextPollNanos = System.nanoTime() + CATALOG_POLL_INTERVAL.toNanos();
                     poll = catalog.pollSnapshot();
                 }
                 boolean hasLeft = updateOwnEntry();
+                hasSuspect = failureMonitor.checkNodes();
                 removeDeadMembers();
                 reportBrokenLinks();
                 peers.pruneConnections();
@@ -123,7 +131,7 @@ final class Membership implements AutoCloseable {
             }
             try {
                 var _ = wakeUps.tryAcquire(
-                        isSettled ? SETTLED_INTERVAL_MILLIS : UNSETTLED_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                        isSettled && !hasSuspect ? SETTLED_INTERVAL_MILLIS : UNSETTLED_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
                 wakeUps.drainPermits();
             } catch (InterruptedException _) {
                 return;
@@ -173,13 +181,22 @@ final class Membership implements AutoCloseable {
         GroupCatalog current = catalog.getSnapshot().getMessage();
         if (!current.equals(evaluatedCatalog)) {
             evaluatedCatalog = current;
+            prefetch = null;
             willGainShards = Placement.willGainShards(current, self.getNodeName());
             long stepNanos = Math.min(System.nanoTime() - lastStepNanos, MAX_STEP_DURATION.toNanos());
             nextStepNanos = System.nanoTime() + PAUSE_PER_STEP_DURATION * stepNanos;
         }
         if (willGainShards && System.nanoTime() - nextStepNanos >= 0) {
-            lastStepNanos = System.nanoTime();
-            peers.publishUpdate((_, _) -> {});
+            if (prefetch == null) {
+                lastStepNanos = System.nanoTime();
+                prefetch = Futures.collectResults(Placement.listGainedShards(current, self.getNodeId()).stream()
+                        .map(host::prefetchShard)
+                        .toList());
+                var _ = prefetch.whenComplete((_, _) -> wakeUps.release());
+            } else if (prefetch.isDone()) {
+                prefetch = null;
+                peers.publishUpdate((_, _) -> {});
+            }
         }
         return willGainShards;
     }
@@ -214,7 +231,7 @@ final class Membership implements AutoCloseable {
         builder.clearMembers().addAllMembers(members);
     }
 
-    private static void removeMembers(GroupCatalog.Builder builder, Predicate<GroupMember> predicate) {
+    static void removeMembers(GroupCatalog.Builder builder, Predicate<GroupMember> predicate) {
         List<GroupMember> remaining =
                 builder.getMembersList().stream().filter(predicate.negate()).toList();
         builder.clearMembers().addAllMembers(remaining);

@@ -1,5 +1,7 @@
 package io.mergepool.node;
 
+import io.mergepool.protocol.ShardId;
+import java.util.ArrayList;
 import io.mergepool.protocol.CatalogTable;
 import io.mergepool.protocol.GroupCatalog;
 import io.mergepool.protocol.GroupMember;
@@ -63,6 +65,28 @@ final class Placement {
         return IntStream.range(0, catalog.getTablesCount())
                 .anyMatch(tableIndex -> countShards(balanced.getTablesBuilder(tableIndex), nodeName)
                         > countShards(catalog.getTables(tableIndex).toBuilder(), nodeName));
+    }
+
+    /** Returns the shards that the next update of {@code catalog} will move to the member {@code nodeId}. */
+    static List<ShardId> listGainedShards(GroupCatalog catalog, String nodeId) {
+        List<String> ownNames = catalog.getMembersList().stream()
+                .filter(member -> member.getNodeId().equals(nodeId))
+                .map(GroupMember::getNodeName)
+                .toList();
+        GroupCatalog.Builder next = catalog.toBuilder();
+        rebalanceOneStep(next);
+        List<ShardId> shards = new ArrayList<>();
+        for (int tableIndex = 0; tableIndex < catalog.getTablesCount(); tableIndex++) {
+            CatalogTable table = catalog.getTables(tableIndex);
+            CatalogTable nextTable = next.getTables(tableIndex);
+            for (int shardIndex = 0; shardIndex < table.getNodeNamesCount(); shardIndex++) {
+                if (ownNames.contains(nextTable.getNodeNames(shardIndex))
+                        && !ownNames.contains(table.getNodeNames(shardIndex))) {
+                    shards.add(CatalogSnapshot.createShardId(table.getTableId(), shardIndex));
+                }
+            }
+        }
+        return shards;
     }
 
     private static List<String> listNodeNames(GroupCatalog.Builder catalog) {

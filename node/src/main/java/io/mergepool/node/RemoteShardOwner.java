@@ -1,5 +1,6 @@
 package io.mergepool.node;
 
+import io.grpc.ConnectivityState;
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.grpc.Context;
@@ -122,6 +123,11 @@ final class RemoteShardOwner implements ShardOwner {
                 throw error;
             }
         };
+    }
+
+    /** Returns whether the latest connection attempt failed. A paused or overloaded process still accepts connections. */
+    boolean isRefusing() {
+        return channel.getState(true) == ConnectivityState.TRANSIENT_FAILURE;
     }
 
     /** Ends gRPC's reconnection backoff, which otherwise grows to two minutes. */

@@ -2,6 +2,7 @@ package io.mergepool.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergepool.protocol.ShardId;
 import com.google.common.base.Splitter;
 import io.mergepool.protocol.CatalogTable;
 import io.mergepool.protocol.GroupCatalog;
@@ -68,6 +69,24 @@ class PlacementTest {
             catalog.getTablesList().forEach(table -> assertBalanced(catalog, table.getNodeNamesList()));
             assertBalanced(catalog, listAssignments(catalog));
         }
+    }
+
+    @Test
+    void predictsShardsThatNextStepMoves() {
+        GroupCatalog.Builder catalog = GroupCatalog.newBuilder();
+        List.of("a", "b", "c").forEach(name -> addMember(catalog, name));
+        addTable(catalog, 12);
+        Placement.rebalanceOneStep(catalog);
+        List<String> before = listAssignments(catalog);
+        catalog.removeMembers(0);
+
+        List<ShardId> predicted = Placement.listGainedShards(catalog.build(), "b");
+
+        Placement.rebalanceOneStep(catalog);
+        assertThat(predicted)
+                .hasSize(2)
+                .allMatch(shard -> before.get(shard.getShardIndex()).equals("a")
+                        && listAssignments(catalog).get(shard.getShardIndex()).equals("b"));
     }
 
     @Test

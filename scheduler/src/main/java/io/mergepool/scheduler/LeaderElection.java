@@ -21,8 +21,8 @@ final class LeaderElection {
     private static final Duration CONTENTION_DELAY = Duration.ofSeconds(1);
 
     /** Shorter than a node's lease: two active schedulers cost fairness for a moment, but never data. */
-    private static final LeaseConfiguration LEASE_CONFIGURATION =
-            new LeaseConfiguration(Duration.ofMillis(400), Duration.ofMillis(1500), Duration.ofMillis(100));
+    private static final LeaseConfiguration LEASE_CONFIGURATION = new LeaseConfiguration(
+            Duration.ofMillis(400), Duration.ofMillis(1500), Duration.ofMillis(1500), Duration.ofMillis(100));
 
     /** While renewals are late and no successor is known, the term continues for this long. */
     private static final Duration STORE_OUTAGE_TOLERANCE = Duration.ofSeconds(3);

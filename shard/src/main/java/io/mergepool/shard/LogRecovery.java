@@ -25,9 +25,26 @@ final class LogRecovery {
 
     private final HostContext context;
     private final Map<String, CompletableFuture<List<WalSection>>> logsByNodeId = new HashMap<>();
+    private final Map<String, Reader> prefetchesByNodeId = new HashMap<>();
 
     LogRecovery(HostContext context) {
         this.context = context;
+    }
+
+    /** Reads a log up to its first empty slot without fencing it, for a recovery that follows soon. */
+    void prefetchLog(LeaseRecord lease) {
+        String nodeId = lease.getHolderId();
+        if (!logsByNodeId.containsKey(nodeId) && !prefetchesByNodeId.containsKey(nodeId)) {
+            Reader reader = startReader(lease);
+            prefetchesByNodeId.put(nodeId, reader);
+            context.scheduleTask(CACHE_DURATION, () -> prefetchesByNodeId.remove(nodeId, reader));
+        }
+    }
+
+    private Reader startReader(LeaseRecord lease) {
+        Reader reader = new Reader(lease);
+        reader.readNextSlot();
+        return reader;
     }
 
     /** Returns the sections from log_start_slot to the first fence, in order, creating that fence if there is none. */
@@ -35,29 +52,36 @@ final class LogRecovery {
         String nodeId = revokedLease.getHolderId();
         CompletableFuture<List<WalSection>> log = logsByNodeId.get(nodeId);
         if (log == null) {
-            Reader reader = new Reader(revokedLease);
+            Reader reader = prefetchesByNodeId.remove(nodeId);
+            // The owner deletes slots only below a stored log_start_slot, so with an equal one the prefetch saw no hole.
+            if (reader == null || reader.startSlot != revokedLease.getNode().getLogStartSlot()) {
+                reader = startReader(revokedLease);
+            }
             log = reader.result;
             logsByNodeId.put(nodeId, log);
             context.handleResult(
                     log,
                     _ -> context.scheduleTask(CACHE_DURATION, () -> logsByNodeId.remove(nodeId)),
                     error -> logsByNodeId.remove(nodeId));
-            reader.readNextSlot();
+            reader.revocation.complete(null);
         }
         return log;
     }
 
     private final class Reader {
         final CompletableFuture<List<WalSection>> result = new CompletableFuture<>();
+        /** The fence waits for this. */
+        final CompletableFuture<Void> revocation = new CompletableFuture<>();
+
+        final long startSlot;
         private final List<WalSection> sections = new ArrayList<>();
         private final Deque<CompletableFuture<Optional<StoredObject>>> reads = new ArrayDeque<>();
         private final String prefix;
-        private final long startSlot;
         private long slot;
 
-        Reader(LeaseRecord revokedLease) {
-            prefix = BucketLayout.getLogPrefix(revokedLease.getHolderId());
-            startSlot = revokedLease.getNode().getLogStartSlot();
+        Reader(LeaseRecord lease) {
+            prefix = BucketLayout.getLogPrefix(lease.getHolderId());
+            startSlot = lease.getNode().getLogStartSlot();
             slot = startSlot;
         }
 
@@ -77,7 +101,7 @@ final class LogRecovery {
 
         /** Returns the fence, or the owner's object if that arrived first. */
         private CompletableFuture<Optional<StoredObject>> createFence(String key) {
-            return context.store.writeConditionally(key, FENCE, null).thenApply(WriteResult::current);
+            return revocation.thenCompose(_ -> context.store.writeConditionally(key, FENCE, null)).thenApply(WriteResult::current);
         }
 
         private void handleSlot(WalObject object) {

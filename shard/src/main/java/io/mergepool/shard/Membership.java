@@ -29,6 +29,8 @@ final class Membership {
     private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
     /** In a larger group, leases that were last seen changing are read in rotation. */
     private static final int MAX_ROUTINE_READS_PER_POLL = 16;
+    /** Jitter alone can hide one renewal from a poll. */
+    private static final double OVERDUE_RENEWAL_COUNT = 1.5;
 
     private final HostContext context;
     private final String leasePrefix;
@@ -79,7 +81,13 @@ final class Membership {
 
     /** Returns the lease of {@code nodeId} if it is revoked, after revoking it if it has expired. */
     CompletableFuture<Optional<LeaseRecord>> findRevokedLease(String nodeId) {
-        return readLease(nodeId).thenApply(_ -> Optional.ofNullable(revokedLeases.get(nodeId)));
+        return readLease(nodeId, false).thenApply(_ -> Optional.ofNullable(revokedLeases.get(nodeId)));
+    }
+
+    /** Returns the lease as read now, if it is not revoked, after revoking it if that is due. */
+    CompletableFuture<Optional<LeaseRecord>> checkLease(String nodeId, boolean isHolderStopped) {
+        return readLease(nodeId, isHolderStopped)
+                .thenApply(_ -> Optional.ofNullable(unrevokedLeases.get(nodeId)).map(Observation::lease));
     }
 
     private CompletableFuture<Void> readLeases(int maxRoutineReadCount) {
@@ -94,11 +102,11 @@ final class Membership {
                 }
             }
             return HostContext.combineFutures(
-                    nodeIds.stream().map(this::readLease).toList());
+                    nodeIds.stream().map(nodeId -> readLease(nodeId, false)).toList());
         });
     }
 
-    private CompletableFuture<Void> readLease(String nodeId) {
+    private CompletableFuture<Void> readLease(String nodeId, boolean isHolderStopped) {
         if (revokedLeases.containsKey(nodeId)) {
             return CompletableFuture.completedFuture(null);
         }
@@ -110,7 +118,8 @@ final class Membership {
             Observation observation = result.orElseThrow(() ->
                     new MergepoolException(ErrorCode.CORRUPT_DATA, "Lease " + leasePrefix + nodeId + " is missing"));
             recordObservation(nodeId, observation);
-            return observation.isExpired() && !revokedLeases.containsKey(nodeId) && !nodeId.equals(context.nodeId)
+            boolean isDue = isHolderStopped ? observation.isExpired() : observation.isAbandoned();
+            return isDue && !revokedLeases.containsKey(nodeId) && !nodeId.equals(context.nodeId)
                     ? revokeLease(nodeId, observation)
                     : CompletableFuture.completedFuture(null);
         });
@@ -126,7 +135,7 @@ final class Membership {
                 .thenAccept(result -> {
                     if (result.isApplied()) {
                         LOGGER.warn("Revoked the expired lease of node {}", nodeId);
-                        recordObservation(nodeId, new Observation(revoked, "", 0, true));
+                        recordObservation(nodeId, new Observation(revoked, "", 0, true, true));
                     }
                 });
     }
@@ -148,18 +157,19 @@ final class Membership {
         }
         if (isRevoked || previous == null || !toMember(previous).equals(toMember(observation))) {
             liveNodes = unrevokedLeases.values().stream()
-                    .map(Membership::toMember)
+                    .map(this::toMember)
                     .sorted(Comparator.comparing(NodeMember::nodeId))
                     .toList();
         }
     }
 
-    private static NodeMember toMember(Observation observation) {
+    private NodeMember toMember(Observation observation) {
         LeaseRecord lease = observation.lease();
         return new NodeMember(
                 lease.getHolderId(),
                 lease.getNode().getNodeName(),
                 lease.getAddress(),
-                lease.getNode().getIsDraining());
+                lease.getNode().getIsDraining(),
+ observation.unchangedNanos() > OVERDUE_RENEWAL_COUNT * context.configuration.lease().renewalInterval().toNanos());
     }
 }

@@ -6,4 +6,4 @@ package io.mergepool.shard;
  *
  * @param nodeId what a manifest's owner_id refers to
  */
-public record NodeMember(String nodeId, String nodeName, String address, boolean isDraining) {}
+public record NodeMember(String nodeId, String nodeName, String address, boolean isDraining, boolean isOverdue) {}

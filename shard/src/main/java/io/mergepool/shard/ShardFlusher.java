@@ -63,6 +63,10 @@ final class ShardFlusher {
         return shard.computeBacklogFraction(waitingRowCount, waitingBytes);
     }
 
+    long getWaitingBytes() {
+        return waitingBytes;
+    }
+
     boolean isFlushing() {
         return !flushingCommits.isEmpty();
     }

@@ -45,6 +45,20 @@ public interface ShardHost {
     /** Reads every lease now and returns the new {@link #getLiveNodes}. */
     CompletableFuture<List<NodeMember>> refreshLiveNodes();
 
+    /**
+     * Reads another node's lease now, and revokes it if that is due.
+     *
+     * @param isStopped whether the node's process appears to have ended. The lease is then revoked as soon as it has
+     *     expired, before the silence timeout. A wrong value costs availability, never safety
+     */
+    CompletableFuture<Void> checkLease(String nodeId, boolean isStopped);
+
+    /** Starts reading the WAL of another node, which shortens a takeover in the next seconds. Writes nothing. */
+    CompletableFuture<Void> prefetchLog(String nodeId);
+
+    /** Reads the files of another node's shard, which shortens an acquisition in the next seconds. Writes nothing. */
+    CompletableFuture<Void> prefetchShard(ShardId shard);
+
     /** Marks this node as draining in its lease. It is advice to placement and moves no shard. */
     CompletableFuture<Void> markDraining();
 

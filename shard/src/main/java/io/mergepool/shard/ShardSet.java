@@ -43,6 +43,8 @@ final class ShardSet {
 
     private final HostContext context;
     private final ShardClaims claims;
+    private final LogRecovery recovery;
+    private final TableOpener tableOpener;
     /** For other threads; {@code orderedShards} has the same shards in a deterministic order. */
     private final Map<ShardId, OwnedShard> shardsById = new ConcurrentHashMap<>();
 
@@ -63,7 +65,8 @@ final class ShardSet {
         log = new WriteAheadLog(context, lease);
         backlog = new Backlog(context.loop, context.environment.random(), context.configuration.backlogBound());
         jobDirectory = new JobDirectory(context, lease, shardsById::get);
-        LogRecovery recovery = new LogRecovery(context);
+        recovery = new LogRecovery(context);
+tableOpener = new TableOpener(context);
         claims = new ShardClaims(context, membership, recovery);
         groupCollector = new GroupCollector(context, membership, recovery);
         lastDeletionNanos = context.loop.getNanoTime();
@@ -106,6 +109,14 @@ final class ShardSet {
         return result;
     }
 
+    CompletableFuture<Void> prefetchShard(ShardId id) {
+        return shardsById.containsKey(id) || transitions.containsKey(id) ? CompletableFuture.completedFuture(null) : tableOpener.prefetchTable(id);
+    }
+
+    CompletableFuture<Void> prefetchLog(String nodeId) {
+        return membership.checkLease(nodeId, false).thenAccept(current -> current.ifPresent(recovery::prefetchLog));
+    }
+
     CompletableFuture<Void> acquireShard(ShardId id) {
         return runTransition(id, () -> {
             OwnedShard shard = shardsById.get(id);
@@ -127,10 +138,7 @@ final class ShardSet {
     private CompletableFuture<Void> openShard(StoredManifest claimed) {
         Manifest manifest = claimed.manifest();
         CompletableFuture<Void> result = new CompletableFuture<>();
-        CompletableFuture<ShardTable> opening = context.computeInBackground(() -> ShardTable.open(
-                TableSchema.fromMessage(manifest.getSchema()),
-                manifest.getFilesList(),
-                context.environment.fileCache()));
+        CompletableFuture<ShardTable> opening = tableOpener.openTable(manifest);
         var _ = opening.whenComplete((table, error) -> context.loop.execute(() -> {
             if (context.termination.isDone()) {
                 Optional.ofNullable(table).ifPresent(ShardTable::close);
@@ -213,15 +221,23 @@ final class ShardSet {
         }
     }
 
+    private void flushOldShards() {
+        List<FlushSchedule.Candidate<ShardFlusher>> candidates = new ArrayList<>();
+        for (OwnedShard shard : orderedShards) {
+            ShardFlusher flusher = shard.getFlusher();
+            if (!flusher.isFlushing()) {
+                flusher.findOldestPosition()
+                        .ifPresent(position -> candidates.add(new FlushSchedule.Candidate<>(
+                                flusher, log.computeRetentionFraction(position), flusher.getWaitingBytes())));
+            }
+        }
+        FlushSchedule.selectDueShards(candidates).forEach(ShardFlusher::startFlush);
+    }
+
     void handleTick() {
+        flushOldShards();
         long oldestUnflushedSlot = Long.MAX_VALUE;
         for (OwnedShard shard : List.copyOf(orderedShards)) {
-            if (shard.getFlusher()
-                    .findOldestPosition()
-                    .filter(log::exceedsRetention)
-                    .isPresent()) {
-                shard.getFlusher().startFlush();
-            }
             oldestUnflushedSlot = Math.min(oldestUnflushedSlot, shard.getOldestUnflushedSlot());
             shard.getJobs().handleTick();
         }
@@ -256,6 +272,7 @@ final class ShardSet {
 
     void abandonShards(MergepoolException error) {
         orderedShards.forEach(shard -> shard.abandonShard(error));
+tableOpener.discardPrefetches();
         jobDirectory.getSyntheticJobs().removeAllJobs();
     }
 

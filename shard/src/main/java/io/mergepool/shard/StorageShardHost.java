@@ -168,6 +168,21 @@ public final class StorageShardHost implements ShardHost {
     }
 
     @Override
+    public CompletableFuture<Void> checkLease(String nodeId, boolean isStopped) {
+        return callAsync(() -> shards.membership.checkLease(nodeId, isStopped).thenAccept(_ -> {}));
+    }
+
+    @Override
+    public CompletableFuture<Void> prefetchLog(String nodeId) {
+        return callAsync(() -> shards.prefetchLog(nodeId));
+    }
+
+    @Override
+    public CompletableFuture<Void> prefetchShard(ShardId shard) {
+        return callAsync(() -> shards.prefetchShard(shard));
+    }
+
+    @Override
     public CompletableFuture<Void> markDraining() {
         return callAsync(shards.lease::markDraining);
     }

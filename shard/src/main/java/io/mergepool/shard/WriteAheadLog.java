@@ -2,6 +2,7 @@ package io.mergepool.shard;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.primitives.Doubles;
 import io.mergepool.common.AlignedInterval;
 import io.mergepool.protocol.WalObject;
 import io.mergepool.protocol.WalSection;
@@ -75,11 +76,12 @@ final class WriteAheadLog {
         scheduleSlot();
     }
 
-    /** Returns whether a section at {@code position} is old enough that its shard must be flushed. */
-    boolean exceedsRetention(Position position) {
-        return nextSlot - position.slot() > configuration.maxRetainedSlotCount()
-                || nextByteOffset - position.byteOffset() > configuration.maxRetainedBytes()
-                || context.hasElapsed(position.startNanos(), configuration.maxRetainedAge());
+    /** Returns the age of a section as a fraction of the nearest retention limit. Above 1, its shard must be flushed. */
+    double computeRetentionFraction(Position position) {
+        return Doubles.max(
+                (double) (nextSlot - position.slot()) / configuration.maxRetainedSlotCount(),
+                (double) (nextByteOffset - position.byteOffset()) / configuration.maxRetainedBytes(),
+                (double) (context.loop.getNanoTime() - position.startNanos()) / configuration.maxRetainedAge().toNanos());
     }
 
     /** Thread-safe. The result is zero if a slot may start now. */

@@ -30,6 +30,10 @@ final class BucketFileCache implements FileCache {
         return openNames.contains(name);
     }
 
+    boolean hasOpenFile(String prefix) {
+        return openNames.stream().anyMatch(name -> name.startsWith(prefix));
+    }
+
     @Override
     public byte[] readFile(FileMetadata file) {
         if (isFailing) {

@@ -30,10 +30,13 @@ final class FaultInjector {
         MOVE_SHARD,
         CONTEND_FOR_SHARD,
         CANCEL_JOB,
-        REQUEST_COMPACTION
+        REQUEST_COMPACTION,
+        SUSPECT_NODES
     }
 
     private static final long MAX_FAULT_MILLIS = 20_000;
+    private static final Duration SUSPICION_INTERVAL = Duration.ofMillis(200);
+    private static final int MAX_SUSPICION_COUNT = 150;
 
     private final SimulatedCluster cluster;
     private final Simulator simulator;
@@ -122,6 +125,7 @@ final class FaultInjector {
             case MOVE_SHARD -> placement.assignShard(shard, node.process.getName());
             case CONTEND_FOR_SHARD ->
                 cluster.getNodes().forEach(each -> callNode(each, () -> each.host.acquireShard(shard)));
+            case SUSPECT_NODES -> suspectNodes(node, shard, simulator.random.nextInt(MAX_SUSPICION_COUNT));
             case CANCEL_JOB ->
                 node.getStatus().getJobsList().stream()
                         .findFirst()
@@ -158,6 +162,15 @@ final class FaultInjector {
         if (node.isRunning()) {
             var _ = call.get();
         }
+    }
+
+    private void suspectNodes(SimulatedNode node, ShardId shard, int remainingCount) {
+        node.process.schedule(SUSPICION_INTERVAL, () -> {
+            if (node.isRunning() && !isStopped && remainingCount > 0) {
+                node.suspectOtherNodes(shard);
+                suspectNodes(node, shard, remainingCount - 1);
+            }
+        });
     }
 
     private void pauseProcess(SimulatedProcess process) {

@@ -1,5 +1,9 @@
 package io.mergepool.simulation;
 
+import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.NodeMember;
+import java.util.HashSet;
+import java.util.Set;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.engine.ShardSnapshot;
@@ -26,6 +30,7 @@ final class SimulatedNode {
     private final SimulatedCluster cluster;
     private final Simulator simulator;
     private final BucketFileCache fileCache;
+    private final Set<ShardId> prefetchedShards = new HashSet<>();
     private boolean hasChangedTable;
     private boolean wasLeaseValid;
     private boolean isStarted;
@@ -37,7 +42,7 @@ final class SimulatedNode {
         fileCache = new BucketFileCache(
                 cluster.bucket,
                 name -> simulator.checkInvariant(
-                        !isProtected(),
+                        !isProtected() || isPrefetched(name),
                         Invariant.NO_PINNED_FILE_DELETED,
                         () -> process.getName() + " read the deleted " + name));
         PoolJobQueue jobQueue = new PoolJobQueue(
@@ -91,6 +96,7 @@ final class SimulatedNode {
 
     /** Returns whether a worker task has changed a table, or the lease has become valid, since the last call. */
     boolean takeChange() {
+        forgetServedPrefetches();
         boolean isLeaseValid = host.isLeaseValid();
         boolean result = hasChangedTable || (isLeaseValid && !wasLeaseValid);
         hasChangedTable = false;
@@ -104,7 +110,33 @@ final class SimulatedNode {
     }
 
     boolean isReading(String fileName) {
-        return isProtected() && fileCache.isOpen(fileName);
+        return isProtected() && fileCache.isOpen(fileName) && !isPrefetched(fileName);
+    }
+
+    /** Acts as if every other node had stopped and this one were to gain {@code shard}, which must be harmless. */
+    void suspectOtherNodes(ShardId shard) {
+        if (!fileCache.hasOpenFile(BucketLayout.getFilePrefix(shard)) && !host.getOwnedShards().contains(shard)) {
+            prefetchedShards.add(shard);
+            var _ = host.prefetchShard(shard);
+        }
+        for (NodeMember member : host.getLiveNodes()) {
+            if (!member.nodeId().equals(host.getNodeId())) {
+                var _ = host.checkLease(member.nodeId(), true);
+                var _ = host.prefetchLog(member.nodeId());
+            }
+        }
+    }
+
+    /** A prefetch pins nothing until the node serves the shard. */
+    private boolean isPrefetched(String fileName) {
+        forgetServedPrefetches();
+        return prefetchedShards.stream().anyMatch(shard -> fileName.startsWith(BucketLayout.getFilePrefix(shard)));
+    }
+
+    private void forgetServedPrefetches() {
+        if (!prefetchedShards.isEmpty()) {
+            prefetchedShards.removeAll(host.getOwnedShards());
+        }
     }
 
     void checkBitmaps(ShardId shard) {

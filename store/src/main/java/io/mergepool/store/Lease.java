@@ -58,7 +58,8 @@ public final class Lease {
         this.key = key;
         this.configuration = configuration;
         this.observer = new LeaseObserver(store, loop, key, configuration);
-        this.record = holder.toBuilder();
+        this.record =
+                holder.toBuilder().setTimeoutMillis(configuration.timeout().toMillis());
         this.lossHandler = lossHandler;
     }
 
@@ -147,7 +148,7 @@ public final class Lease {
         } else if (observation.get().lease().getHolderId().equals(record.getHolderId())) {
             // The first write landed and was revoked before its outcome was known. Revocation is final.
             loseLease();
-        } else if (observation.get().isExpired() || observation.get().lease().getIsRevoked()) {
+        } else if (observation.get().isAbandoned() || observation.get().lease().getIsRevoked()) {
             record.setVersion(observation.get().lease().getVersion());
             writeRecord(observation.get().etag());
         } else {

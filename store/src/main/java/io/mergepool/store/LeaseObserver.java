@@ -3,14 +3,22 @@ package io.mergepool.store;
 import io.mergepool.common.EventLoop;
 import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.store.ObjectStore.StoredObject;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Measures, on the local clock alone, how long another process's lease has been unchanged. Event loop only. */
 public final class LeaseObserver {
-    /** One read of the lease. {@code unchangedNanos} is a lower bound on the time since the store applied it. */
-    public record Observation(LeaseRecord lease, String etag, long unchangedNanos, boolean isExpired) {}
+    /**
+     * One read of the lease.
+     *
+     * @param unchangedNanos a lower bound on the time since the store applied it
+     * @param isExpired whether the holder has stopped trusting it, which makes revocation safe
+     * @param isAbandoned whether it is expired and the silence timeout has passed too
+     */
+    public record Observation(
+            LeaseRecord lease, String etag, long unchangedNanos, boolean isExpired, boolean isAbandoned) {}
 
     private final RetryingStore store;
     private final EventLoop loop;
@@ -41,12 +49,18 @@ public final class LeaseObserver {
             unchangedNanos = latest.unchangedNanos() + Math.min(nowNanos - latestNanos, maxGapNanos);
         }
         latestNanos = nowNanos;
+        LeaseRecord lease = StoredMessages.decodeMessage(key, object.body(), LeaseRecord.parser());
+        Duration elapsed = Duration.ofNanos(unchangedNanos).minus(configuration.margin());
+        Duration timeout = lease.getTimeoutMillis() > 0
+                ? Duration.ofMillis(lease.getTimeoutMillis())
+                : configuration.silenceTimeout();
+        boolean isExpired = elapsed.compareTo(timeout) >= 0;
         latest = new Observation(
-                StoredMessages.decodeMessage(key, object.body(), LeaseRecord.parser()),
+                lease,
                 object.etag(),
                 unchangedNanos,
-                unchangedNanos
-                        >= configuration.timeout().plus(configuration.margin()).toNanos());
+                isExpired,
+                isExpired && elapsed.compareTo(configuration.silenceTimeout()) >= 0);
         return latest;
     }
 }

@@ -10,9 +10,12 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LeaseTest {
     private static final String KEY = "lease";
@@ -46,10 +49,29 @@ class LeaseTest {
         assertThat(holder.isValid()).isTrue();
 
         holder.abandon();
-        loop.advanceTime(LeaseConfiguration.DEFAULT.timeout());
+        loop.advanceTime(LeaseConfiguration.DEFAULT.silenceTimeout());
         assertThat(contender).isNotDone();
         loop.advanceTime(Duration.ofSeconds(2));
         assertThat(contender).isCompleted();
+    }
+
+    /** A lease without timeout_millis is from a version whose holders trust a renewal for 5 s. */
+    @ParameterizedTest
+    @CsvSource({"3000, 3500, 5500", "0, 5500, 5500", "8000, 8500, 8500"})
+    void expiresLeaseAfterItsHoldersTimeout(long timeoutMillis, long expiryMillis, long abandonmentMillis) {
+        LeaseRecord record =
+                LeaseRecord.newBuilder().setTimeoutMillis(timeoutMillis).build();
+        bucket.put(KEY, ByteBuffer.wrap(StoredMessages.encodeMessage(record))).join();
+        LeaseObserver observer = new LeaseObserver(
+                new RetryingStore(bucket, loop, new SplittableRandom(1)), loop, KEY, LeaseConfiguration.DEFAULT);
+
+        for (long millis = 0; millis < 10_000; millis += 100) {
+            CompletableFuture<Optional<LeaseObserver.Observation>> read = observer.readLease();
+            loop.advanceTime(Duration.ofMillis(100));
+            LeaseObserver.Observation observation = read.join().orElseThrow();
+            assertThat(observation.isExpired()).isEqualTo(millis >= expiryMillis);
+            assertThat(observation.isAbandoned()).isEqualTo(millis >= abandonmentMillis);
+        }
     }
 
     @Test

@@ -1,0 +1,105 @@
+package io.mergepool.simulation;
+
+import static io.mergepool.simulation.ScriptedCluster.SHARD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergepool.simulation.SimulatedBucket.Fault;
+import io.mergepool.simulation.SimulatedBucket.Operation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Early revocation and prefetching, in virtual time. */
+class FailoverTest {
+    private final ScriptedCluster script = new ScriptedCluster();
+    private final Simulator simulator = script.simulator;
+    private final SimulatedNode successor = script.startNode("successor");
+    private final String ownerId = script.owner.host.getNodeId();
+
+    private void prefetchShard() {
+        successor.suspectOtherNodes(SHARD);
+        simulator.waitForResult(successor.host.prefetchShard(SHARD));
+    }
+
+    private void waitForRevocation(boolean isStopped) {
+        while (!script.cluster.bucketChecker.isRevoked(ownerId)) {
+            simulator.waitForResult(successor.host.checkLease(ownerId, isStopped));
+            simulator.advanceTime(Duration.ofMillis(50));
+        }
+    }
+
+    private void assertSuccessorServesAllRows() {
+        simulator.waitForResult(successor.host.acquireShard(SHARD));
+        assertThat(TestTable.readRows(simulator, successor.host.acquireSnapshot(SHARD)))
+                .isEqualTo(script.expectedRows);
+        successor.checkBitmaps(SHARD);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 2400, 4200", "false, 4400, 6200"})
+    void revokesLeaseEarlierOnlyIfHolderHasStopped(boolean isStopped, long minMillis, long maxMillis) {
+        script.owner.process.pause(false);
+        long startNanos = simulator.loop.getNanoTime();
+
+        waitForRevocation(isStopped);
+
+        assertThat(Duration.ofNanos(simulator.loop.getNanoTime() - startNanos).toMillis())
+                .isBetween(minMillis, maxMillis);
+        assertThat(script.owner.host.isLeaseValid()).isFalse();
+    }
+
+    @Test
+    void keepsLeaseAndLogOfLiveNodeThatIsSuspected() {
+        for (int round = 0; round < 50; round++) {
+            prefetchShard();
+            script.upsertRows(round, 1, round);
+            simulator.advanceTime(Duration.ofMillis(400));
+        }
+
+        assertThat(script.owner.host.getTermination()).isNotDone();
+        script.owner.process.kill();
+        waitForRevocation(true);
+        assertSuccessorServesAllRows();
+    }
+
+    @Test
+    void takesOverRowsLoggedAfterPrefetchWithoutReadingPrefetchedObjectsAgain() {
+        script.upsertRows(1, 1, 2, 3);
+        script.beginDeltaMerge().installResult();
+        simulator.advanceTime(Duration.ofSeconds(3));
+        script.upsertRows(2, 1);
+        List<String> readSlotKeys = new ArrayList<>();
+        script.cluster.bucket.setFaultScript(request -> {
+            if (request.operation() == Operation.GET && request.key().contains("/wal/")) {
+                readSlotKeys.add(request.key());
+            }
+            return Fault.NONE;
+        });
+        prefetchShard();
+        script.waitUntil(() -> !readSlotKeys.isEmpty());
+        script.deleteRows(2);
+        script.owner.process.kill();
+        waitForRevocation(true);
+
+        assertSuccessorServesAllRows();
+        assertThat(readSlotKeys).containsOnlyOnce(readSlotKeys.getFirst());
+    }
+
+    @Test
+    void opensShardAgainIfMergeWasInstalledAfterPrefetch() {
+        script.upsertRows(1, 1, 2, 3);
+        ScriptedCluster.Attempt attempt = script.beginDeltaMerge();
+        prefetchShard();
+        script.deleteRows(2);
+        attempt.installResult();
+        simulator.waitForResult(script.owner.host.releaseShard(SHARD));
+
+        assertSuccessorServesAllRows();
+        script.owner = successor;
+        script.beginDeltaMerge().installResult();
+        assertSuccessorServesAllRows();
+    }
+}
