@@ -1,6 +1,5 @@
 package io.mergepool.node;
 
-import org.jspecify.annotations.Nullable;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.GroupCatalog;
@@ -17,6 +16,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -131,7 +131,8 @@ final class Membership implements AutoCloseable {
             }
             try {
                 var _ = wakeUps.tryAcquire(
-                        isSettled && !hasSuspect ? SETTLED_INTERVAL_MILLIS : UNSETTLED_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                        isSettled && !hasSuspect ? SETTLED_INTERVAL_MILLIS : UNSETTLED_INTERVAL_MILLIS,
+                        TimeUnit.MILLISECONDS);
                 wakeUps.drainPermits();
             } catch (InterruptedException _) {
                 return;

@@ -1,10 +1,10 @@
 package io.mergepool.node;
 
-import io.mergepool.protocol.ShardId;
-import java.util.ArrayList;
 import io.mergepool.protocol.CatalogTable;
 import io.mergepool.protocol.GroupCatalog;
 import io.mergepool.protocol.GroupMember;
+import io.mergepool.protocol.ShardId;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;

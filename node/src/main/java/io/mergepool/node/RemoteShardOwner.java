@@ -1,8 +1,8 @@
 package io.mergepool.node;
 
-import io.grpc.ConnectivityState;
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
+import io.grpc.ConnectivityState;
 import io.grpc.Context;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;

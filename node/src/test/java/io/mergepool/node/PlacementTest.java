@@ -2,11 +2,11 @@ package io.mergepool.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergepool.protocol.ShardId;
 import com.google.common.base.Splitter;
 import io.mergepool.protocol.CatalogTable;
 import io.mergepool.protocol.GroupCatalog;
 import io.mergepool.protocol.GroupMember;
+import io.mergepool.protocol.ShardId;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;

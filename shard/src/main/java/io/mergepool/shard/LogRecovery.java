@@ -53,7 +53,8 @@ final class LogRecovery {
         CompletableFuture<List<WalSection>> log = logsByNodeId.get(nodeId);
         if (log == null) {
             Reader reader = prefetchesByNodeId.remove(nodeId);
-            // The owner deletes slots only below a stored log_start_slot, so with an equal one the prefetch saw no hole.
+            // The owner deletes slots only below a stored log_start_slot, so with an equal one the prefetch saw no
+            // hole.
             if (reader == null || reader.startSlot != revokedLease.getNode().getLogStartSlot()) {
                 reader = startReader(revokedLease);
             }
@@ -101,7 +102,9 @@ final class LogRecovery {
 
         /** Returns the fence, or the owner's object if that arrived first. */
         private CompletableFuture<Optional<StoredObject>> createFence(String key) {
-            return revocation.thenCompose(_ -> context.store.writeConditionally(key, FENCE, null)).thenApply(WriteResult::current);
+            return revocation
+                    .thenCompose(_ -> context.store.writeConditionally(key, FENCE, null))
+                    .thenApply(WriteResult::current);
         }
 
         private void handleSlot(WalObject object) {

@@ -170,6 +170,11 @@ final class Membership {
                 lease.getNode().getNodeName(),
                 lease.getAddress(),
                 lease.getNode().getIsDraining(),
- observation.unchangedNanos() > OVERDUE_RENEWAL_COUNT * context.configuration.lease().renewalInterval().toNanos());
+                observation.unchangedNanos()
+                        > OVERDUE_RENEWAL_COUNT
+                                * context.configuration
+                                        .lease()
+                                        .renewalInterval()
+                                        .toNanos());
     }
 }

@@ -3,7 +3,6 @@ package io.mergepool.shard;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.engine.ShardTable;
-import io.mergepool.format.TableSchema;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.ShardId;
@@ -66,7 +65,7 @@ final class ShardSet {
         backlog = new Backlog(context.loop, context.environment.random(), context.configuration.backlogBound());
         jobDirectory = new JobDirectory(context, lease, shardsById::get);
         recovery = new LogRecovery(context);
-tableOpener = new TableOpener(context);
+        tableOpener = new TableOpener(context);
         claims = new ShardClaims(context, membership, recovery);
         groupCollector = new GroupCollector(context, membership, recovery);
         lastDeletionNanos = context.loop.getNanoTime();
@@ -110,7 +109,9 @@ tableOpener = new TableOpener(context);
     }
 
     CompletableFuture<Void> prefetchShard(ShardId id) {
-        return shardsById.containsKey(id) || transitions.containsKey(id) ? CompletableFuture.completedFuture(null) : tableOpener.prefetchTable(id);
+        return shardsById.containsKey(id) || transitions.containsKey(id)
+                ? CompletableFuture.completedFuture(null)
+                : tableOpener.prefetchTable(id);
     }
 
     CompletableFuture<Void> prefetchLog(String nodeId) {
@@ -272,7 +273,7 @@ tableOpener = new TableOpener(context);
 
     void abandonShards(MergepoolException error) {
         orderedShards.forEach(shard -> shard.abandonShard(error));
-tableOpener.discardPrefetches();
+        tableOpener.discardPrefetches();
         jobDirectory.getSyntheticJobs().removeAllJobs();
     }
 

@@ -96,7 +96,9 @@ final class TableOpener {
 
     private ShardTable readTable(Manifest manifest) {
         return ShardTable.open(
-                TableSchema.fromMessage(manifest.getSchema()), manifest.getFilesList(), context.environment.fileCache());
+                TableSchema.fromMessage(manifest.getSchema()),
+                manifest.getFilesList(),
+                context.environment.fileCache());
     }
 
     void discardPrefetches() {
@@ -105,6 +107,7 @@ final class TableOpener {
     }
 
     private static void discardPrefetch(CompletableFuture<Optional<Prefetch>> prefetch) {
-        var _ = prefetch.thenAccept(result -> result.ifPresent(opened -> opened.table().close()));
+        var _ = prefetch.thenAccept(
+                result -> result.ifPresent(opened -> opened.table().close()));
     }
 }

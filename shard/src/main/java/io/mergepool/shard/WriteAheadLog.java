@@ -81,7 +81,8 @@ final class WriteAheadLog {
         return Doubles.max(
                 (double) (nextSlot - position.slot()) / configuration.maxRetainedSlotCount(),
                 (double) (nextByteOffset - position.byteOffset()) / configuration.maxRetainedBytes(),
-                (double) (context.loop.getNanoTime() - position.startNanos()) / configuration.maxRetainedAge().toNanos());
+                (double) (context.loop.getNanoTime() - position.startNanos())
+                        / configuration.maxRetainedAge().toNanos());
     }
 
     /** Thread-safe. The result is zero if a slot may start now. */

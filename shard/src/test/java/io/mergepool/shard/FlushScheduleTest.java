@@ -49,7 +49,8 @@ class FlushScheduleTest {
                 .allMatch(flush -> flush.ageTicks() >= TICKS_PER_PERIOD - 1);
         for (Flush first : flushes) {
             long windowBytes = flushes.stream()
-                    .filter(flush -> flush.tick() >= first.tick() && flush.tick() < first.tick() + TICKS_PER_PERIOD / 10)
+                    .filter(flush ->
+                            flush.tick() >= first.tick() && flush.tick() < first.tick() + TICKS_PER_PERIOD / 10)
                     .mapToLong(Flush::bytes)
                     .sum();
             assertThat(windowBytes).isLessThan(periodBytes / 4);
@@ -58,7 +59,9 @@ class FlushScheduleTest {
 
     @Test
     void leavesSmallShardsUntilLimit() {
-        assertThat(simulateFlushes(100, 100, 100, 0)).isNotEmpty().allMatch(flush -> flush.ageTicks() == TICKS_PER_PERIOD + 1);
+        assertThat(simulateFlushes(100, 100, 100, 0))
+                .isNotEmpty()
+                .allMatch(flush -> flush.ageTicks() == TICKS_PER_PERIOD + 1);
     }
 
     @Test

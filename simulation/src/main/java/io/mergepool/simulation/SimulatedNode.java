@@ -1,9 +1,5 @@
 package io.mergepool.simulation;
 
-import io.mergepool.shard.BucketLayout;
-import io.mergepool.shard.NodeMember;
-import java.util.HashSet;
-import java.util.Set;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.engine.ShardSnapshot;
@@ -12,14 +8,18 @@ import io.mergepool.poolclient.PoolJobQueue;
 import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.scheduler.Scheduler;
+import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.NodeMember;
 import io.mergepool.shard.ShardHostConfiguration;
 import io.mergepool.shard.ShardHostEnvironment;
 import io.mergepool.shard.StorageShardHost;
 import io.mergepool.simulation.InvariantViolation.Invariant;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** One incarnation of a storage node: the production shard host and job queue on a simulated process. */
 final class SimulatedNode {
@@ -115,7 +115,8 @@ final class SimulatedNode {
 
     /** Acts as if every other node had stopped and this one were to gain {@code shard}, which must be harmless. */
     void suspectOtherNodes(ShardId shard) {
-        if (!fileCache.hasOpenFile(BucketLayout.getFilePrefix(shard)) && !host.getOwnedShards().contains(shard)) {
+        if (!fileCache.hasOpenFile(BucketLayout.getFilePrefix(shard))
+                && !host.getOwnedShards().contains(shard)) {
             prefetchedShards.add(shard);
             var _ = host.prefetchShard(shard);
         }
