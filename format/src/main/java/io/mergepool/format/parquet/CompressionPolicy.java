@@ -1,6 +1,7 @@
 package io.mergepool.format.parquet;
 
 import io.mergepool.format.encoding.ByteOutput;
+import io.mergepool.format.encoding.HuffmanEncoder;
 import io.mergepool.format.parquet.PageCompressor.Mode;
 
 /**
@@ -12,7 +13,7 @@ final class CompressionPolicy {
     private static final int TRIAL_INTERVAL_PAGES = 256;
     private static final int MAX_TRIAL_BYTES = 64 << 10;
     /** Byte strings are divided into frames, of which a point lookup decompresses one. */
-    private static final int MAX_FRAME_BYTES = 64 << 10;
+    private static final int MAX_FRAME_BYTES = HuffmanEncoder.MAX_TEXT_BYTES;
 
     /** Match finding must reduce a page to this fraction of its size without it. */
     private static final double MAX_MATCHING_SIZE_RATIO = 0.55;
@@ -25,6 +26,7 @@ final class CompressionPolicy {
 
     private final PageScratch scratch;
     private final boolean isKey;
+    private HuffmanEncoder textEncoder = new HuffmanEncoder();
     private int pageCount;
     private Mode mode = Mode.STORE;
     private boolean hadStrings;
@@ -40,13 +42,12 @@ final class CompressionPolicy {
      * @param stringsLength how many of the last encoded bytes are byte strings
      */
     boolean compressValues(int stringsLength) {
-        byte[] input = scratch.encodedValues.getData();
         int end = scratch.encodedValues.getSize();
         if (end < MIN_PAGE_BYTES) {
             return false;
         }
         int start = stringsLength == 0 ? 0 : end - stringsLength;
-        PageCompressor compressor = scratch.compressor;
+
         ByteOutput output = scratch.compressedValues;
         output.setSize(0);
         if (pageCount++ % TRIAL_INTERVAL_PAGES == 0 || hadStrings != (stringsLength > 0)) {
@@ -59,22 +60,31 @@ final class CompressionPolicy {
         }
         if (start > 0) {
             // The packed lengths get their own frame, or their 256 byte values would lengthen the codes of the text.
-            compressor.compress(input, 0, start, Mode.STORE, output);
+            writeFrame(0, start, Mode.STORE);
         }
         int frameBytes =
                 stringsLength == 0 ? end : Math.ceilDiv(stringsLength, Math.ceilDiv(stringsLength, MAX_FRAME_BYTES));
         for (; start < end; start += frameBytes) {
-            compressor.compress(input, start, Math.min(end, start + frameBytes), mode, output);
+            writeFrame(start, Math.min(end, start + frameBytes), mode);
         }
         return output.getSize() < end;
     }
 
-    private Mode runTrial(int start, int end, boolean canUseHuffman) {
+    /** Appends a range of the scratch's encodedValues to its compressedValues, and returns the frame's length. */
+    private int writeFrame(int start, int end, Mode frameMode) {
         byte[] input = scratch.encodedValues.getData();
-        int matchedBytes = scratch.compressor.compress(input, start, end, Mode.LEVEL_1, scratch.compressedValues);
-        int otherBytes = canUseHuffman
-                ? scratch.compressor.compress(input, start, end, Mode.HUFFMAN, scratch.compressedValues)
-                : end - start;
+        ByteOutput output = scratch.compressedValues;
+        int frameStart = output.getSize();
+        if (frameMode != Mode.HUFFMAN || !textEncoder.encodeFrame(input, start, end, output)) {
+            scratch.compressor.compress(input, start, end, frameMode, output);
+        }
+        return output.getSize() - frameStart;
+    }
+
+    private Mode runTrial(int start, int end, boolean canUseHuffman) {
+        textEncoder = new HuffmanEncoder();
+        int matchedBytes = writeFrame(start, end, Mode.LEVEL_1);
+        int otherBytes = canUseHuffman ? writeFrame(start, end, Mode.HUFFMAN) : end - start;
         if (matchedBytes < otherBytes * (isKey ? MAX_KEY_MATCHING_SIZE_RATIO : MAX_MATCHING_SIZE_RATIO)) {
             return Mode.LEVEL_1;
         }
