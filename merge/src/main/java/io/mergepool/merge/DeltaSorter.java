@@ -42,8 +42,8 @@ final class DeltaSorter {
     private final KeySorter sorter;
     private final ColumnDictionaries dictionaries;
     private final PageScratch scratch;
-    private BaseFileLayout writerLayout;
-    private BaseFileWriter writer;
+    private final List<DeltaReader.Block> blocks = new ArrayList<>();
+    private @Nullable BaseFileWriter writer;
     private final long targetPageBytes;
     private final int targetRowCount;
     private final ColumnBuffer versionCounts = new ColumnBuffer();
@@ -55,27 +55,23 @@ final class DeltaSorter {
             PageScratch scratch,
             long targetFileBytes) {
         this.reader = reader;
-        this.targetRowCount =
-                Math.clamp(reader.getTotalRowCount() / TARGET_RUN_COUNT, MIN_RUN_ROW_COUNT, MAX_RUN_ROW_COUNT);
+        this.targetRowCount = reader.getTotalRowCount() <= MAX_RUN_ROW_COUNT
+                ? MAX_RUN_ROW_COUNT
+                : Math.clamp(reader.getTotalRowCount() / TARGET_RUN_COUNT, MIN_RUN_ROW_COUNT, MAX_RUN_ROW_COUNT);
         this.runLayout = layout.addColumn(new Column("_version_count", ColumnType.BIGINT, false));
         this.window = new Window(layout, dictionaries);
         this.dictionaries = dictionaries;
         this.scratch = scratch;
-        this.writerLayout = runLayout;
+
         this.sorter = new KeySorter(layout);
-        this.writer = new BaseFileWriter(runLayout, scratch, true);
+
         this.targetPageBytes = Math.clamp(targetFileBytes / 2, 1, MAX_PAGE_BYTES);
     }
 
-    /** Returns how many delta rows the last run stands for. */
-    int getInputRowCount() {
-        return window.getRowCount();
-    }
-
-    /** Returns the next run, or null once every block is in one. */
+    /** Returns the unsorted rows of the next run, or null once every block has been in one. */
     @Nullable
-    Run sortNextRun() {
-        List<DeltaReader.Block> blocks = new ArrayList<>();
+    Window loadRun() {
+        blocks.clear();
         int rowCount = 0;
         long sizeBytes = 0;
         while (rowCount < targetRowCount && sizeBytes < TARGET_LOGICAL_BYTES) {
@@ -95,13 +91,19 @@ final class DeltaSorter {
             window.loadKeys((buffer, columnIndex) -> block.readColumnInto(columnIndex, buffer));
         }
         window.loadVersions();
+        return window;
+    }
+
+    /** Sorts and encodes the rows that {@link #loadRun} returned. */
+    Run sortRun() {
+        int rowCount = window.getRowCount();
         int selectedCount = sorter.selectNewestRows(window, false);
         versionCounts.reset(null);
         versionCounts.addRows(rowCount);
         sorter.countVersions(rowCount, versionCounts.getValues());
 
-        Map<Integer, BytesDictionary> codeDictionaries = selectCodedColumns(blocks);
-        prepareWriter(codeDictionaries.keySet());
+        Map<Integer, BytesDictionary> codeDictionaries = selectCodedColumns();
+        BaseFileWriter writer = prepareWriter(codeDictionaries.keySet());
         writer.beginRows(
                 window.getKeyColumns(),
                 sorter.getSelection(),
@@ -114,37 +116,37 @@ final class DeltaSorter {
         }
         writer.writeColumn(versionCountIndex, versionCounts);
         writer.endRows();
-        return new Run(writer.finishFile("(temporary run)"), writerLayout, codeDictionaries);
+        return new Run(writer.finishFile("(temporary run)"), writer.getLayout(), codeDictionaries);
     }
 
     /** Keeping the job's codes spares a run a dictionary of its own, and the merge from translating it back. */
-    private Map<Integer, BytesDictionary> selectCodedColumns(List<DeltaReader.Block> blocks) {
+    private Map<Integer, BytesDictionary> selectCodedColumns() {
         Map<Integer, BytesDictionary> codeDictionaries = new HashMap<>();
         for (int columnIndex = 0; columnIndex < runLayout.sequenceColumnIndex(); columnIndex++) {
             BytesDictionary dictionary = window.selectDictionary(columnIndex);
             if (dictionary != null
                     && dictionaries.canRetainDictionaries()
                     && !runLayout.keyColumnIndexes().contains(columnIndex)
-                    && hasOnlyShortStrings(blocks, columnIndex)) {
+                    && hasOnlyShortStrings(columnIndex)) {
                 codeDictionaries.put(columnIndex, dictionary);
             }
         }
         return codeDictionaries;
     }
 
-    private static boolean hasOnlyShortStrings(List<DeltaReader.Block> blocks, int columnIndex) {
+    private boolean hasOnlyShortStrings(int columnIndex) {
         return blocks.stream()
                 .allMatch(block -> block.batch().getStringLengthBound(columnIndex) <= MAX_CODED_STRING_BYTES);
     }
 
-    private void prepareWriter(Set<Integer> codedColumnIndexes) {
+    private BaseFileWriter prepareWriter(Set<Integer> codedColumnIndexes) {
         BaseFileLayout layout = runLayout;
         for (int columnIndex : codedColumnIndexes) {
             layout = layout.replaceType(columnIndex, ColumnType.BIGINT);
         }
-        if (!layout.equals(writerLayout)) {
-            writerLayout = layout;
+        if (writer == null || !layout.equals(writer.getLayout())) {
             writer = new BaseFileWriter(layout, scratch, true);
         }
+        return writer;
     }
 }

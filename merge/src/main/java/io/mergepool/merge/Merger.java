@@ -1,5 +1,6 @@
 package io.mergepool.merge;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -13,14 +14,18 @@ import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.MergeSpecification;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Deltas are first sorted into temporary runs. Runs and base files are then merged in windows of about 60,000 rows:
  * the keys are sorted into a selection of the newest rows, and each column in turn is decoded, gathered and encoded.
- * Files end, and checkpoints are cut, between windows.
+ * Files end, and checkpoints are cut, between windows. A small job of deltas alone is one window, and needs no runs.
  */
 public final class Merger {
     /** Applies if the specification has no target_file_bytes. */
@@ -39,6 +44,10 @@ public final class Merger {
 
     private static final long MAX_WINDOW_BYTES = 16 << 20;
     private static final long MAX_RUN_MEMORY_BYTES = 96 << 20;
+
+    /** @param nextKey the least key of the inputs after the range, or null if there is none */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record MergedRange(long inputRowCount, int keyCount, int outputCount, byte @Nullable [] nextKey) {}
 
     private final MergeSpecification specification;
     private final String outputPrefix;
@@ -103,9 +112,15 @@ public final class Merger {
         }
         try (PageScratch scratch = new PageScratch();
                 TemporaryRuns runs = new TemporaryRuns(spillDirectory, getMaxRunMemoryBytes())) {
-            WindowLoader loader = openInputs(scratch, runs);
-            if (loader != null) {
-                mergeWindows(loader, scratch);
+            OutputFiles outputs = new OutputFiles(
+                    layout,
+                    scratch,
+                    targetFileBytes,
+                    partitionKeyIndex,
+                    () -> outputPrefix + String.format(Locale.ROOT, "%06d.parquet", nextFileIndex++));
+            List<SortedInput> inputs = openBaseFiles();
+            if (sortDeltas(scratch, runs, inputs, outputs)) {
+                mergeWindows(inputs, outputs);
             }
             return checkpoint.build();
         }
@@ -116,27 +131,40 @@ public final class Merger {
         return MAX_RUN_MEMORY_BYTES - Math.clamp(targetFileBytes - DEFAULT_TARGET_FILE_BYTES, 0, 64 << 20);
     }
 
-    /** Sorts the deltas. Returns null if asked to stop meanwhile. */
-    private @Nullable WindowLoader openInputs(PageScratch scratch, TemporaryRuns runs) {
-        List<SortedInput> inputs = new ArrayList<>();
-        List<FileMetadata> deltas = new ArrayList<>();
-        for (FileMetadata input : specification.getInputsList()) {
-            if (input.getKind() == FileKind.DELTA) {
-                deltas.add(input);
-            } else if (hasUnmergedKeys(input)) {
-                inputs.add(new SortedInput(input, layout, Map.of(), new RemoteFile(input, environment)));
-            }
-        }
-        inputs.sort(WindowLoader.UNPLANNED_KEY_ORDER);
+    private Stream<FileMetadata> selectInputs(boolean isDelta) {
+        return specification.getInputsList().stream().filter(input -> (input.getKind() == FileKind.DELTA) == isDelta);
+    }
+
+    private List<SortedInput> openBaseFiles() {
+        List<SortedInput> inputs = selectInputs(/* isDelta */ false)
+                .filter(this::hasUnmergedKeys)
+                .map(input -> new SortedInput(input, layout, Map.of(), new RemoteFile(input, environment)))
+                .sorted(WindowLoader.UNPLANNED_KEY_ORDER)
+                .collect(Collectors.toCollection(ArrayList::new));
         inputs.stream().limit(EARLY_REQUEST_COUNT).forEach(SortedInput::requestMetadata);
-        deltas.sort(Comparator.comparingLong(FileMetadata::getMinSequence));
+        return inputs;
+    }
+
+    /** Adds the runs to {@code inputs}. Returns false if that completed the job, or if asked to stop meanwhile. */
+    private boolean sortDeltas(PageScratch scratch, TemporaryRuns runs, List<SortedInput> inputs, OutputFiles outputs) {
+        List<FileMetadata> deltas = selectInputs(/* isDelta */ true)
+                .sorted(Comparator.comparingLong(FileMetadata::getMinSequence))
+                .toList();
         DeltaSorter sorter = new DeltaSorter(
                 new DeltaReader(deltas, schema.getColumnTypes(), environment),
                 layout,
                 dictionaries,
                 scratch,
                 targetFileBytes);
-        for (DeltaSorter.Run run = sorter.sortNextRun(); run != null; run = sorter.sortNextRun()) {
+        for (Window rows = sorter.loadRun(); rows != null; rows = sorter.loadRun()) {
+            if (!reportProgress(rows.getRowCount())) {
+                return false;
+            }
+            if (isWholeJob(rows)) {
+                writeWholeJob(rows, outputs);
+                return false;
+            }
+            DeltaSorter.Run run = sorter.sortRun();
             if (hasUnmergedKeys(run.file().metadata())) {
                 inputs.add(new SortedInput(
                         run.file().metadata(),
@@ -144,58 +172,87 @@ public final class Merger {
                         run.codeDictionaries(),
                         runs.storeRun(run.file().data())));
             }
-            if (!reportProgress(sorter.getInputRowCount())) {
-                return null;
-            }
         }
-        return new WindowLoader(
-                inputs, checkpoint.getNextKey().toByteArray(), Math.min(MAX_WINDOW_BYTES, targetFileBytes));
+        return true;
+    }
+
+    private boolean isWholeJob(Window window) {
+        return window.getRowCount() == totalRowCount
+                && checkpoint.getNextKey().isEmpty()
+                && totalRowCount * window.getAverageRowBytes() <= targetFileBytes;
+    }
+
+    /** Writes the files of all key ranges at once, so that each column is decoded once, and then publishes each range. */
+    private void writeWholeJob(Window window, OutputFiles outputs) {
+        KeySorter sorter = new KeySorter(layout);
+        int keyCount = sorter.selectNewestRows(window, false);
+        int[] selection = sorter.getSelection();
+        long[] versionCounts = new long[window.getRowCount()];
+        sorter.countVersions(window.getRowCount(), versionCounts);
+        List<MergedRange> ranges = new ArrayList<>();
+        for (int start = 0, end, outputStart = 0; start < keyCount; start = end) {
+            byte[] fileEndKey = findFileEndKey(window.getNormalizedKey(selection[start]));
+            end = window.findFirstKeyNotBelow(fileEndKey, index -> selection[index], start, keyCount);
+            long inputRowCount = 0;
+            for (int index = start; index < end; index++) {
+                inputRowCount += versionCounts[selection[index]];
+            }
+            int outputCount = dropTombstones(window, selection, start, end, outputStart);
+            outputStart += outputCount;
+            byte[] nextKey = end < keyCount ? window.getNormalizedKey(selection[end]) : null;
+            ranges.add(new MergedRange(inputRowCount, end - start, outputCount, nextKey));
+        }
+        outputs.writeRows(window, selection, Lists.transform(ranges, MergedRange::outputCount));
+        Deque<EncodedFile> unpublishedFiles = new ArrayDeque<>(outputs.finishFiles());
+        for (MergedRange range : ranges) {
+            List<EncodedFile> files = new ArrayList<>();
+            while (!unpublishedFiles.isEmpty()
+                    && WindowLoader.isBelow(
+                            unpublishedFiles.getFirst().metadata().getMinKey().toByteArray(), range.nextKey)) {
+                files.add(unpublishedFiles.removeFirst());
+            }
+            addToCounters(range);
+            publishCheckpoint(files, range.nextKey);
+        }
     }
 
     private boolean hasUnmergedKeys(FileMetadata file) {
         return ByteString.unsignedLexicographicalComparator().compare(file.getMaxKey(), checkpoint.getNextKey()) >= 0;
     }
 
-    private void mergeWindows(WindowLoader loader, PageScratch scratch) {
+    private void mergeWindows(List<SortedInput> inputs, OutputFiles outputs) {
+        WindowLoader loader = new WindowLoader(
+                inputs, checkpoint.getNextKey().toByteArray(), Math.min(MAX_WINDOW_BYTES, targetFileBytes));
+        // The loader drops each input, with its memory, after its last row.
+        inputs.clear();
         Window window = new Window(layout, dictionaries);
         KeySorter sorter = new KeySorter(layout);
-        OutputFiles outputs = new OutputFiles(
-                layout,
-                scratch,
-                targetFileBytes,
-                partitionKeyIndex,
-                () -> outputPrefix + String.format(Locale.ROOT, "%06d.parquet", nextFileIndex++));
         byte[] nextKey = loader.getNextKey();
         while (nextKey != null) {
             byte[] fileEndKey = findFileEndKey(nextKey);
             loader.loadWindow(window, fileEndKey);
             int keyCount = sorter.selectNewestRows(window, loader.isWindowSorted());
-            int outputCount = dropTombstones(window, sorter.getSelection(), keyCount);
-            outputs.writeRows(window, sorter.getSelection(), outputCount);
-
-            long inputRowCount = loader.countInputRows();
-            checkpoint
-                    .setInputRowCount(checkpoint.getInputRowCount() + inputRowCount)
-                    .setSupersededRowCount(checkpoint.getSupersededRowCount() + inputRowCount - keyCount)
-                    .setDroppedTombstoneCount(checkpoint.getDroppedTombstoneCount() + keyCount - outputCount);
-            boolean shouldStop = !reportProgress(inputRowCount);
+            int outputCount = dropTombstones(window, sorter.getSelection(), 0, keyCount, 0);
+            outputs.writeRows(window, sorter.getSelection(), List.of(outputCount));
             nextKey = loader.getNextKey();
+            MergedRange range = new MergedRange(loader.countInputRows(), keyCount, outputCount, nextKey);
+            addToCounters(range);
+            boolean shouldStop = !reportProgress(range.inputRowCount);
             if (nextKey != null && (shouldStop || outputs.isFull() || !WindowLoader.isBelow(nextKey, fileEndKey))) {
-                checkpoint.setNextKey(ByteString.copyFrom(nextKey));
-                publishCheckpoint(outputs);
+                publishCheckpoint(outputs.finishFiles(), nextKey);
                 if (shouldStop) {
                     return;
                 }
             }
         }
-        if (checkpoint.getInputRowCount() != totalRowCount) {
-            throw new MergepoolException(
-                    ErrorCode.CORRUPT_DATA,
-                    "The merge consumed %d rows, but the inputs' metadata lists %d"
-                            .formatted(checkpoint.getInputRowCount(), totalRowCount));
-        }
-        checkpoint.setIsComplete(true);
-        publishCheckpoint(outputs);
+        publishCheckpoint(outputs.finishFiles(), null);
+    }
+
+    private void addToCounters(MergedRange range) {
+        checkpoint
+                .setInputRowCount(checkpoint.getInputRowCount() + range.inputRowCount)
+                .setSupersededRowCount(checkpoint.getSupersededRowCount() + range.inputRowCount - range.keyCount)
+                .setDroppedTombstoneCount(checkpoint.getDroppedTombstoneCount() + range.keyCount - range.outputCount);
     }
 
     /** Returns the least key above {@code key} that must start a new file, or null if there is none. */
@@ -209,21 +266,21 @@ public final class Merger {
         return partitionEnd.length > 0 && WindowLoader.isBelow(partitionEnd, splitKey) ? partitionEnd : splitKey;
     }
 
-    /** Removes the droppable tombstones from {@code selection[0, count)} and returns the number of rows left. */
-    private int dropTombstones(Window window, int[] selection, int count) {
-        long belowSequence = specification.getDropTombstonesBelowSequence();
-        if (belowSequence <= 0) {
-            return count;
-        }
+    /**
+     * Moves the rows of {@code selection[start, end)} that are not droppable tombstones to {@code targetStart}, at most
+     * start, and returns their number.
+     */
+    private int dropTombstones(Window window, int[] selection, int start, int end, int targetStart) {
+        long belowSequence = Math.max(0, specification.getDropTombstonesBelowSequence());
         long[] sequences = window.getSequences();
         long[] deletedFlags = window.getDeletedFlags();
-        int keptCount = 0;
-        for (int index = 0; index < count; index++) {
+        int targetEnd = targetStart;
+        for (int index = start; index < end; index++) {
             int rowIndex = selection[index];
-            selection[keptCount] = rowIndex;
-            keptCount += 1 - (int) (deletedFlags[rowIndex] & ((sequences[rowIndex] - belowSequence) >>> 63));
+            selection[targetEnd] = rowIndex;
+            targetEnd += 1 - (int) (deletedFlags[rowIndex] & ((sequences[rowIndex] - belowSequence) >>> 63));
         }
-        return keptCount;
+        return targetEnd - targetStart;
     }
 
     private boolean reportProgress(long rowCount) {
@@ -232,9 +289,20 @@ public final class Merger {
                 progressCounter, (double) checkpoint.getInputRowCount() / Math.max(1, totalRowCount));
     }
 
-    private void publishCheckpoint(OutputFiles outputs) {
+    /** @param nextKey null at the end of the job */
+    private void publishCheckpoint(List<EncodedFile> finishedFiles, byte @Nullable [] nextKey) {
+        if (nextKey != null) {
+            checkpoint.setNextKey(ByteString.copyFrom(nextKey));
+        } else if (checkpoint.getInputRowCount() == totalRowCount) {
+            checkpoint.setIsComplete(true);
+        } else {
+            throw new MergepoolException(
+                    ErrorCode.CORRUPT_DATA,
+                    "The merge consumed %d rows, but the inputs' metadata lists %d"
+                            .formatted(checkpoint.getInputRowCount(), totalRowCount));
+        }
         List<EncodedFile> files = new ArrayList<>();
-        for (EncodedFile file : outputs.finishFiles()) {
+        for (EncodedFile file : finishedFiles) {
             FileMetadata metadata = file.metadata().toBuilder()
                     .setIsSinglePartition(specification.getSplitByPartition())
                     .build();

@@ -18,8 +18,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The files that a merge is writing. There is one, unless files are split by a partition column that is not the first
- * key column: partitions then interleave in key order, and each has its own open file.
+ * The files that a merge is writing. There is one for each key range of the window, unless files are split by a
+ * partition column that is not the first key column: partitions then interleave in key order, and each has its own.
  */
 final class OutputFiles {
     /** Bounds the memory of all open files together, and so the size of a file. */
@@ -30,8 +30,11 @@ final class OutputFiles {
 
     private static final ScalarValue SINGLE_PARTITION = ScalarValue.getDefaultInstance();
 
+    /** Identifies an open file: a key range of the window, and a partition if those interleave. */
+    private record FileKey(int rangeIndex, ScalarValue partition) {}
+
     /** The rows of one window at {@code selection[start, start + rowCount)}. */
-    private record PartitionRows(ScalarValue partition, int start, int rowCount) {}
+    private record FileRows(FileKey file, int start, int rowCount) {}
 
     private final BaseFileLayout layout;
     private final PageScratch scratch;
@@ -39,7 +42,7 @@ final class OutputFiles {
     private final int interleavedKeyIndex;
     private final int maxOpenFileCount;
     private final Supplier<String> fileNames;
-    private final Map<ScalarValue, BaseFileWriter> openWriters = new LinkedHashMap<>();
+    private final Map<FileKey, BaseFileWriter> openWriters = new LinkedHashMap<>();
     private final List<EncodedFile> finishedFiles = new ArrayList<>();
     /** Kept for its buffers. */
     private @Nullable BaseFileWriter idleWriter;
@@ -59,29 +62,38 @@ final class OutputFiles {
         this.fileNames = fileNames;
     }
 
-    /** Writes the window's rows at {@code selection[0, rowCount)}, which are in key order. May reorder selection. */
-    void writeRows(Window window, int[] selection, int rowCount) {
-        if (rowCount == 0) {
-            return;
+    /**
+     * Writes the window's rows at {@code selection}, which are in key order. May reorder selection.
+     *
+     * @param rangeRowCounts divides the start of selection into key ranges. No file spans two ranges, and the first
+     *     continues the open files.
+     */
+    void writeRows(Window window, int[] selection, List<Integer> rangeRowCounts) {
+        List<FileRows> files = new ArrayList<>();
+        for (int rangeIndex = 0, start = 0;
+                rangeIndex < rangeRowCounts.size();
+                start += rangeRowCounts.get(rangeIndex++)) {
+            int rowCount = rangeRowCounts.get(rangeIndex);
+            if (rowCount > 0) {
+                FileRows range = new FileRows(new FileKey(rangeIndex, SINGLE_PARTITION), start, rowCount);
+                files.addAll(interleavedKeyIndex > 0 ? groupByPartition(window, selection, range) : List.of(range));
+            }
         }
-        List<PartitionRows> partitions = interleavedKeyIndex > 0
-                ? groupByPartition(window, selection, rowCount)
-                : List.of(new PartitionRows(SINGLE_PARTITION, 0, rowCount));
-        for (List<PartitionRows> group : Lists.partition(partitions, maxOpenFileCount)) {
+        for (List<FileRows> group : Lists.partition(files, maxOpenFileCount)) {
             long newFileCount = group.stream()
-                    .filter(rows -> !openWriters.containsKey(rows.partition))
+                    .filter(rows -> !openWriters.containsKey(rows.file))
                     .count();
             if (openWriters.size() + newFileCount > maxOpenFileCount) {
                 finishOpenFiles();
             }
-            writePartitions(window, selection, group);
+            writeFiles(window, selection, group);
         }
     }
 
-    private void writePartitions(Window window, int[] selection, List<PartitionRows> partitions) {
+    private void writeFiles(Window window, int[] selection, List<FileRows> files) {
         List<BaseFileWriter> writers = new ArrayList<>();
-        for (PartitionRows rows : partitions) {
-            BaseFileWriter writer = openWriters.computeIfAbsent(rows.partition, _ -> acquireWriter());
+        for (FileRows rows : files) {
+            BaseFileWriter writer = openWriters.computeIfAbsent(rows.file, _ -> acquireWriter());
             writer.beginRows(
                     window.getKeyColumns(),
                     selection,
@@ -105,8 +117,10 @@ final class OutputFiles {
         return writer;
     }
 
-    /** Reorders {@code selection} by partition with a stable counting sort. */
-    private List<PartitionRows> groupByPartition(Window window, int[] selection, int rowCount) {
+    /** Reorders a range of {@code selection} by partition with a stable counting sort. */
+    private List<FileRows> groupByPartition(Window window, int[] selection, FileRows range) {
+        int rowCount = range.rowCount;
+        int[] rowIndexes = Arrays.copyOfRange(selection, range.start, range.start + rowCount);
         ColumnBuffer column = window.getKeyColumns().get(interleavedKeyIndex);
         boolean isBytes = layout.getType(layout.keyColumnIndexes().get(interleavedKeyIndex))
                 .isBytes();
@@ -114,20 +128,20 @@ final class OutputFiles {
         int[] rowPartitions = new int[rowCount];
         int[] positions = new int[rowCount];
         for (int index = 0; index < rowCount; index++) {
-            ColumnVector value = column.getRow(selection[index], isBytes);
+            ColumnVector value = column.getRow(rowIndexes[index], isBytes);
             rowPartitions[index] =
                     partitionIndexes.computeIfAbsent(Values.getScalar(value, 0), _ -> partitionIndexes.size());
             positions[rowPartitions[index]]++;
         }
-        List<PartitionRows> partitions = new ArrayList<>();
-        int start = 0;
+        List<FileRows> partitions = new ArrayList<>();
+        int start = range.start;
         for (ScalarValue partition : partitionIndexes.keySet()) {
             int partitionRowCount = positions[partitions.size()];
             positions[partitions.size()] = start;
-            partitions.add(new PartitionRows(partition, start, partitionRowCount));
+            partitions.add(new FileRows(new FileKey(range.file.rangeIndex, partition), start, partitionRowCount));
             start += partitionRowCount;
         }
-        int[] rowIndexes = Arrays.copyOf(selection, rowCount);
+
         for (int index = 0; index < rowCount; index++) {
             selection[positions[rowPartitions[index]]++] = rowIndexes[index];
         }
@@ -145,7 +159,7 @@ final class OutputFiles {
         return !finishedFiles.isEmpty() || largestBytes >= targetFileBytes || totalBytes >= MAX_OPEN_BYTES;
     }
 
-    /** Returns the files with every row written since the last call. */
+    /** Returns the files with every row written since the last call, ordered by key range. */
     List<EncodedFile> finishFiles() {
         finishOpenFiles();
         List<EncodedFile> files = List.copyOf(finishedFiles);

@@ -7,6 +7,7 @@ import io.mergepool.format.encoding.BytesDictionary;
 import io.mergepool.format.parquet.BaseFileLayout;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +93,26 @@ final class Window {
                     .getRow(rowIndex, layout.getType(columnIndex).isBytes()));
         }
         return keyCodec.encodeKey(key, 0);
+    }
+
+    /**
+     * Returns the first index in {@code [start, end)} whose row's key is not below {@code key}, or end. The keys of
+     * those rows must ascend.
+     *
+     * @param key null for no bound
+     */
+    int findFirstKeyNotBelow(byte @Nullable [] key, IntUnaryOperator getRowIndex, int start, int end) {
+        int low = key == null ? end : start;
+        int high = end;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (WindowLoader.isBelow(getNormalizedKey(getRowIndex.applyAsInt(middle)), key)) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 
     /** Returns a buffer with every row of one column, which the next call may overwrite. */

@@ -105,7 +105,8 @@ final class WindowLoader {
             int rowCount = stepEnd - loadedCount;
             window.loadKeys((buffer, columnIndex) -> slice.readRowsInto(columnIndex, firstRow, rowCount, buffer));
             if (!isBelow(window.getNormalizedKey(window.getRowCount() - 1), endKey)) {
-                int endRow = findFirstRowNotBelow(window, sliceStartRow + firstRow, endKey);
+                int endRow =
+                        window.findFirstKeyNotBelow(endKey, row -> row, sliceStartRow + firstRow, window.getRowCount());
                 slice.truncateSlice(endRow - sliceStartRow, window.getNormalizedKey(endRow));
                 window.truncateKeys(endRow);
                 return;
@@ -177,19 +178,5 @@ final class WindowLoader {
     /** Temporary runs are local, and take no share of the read-ahead budget. */
     private int countRemoteInputs() {
         return (int) activeInputs.stream().filter(SortedInput::isRemote).count();
-    }
-
-    private static int findFirstRowNotBelow(Window window, int firstRow, byte @Nullable [] endKey) {
-        int low = firstRow;
-        int high = window.getRowCount();
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (isBelow(window.getNormalizedKey(middle), endKey)) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
     }
 }

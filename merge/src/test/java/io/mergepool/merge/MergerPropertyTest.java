@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,14 +49,22 @@ class MergerPropertyTest {
     @MethodSource("listSeeds")
     void keepsNewestRowOfEachKey(long seed) {
         table = new RandomTable(seed);
-        assertMerge(generateSpecification(seed % 20 == 0 ? 50_000 : table.selectValue(5, 300, 9_000)));
+        assertMerge(generateSpecification(
+                seed % 20 == 0 ? 50_000 : table.selectValue(5, 300, 9_000), table.random::nextBoolean));
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void keepsNewestRowOfEachKeyInSmallJobOfDeltas(long seed) {
+        table = new RandomTable(seed);
+        assertMerge(generateSpecification(table.selectValue(5, 300), () -> true));
     }
 
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
     void keepsSeparatelyCompressedValues(long seed) {
         table = new RandomTable(seed, true);
-        assertMerge(generateSpecification(2_000));
+        assertMerge(generateSpecification(2_000, table.random::nextBoolean));
     }
 
     private void assertMerge(MergeSpecification specification) {
@@ -83,11 +92,11 @@ class MergerPropertyTest {
         assertCountersCoverRowsBelowNextKey();
     }
 
-    private MergeSpecification generateSpecification(int maxFileRowCount) {
+    private MergeSpecification generateSpecification(int maxFileRowCount, BooleanSupplier isDelta) {
         List<FileMetadata> inputs = new ArrayList<>();
         for (int remaining = 1 + table.random.nextInt(7); remaining > 0; remaining--) {
             List<Row> rows = table.generateRows(1 + table.random.nextInt(maxFileRowCount));
-            if (table.random.nextBoolean()) {
+            if (isDelta.getAsBoolean()) {
                 inputs.add(writeDelta("input-" + inputs.size(), rows));
                 continue;
             }

@@ -104,6 +104,10 @@ public final class BaseFileWriter {
         return pageBytes / Math.max(1, averageRowBytes);
     }
 
+    public BaseFileLayout getLayout() {
+        return layout;
+    }
+
     public long getRowCount() {
         return metadata.getRowCount();
     }
