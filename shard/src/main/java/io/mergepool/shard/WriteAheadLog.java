@@ -56,6 +56,7 @@ final class WriteAheadLog {
     private final AlignedInterval slotInterval;
     private final SequencedSet<Appender> queuedAppenders = new LinkedHashSet<>();
     private final Deque<Slot> uncommittedSlots = new ArrayDeque<>();
+    private Runnable slotListener = () -> {};
     private long nextSlot;
     private long nextByteOffset;
     private boolean isSlotScheduled;
@@ -69,6 +70,11 @@ final class WriteAheadLog {
         this.prefix = BucketLayout.getLogPrefix(context.nodeId);
         this.slotInterval =
                 new AlignedInterval(context.loop::getEpochNanos, configuration.slotInterval(), Duration.ZERO);
+    }
+
+    /** @param listener runs before each slot is filled, so that the appends that it requests join that slot */
+    void setSlotListener(Runnable listener) {
+        slotListener = listener;
     }
 
     void requestAppend(Appender appender) {
@@ -101,6 +107,7 @@ final class WriteAheadLog {
     }
 
     private void startSlot() {
+        slotListener.run();
         isSlotScheduled = false;
         slotInterval.recordEvent();
         Position position = new Position(nextSlot++, nextByteOffset, context.loop.getNanoTime());

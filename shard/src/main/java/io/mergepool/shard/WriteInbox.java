@@ -23,6 +23,8 @@ final class WriteInbox {
     WriteInbox(HostContext context, ShardSet shards) {
         this.context = context;
         this.shards = shards;
+        // The timers of a slot and of this inbox expire at the same instant, in either order.
+        shards.log.setSlotListener(this::submitWrites);
     }
 
     /** Thread-safe. */
@@ -35,6 +37,10 @@ final class WriteInbox {
 
     private void drainWrites() {
         isDrainScheduled.set(false);
+        submitWrites();
+    }
+
+    private void submitWrites() {
         for (Entry entry = entries.poll(); entry != null; entry = entries.poll()) {
             try {
                 context.checkActive();
