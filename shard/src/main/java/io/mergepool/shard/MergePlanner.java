@@ -23,6 +23,9 @@ final class MergePlanner {
     private static final double EAGER_FILE_FRACTION = 0.5;
 
     private static final Duration PLANNING_INTERVAL = Duration.ofSeconds(1);
+    /** Runs change only with the manifest, which plans at once. This interval serves the dead-row and idle triggers. */
+    private static final Duration RUN_PLANNING_INTERVAL = Duration.ofSeconds(5);
+
     private static final Duration CANCELLATION_DELAY = Duration.ofSeconds(10);
 
     private final HostContext context;
@@ -35,6 +38,7 @@ final class MergePlanner {
     private long deltaTargetSequence;
     private long fullTargetSequence;
     private long lastPlanningNanos;
+    private long lastRunPlanningNanos;
     private long resumeNanos;
 
     MergePlanner(HostContext context, OwnedShard shard, ShardJobs jobs, Backlog backlog) {
@@ -46,6 +50,7 @@ final class MergePlanner {
         this.policy = new MergePolicy(
                 configuration, shard.getSchema().partitionColumnIndex().isPresent());
         this.lastPlanningNanos = context.loop.getNanoTime();
+        this.lastRunPlanningNanos = lastPlanningNanos;
         this.resumeNanos = lastPlanningNanos;
     }
 
@@ -55,7 +60,7 @@ final class MergePlanner {
 
     void handleTick() {
         if (context.hasElapsed(lastPlanningNanos, PLANNING_INTERVAL)) {
-            planMerges();
+            planMerges(context.hasElapsed(lastRunPlanningNanos, RUN_PLANNING_INTERVAL));
         }
     }
 
@@ -67,6 +72,10 @@ final class MergePlanner {
     }
 
     void planMerges() {
+        planMerges(/* includesRuns= */ true);
+    }
+
+    private void planMerges(boolean includesRuns) {
         lastPlanningNanos = context.loop.getNanoTime();
         if (!shard.isServing() || lastPlanningNanos - resumeNanos < 0) {
             return;
@@ -80,7 +89,8 @@ final class MergePlanner {
             policy.selectDeltaMerge(captureState()).ifPresent(jobs::addJob);
         }
         long freeRunJobCount = MAX_RUN_JOB_COUNT - countJobs(false);
-        if (freeRunJobCount > 0) {
+        if (includesRuns && freeRunJobCount > 0) {
+            lastRunPlanningNanos = lastPlanningNanos;
             policy.selectRunMerges(captureState()).stream()
                     .limit(freeRunJobCount)
                     .forEach(jobs::addJob);
