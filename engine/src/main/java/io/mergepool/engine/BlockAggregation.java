@@ -3,6 +3,7 @@ package io.mergepool.engine;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
@@ -10,6 +11,7 @@ import io.mergepool.protocol.Aggregate;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.protocol.TypeKind;
 import java.util.List;
+import java.util.concurrent.locks.Lock;
 
 /**
  * Aggregates blocks through their {@link BlockSummary summaries}, so that a repeated aggregation costs for the rows that
@@ -31,6 +33,9 @@ final class BlockAggregation {
             .<SummaryId, BlockSummary>weigher(
                     (id, summary) -> Ints.saturatedCast((long) id.signature.size() + summary.getMemoryBytes()))
             .build();
+
+    /** Equal aggregations that arrive together read a block once. Otherwise a slow node would multiply its own work. */
+    private static final Striped<Lock> SUMMARY_LOCKS = Striped.lock(4096);
 
     private final Aggregator total;
     private final ByteString signature;
@@ -55,35 +60,37 @@ final class BlockAggregation {
         this.canRemoveRows = sumTypes.stream().noneMatch(type -> type.kind() == TypeKind.DOUBLE);
     }
 
-    void addBlock(RowBlock block) {
+    /** @param nextSequence is above the sequences of the block's snapshot, and of no later write */
+    void addBlock(RowBlock block, long nextSequence) {
         if (!canSummarize
                 || total.getGroupCount() > MAX_SUMMARIZED_GROUP_COUNT
-                || block.visibleRowCount() < MIN_SUMMARIZED_ROW_COUNT) {
-            addPages(block, total);
+                || block.getRowCount() < MIN_SUMMARIZED_ROW_COUNT) {
+            block.readWindows().forEachRemaining(window -> total.addRows(window, 0));
             return;
         }
         SummaryId id = new SummaryId(block.id(), signature);
-        BlockSummary summary = SUMMARIES.getIfPresent(id);
-        BlockSummary.Validity validity =
-                summary == null ? BlockSummary.Validity.INVALID : summary.getValidity(block, canRemoveRows);
-        if (summary == null || validity != BlockSummary.Validity.CURRENT) {
-            Aggregator aggregator = total.createEmptyCopy();
-            if (summary != null && validity == BlockSummary.Validity.OUTDATED) {
-                summary = summary.applyChanges(block, aggregator);
-            } else {
-                addPages(block, aggregator);
-                summary = new BlockSummary(block, aggregator);
-            }
-            if (aggregator.getGroupCount() <= MAX_SUMMARIZED_GROUP_COUNT) {
-                SUMMARIES.put(id, summary);
-            }
+        Lock lock = SUMMARY_LOCKS.get(id);
+        lock.lock();
+        BlockSummary summary;
+        try {
+            summary = updateSummary(id, block, nextSequence);
+        } finally {
+            lock.unlock();
         }
-        summary.addTo(total, block);
+        summary.addTo(total);
     }
 
-    private static void addPages(RowBlock block, Aggregator aggregator) {
-        for (int position = 0; position < block.pages().size(); position++) {
-            aggregator.addRows(block.pages().get(position).readWindow(), position * RowBlock.MAX_PAGE_ROW_COUNT);
+    private BlockSummary updateSummary(SummaryId id, RowBlock block, long nextSequence) {
+        BlockSummary stored = SUMMARIES.getIfPresent(id);
+        BlockSummary summary =
+                stored == null ? null : stored.applyChanges(block, nextSequence, total::createEmptyCopy, canRemoveRows);
+        if (summary == null) {
+            summary = BlockSummary.summarizeBlock(block, nextSequence, total.createEmptyCopy());
         }
+        if ((stored == null || (!summary.equals(stored) && nextSequence >= stored.getNextSequence()))
+                && summary.getGroupCount() <= MAX_SUMMARIZED_GROUP_COUNT) {
+            SUMMARIES.put(id, summary);
+        }
+        return summary;
     }
 }

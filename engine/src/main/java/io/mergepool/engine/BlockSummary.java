@@ -1,64 +1,86 @@
 package io.mergepool.engine;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.ImmutableList;
+import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.Ints;
 import io.mergepool.format.RowBatch;
 import io.mergepool.format.RowBatches;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The partial result of one aggregation over one {@link RowBlock}, with the visibility for which it was computed. Rows
- * never change, so the result for any other visibility is this one, plus the rows that became visible, minus those that
- * were hidden.
+ * The partial result of one aggregation over one {@link RowBlock} at one sequence. Rows never change, so the result at
+ * another sequence is this one, plus the rows that were appended, minus those that were hidden in between.
  *
  * <p>Counts and integer sums can subtract a row. Everything else rests on one <em>witness</em> row: the extreme of a
  * MIN or MAX, and the first row of a group or of a SUM, which shows that the group exists or that the sum is not NULL.
- * The summary is valid for as long as its witnesses are visible. Immutable.
+ * The summary is valid for as long as its witnesses are visible. Thread-safe.
  */
 final class BlockSummary {
-    /** With more changed rows than one in this many, computing a new summary is cheaper than correcting this one. */
-    private static final int MIN_ROWS_PER_CHANGED_ROW = 8;
+    /** With more hidden rows than one in this many, computing a new summary is cheaper than correcting this one. */
+    private static final int MIN_ROWS_PER_HIDDEN_ROW = 8;
 
-    /** Beyond either count, correcting the summary once is cheaper than correcting it in every query. */
-    private static final int MAX_PENDING_PAGE_COUNT = 4;
+    /**
+     * A state of the block for which the result is exact.
+     *
+     * @param nextSequence is above the sequences of the writes that the state includes, and of no other write
+     * @param visibleRowCount includes the rows that do not match
+     */
+    private record Position(long nextSequence, int endRow, int visibleRowCount) {}
 
-    private static final int MAX_PENDING_ROW_COUNT = 256;
-
-    /** How the summary can serve a block. */
-    enum Validity {
-        /** {@link #addTo} is exact and cheap. */
-        CURRENT,
-        /** {@link #addTo} is exact, and {@link #applyChanges} makes the next calls cheaper. */
-        OUTDATED,
-        /** The block must be read again. */
-        INVALID
-    }
-
-    private final long[] pageIds;
-    private final long[][] visibleBits;
-    private final int rowCount;
+    /** Ascending. */
     private final int[] witnessRows;
+
     private final List<RowBatch> partialResult;
 
-    /** @param aggregator has the matching rows of {@code block}, and no others */
-    BlockSummary(RowBlock block, Aggregator aggregator) {
-        this(block, aggregator, aggregator.listWitnessRows());
+    /** Advances past changes of rows that do not match. */
+    private volatile Position position;
+
+    private BlockSummary(Position position, Aggregator aggregator, int[] earlierWitnessRows) {
+        this.position = position;
+        // A witness that an added row has replaced stays listed, which at worst invalidates the summary early.
+        int[] addedWitnessRows = aggregator.listWitnessRows();
+        this.witnessRows = addedWitnessRows.length == 0
+                ? earlierWitnessRows
+                : Arrays.stream(Ints.concat(earlierWitnessRows, addedWitnessRows))
+                        .sorted()
+                        .toArray();
+        this.partialResult = ImmutableList.copyOf(aggregator.readBatches());
     }
 
-    private BlockSummary(RowBlock block, Aggregator aggregator, int[] witnessRows) {
-        pageIds = block.pages().stream().mapToLong(RowBlock.Page::id).toArray();
-        visibleBits = block.pages().stream().map(RowBlock.Page::visibleBits).toArray(long[][]::new);
-        rowCount = block.visibleRowCount();
-        this.witnessRows = witnessRows;
-        partialResult = Lists.newArrayList(aggregator.readBatches());
+    /** Reads every row of {@code block}, as the snapshot that precedes {@code nextSequence} has it. */
+    static BlockSummary summarizeBlock(RowBlock block, long nextSequence, Aggregator emptyAggregator) {
+        int visibleRowCount = addRows(block, block.startRow(), () -> emptyAggregator);
+        return new BlockSummary(
+                new Position(nextSequence, block.endRow(), visibleRowCount), emptyAggregator, new int[0]);
+    }
+
+    /** Adds the matching rows from {@code firstRow} on, and returns the number of visible ones. */
+    private static int addRows(RowBlock block, int firstRow, Supplier<Aggregator> aggregator) {
+        int visibleRowCount = 0;
+        for (RowBlock.PageRange page : block.listPages(firstRow, block.endRow())) {
+            long[] bits = page.readVisibleBits();
+            visibleRowCount += RowWindow.countBits(bits);
+            RowWindow window = block.source().selectRows(page.pageIndex(), bits);
+            if (window.selectedCount > 0) {
+                aggregator.get().addRows(window, block.source().getPageStartRow(page.pageIndex()));
+            }
+        }
+        return visibleRowCount;
+    }
+
+    long getNextSequence() {
+        return position.nextSequence;
+    }
+
+    int getGroupCount() {
+        return partialResult.stream().mapToInt(RowBatch::rowCount).sum();
     }
 
     int getMemoryBytes() {
-        long byteCount = 256 + (long) Integer.BYTES * witnessRows.length;
-        for (long[] bits : visibleBits) {
-            byteCount += 32 + (long) Long.BYTES * bits.length;
-        }
+        long byteCount = 320 + (long) Integer.BYTES * witnessRows.length;
         for (RowBatch batch : partialResult) {
             // A builder's arrays may be twice as long as their content.
             byteCount += 2 * RowBatches.estimateSizeBytes(batch)
@@ -67,80 +89,99 @@ final class BlockSummary {
         return Ints.saturatedCast(byteCount);
     }
 
-    Validity getValidity(RowBlock block, boolean canRemoveRows) {
-        List<RowBlock.Page> pages = block.pages();
-        if (pages.size() < pageIds.length) {
-            return Validity.INVALID;
-        }
-        int removedRowCount = 0;
-        int changedPageCount = pages.size() - pageIds.length;
-        for (int position = 0; position < pageIds.length; position++) {
-            RowBlock.Page page = pages.get(position);
-            if (page.id() != pageIds[position]) {
-                return Validity.INVALID;
-            }
-            if (!Arrays.equals(visibleBits[position], page.visibleBits())) {
-                changedPageCount++;
-                removedRowCount += RowWindow.countBits(subtractBits(visibleBits[position], page.visibleBits()));
-            }
-        }
-        if (changedPageCount == 0) {
-            return Validity.CURRENT;
-        }
-        int addedRowCount = block.visibleRowCount() - rowCount + removedRowCount;
-        int changedRowCount = addedRowCount + removedRowCount;
-        if (changedRowCount > rowCount / MIN_ROWS_PER_CHANGED_ROW
-                || (removedRowCount > 0 && !(canRemoveRows && areWitnessesVisible(pages)))) {
-            return Validity.INVALID;
-        }
-        return changedPageCount > MAX_PENDING_PAGE_COUNT || changedRowCount > MAX_PENDING_ROW_COUNT
-                ? Validity.OUTDATED
-                : Validity.CURRENT;
-    }
-
-    /** Returns the summary for the visibility of {@code block}, for which this one is not invalid. */
-    BlockSummary applyChanges(RowBlock block, Aggregator emptyAggregator) {
-        addTo(emptyAggregator, block);
-        // A witness that an added row has replaced stays listed, which at worst invalidates the summary early.
-        return new BlockSummary(block, emptyAggregator, Ints.concat(witnessRows, emptyAggregator.listWitnessRows()));
-    }
-
-    private boolean areWitnessesVisible(List<RowBlock.Page> pages) {
-        for (int witnessRow : witnessRows) {
-            long[] bits = pages.get(witnessRow / RowBlock.MAX_PAGE_ROW_COUNT).visibleBits();
-            int rowIndex = witnessRow % RowBlock.MAX_PAGE_ROW_COUNT;
-            if (rowIndex >>> 6 >= bits.length || (bits[rowIndex >>> 6] >>> rowIndex & 1) == 0) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    /** Adds the matching rows of {@code block} to {@code total}. */
-    void addTo(Aggregator total, RowBlock block) {
+    void addTo(Aggregator total) {
         partialResult.forEach(total::addPartialResult);
-        for (int position = 0; position < block.pages().size(); position++) {
-            RowBlock.Page page = block.pages().get(position);
-            long[] summarizedBits = position < visibleBits.length ? visibleBits[position] : new long[0];
-            if (Arrays.equals(summarizedBits, page.visibleBits())) {
+    }
+
+    /**
+     * Returns the summary of {@code block} as the snapshot that precedes {@code nextSequence} has it, which may be older
+     * than this summary. The result is this object if no matching row differs, and null if the block must be read again.
+     */
+    @Nullable
+    BlockSummary applyChanges(
+            RowBlock block, long nextSequence, Supplier<Aggregator> createAggregator, boolean canRemoveRows) {
+        Position known = position;
+        int[] changedRows = block.endRow() < known.endRow ? null : listChangedRows(block, known, nextSequence);
+        if (changedRows == null || changedRows.length > block.getRowCount() / MIN_ROWS_PER_HIDDEN_ROW) {
+            return null;
+        }
+        boolean isNewer = nextSequence >= known.nextSequence;
+        Correction correction = new Correction(createAggregator);
+        RowSource source = block.source();
+        for (int start = 0, end = 0; start < changedRows.length; start = end) {
+            int pageIndex = source.findPageOfRow(changedRows[start]);
+            int pageStartRow = source.getPageStartRow(pageIndex);
+            while (end < changedRows.length && changedRows[end] < source.getPageStartRow(pageIndex + 1)) {
+                if (Arrays.binarySearch(witnessRows, changedRows[end]) >= 0) {
+                    return null;
+                }
+                changedRows[end++] -= pageStartRow;
+            }
+            RowWindow window = source.selectRows(pageIndex, Arrays.copyOfRange(changedRows, start, end));
+            if (window.selectedCount == 0) {
                 continue;
             }
-            long[] addedBits = subtractBits(page.visibleBits(), summarizedBits);
-            if (RowWindow.countBits(addedBits) > 0) {
-                total.addRows(page.selectRows().apply(addedBits), position * RowBlock.MAX_PAGE_ROW_COUNT);
-            }
-            long[] removedBits = subtractBits(summarizedBits, page.visibleBits());
-            if (RowWindow.countBits(removedBits) > 0) {
-                total.removeRows(page.selectRows().apply(removedBits));
+            if (!isNewer) {
+                correction.get().addRows(window, pageStartRow);
+            } else if (canRemoveRows) {
+                correction.get().removeRows(window);
+            } else {
+                return null;
             }
         }
+        int visibleRowCount = known.visibleRowCount
+                + (isNewer ? -changedRows.length : changedRows.length)
+                + addRows(block, known.endRow, correction);
+        Position newPosition = new Position(nextSequence, block.endRow(), visibleRowCount);
+        if (correction.aggregator != null) {
+            return new BlockSummary(newPosition, correction.aggregator, witnessRows);
+        }
+        if (nextSequence > known.nextSequence) {
+            position = newPosition;
+        }
+        return this;
     }
 
-    private static long[] subtractBits(long[] bits, long[] excludedBits) {
-        long[] difference = bits.clone();
-        for (int index = 0; index < Math.min(bits.length, excludedBits.length); index++) {
-            difference[index] &= ~excludedBits[index];
+    /** Returns in ascending order the rows that are visible in only one of two states, or null if they are unknown. */
+    private static int @Nullable [] listChangedRows(RowBlock block, Position known, long nextSequence) {
+        ImmutableIntArray.Builder hiddenRows = ImmutableIntArray.builder();
+        if (block.source()
+                .readHiddenRows(
+                        Math.min(known.nextSequence, nextSequence),
+                        Math.max(known.nextSequence, nextSequence),
+                        block.startRow(),
+                        known.endRow,
+                        hiddenRows::add)) {
+            int[] rows = hiddenRows.build().toArray();
+            Arrays.sort(rows);
+            return rows;
         }
-        return difference;
+        // The visible rows of one state are a subset of the other's, so equal counts mean equal rows.
+        int visibleRowCount = 0;
+        for (RowBlock.PageRange page : block.listPages(block.startRow(), known.endRow)) {
+            visibleRowCount += RowWindow.countBits(page.readVisibleBits());
+        }
+        return visibleRowCount == known.visibleRowCount ? new int[0] : null;
+    }
+
+    /** Gives an aggregator that starts with this summary's result. It is created only if a matching row differs. */
+    private final class Correction implements Supplier<Aggregator> {
+        private final Supplier<Aggregator> createAggregator;
+
+        @Nullable
+        Aggregator aggregator;
+
+        Correction(Supplier<Aggregator> createAggregator) {
+            this.createAggregator = createAggregator;
+        }
+
+        @Override
+        public Aggregator get() {
+            if (aggregator == null) {
+                aggregator = createAggregator.get();
+                addTo(aggregator);
+            }
+            return aggregator;
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.mergepool.engine;
 
+import io.mergepool.format.parquet.BaseFileWriter;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
@@ -9,7 +10,7 @@ import java.util.function.IntFunction;
  * key and visibility bit in their {@link MemoryChunk}, which repeats each change of a bit in this segment's bitmap.
  */
 final class ClusteredRows extends Segment {
-    static final int PAGE_ROW_COUNT = RowBlock.MAX_PAGE_ROW_COUNT;
+    static final int PAGE_ROW_COUNT = BaseFileWriter.MAX_PAGE_ROW_COUNT;
     static final int MAX_ROW_COUNT = 1 << 21;
 
     /** Locations from here on are neither sequences nor those of files. No change log entry has one. */

@@ -1,7 +1,5 @@
 package io.mergepool.engine;
 
-import java.util.Collections;
-import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,54 +27,6 @@ record ClusteredRun(MemoryRun index, ClusteredRows rows, long sequenceCount, lon
             }
         }
         return new ClusteredRun(index.retainRows(sequences), rows, remainingCount, remainingBits);
-    }
-
-    /** Returns the rows within {@code bounds} that {@code snapshot}, which has this run, sees. */
-    Iterator<RowBlock> readBlocks(ShardSnapshot snapshot, KeyBounds bounds, ScanContext context, ScanBuffers buffers) {
-        MemoryRows memoryRows = snapshot.memoryRows;
-        int startPosition = index.findLowerBound(memoryRows, bounds.start());
-        int endPosition = index.findEndIndex(memoryRows, bounds.end());
-        if (startPosition >= endPosition) {
-            return Collections.emptyIterator();
-        }
-        RowBlock.PageSource pages = new RowBlock.PageSource() {
-            @Override
-            public int findPageOfRow(int rowIndex) {
-                return rowIndex / ClusteredRows.PAGE_ROW_COUNT;
-            }
-
-            @Override
-            public int getPageStartRow(int pageIndex) {
-                return pageIndex * ClusteredRows.PAGE_ROW_COUNT;
-            }
-
-            @Override
-            public RowBlock.Page createPage(int pageIndex, int startRow, int endRow) {
-                return new RowBlock.Page(
-                        pageIndex,
-                        readVisibleBits(snapshot, getPageStartRow(pageIndex), startRow, endRow),
-                        rowBits -> RowWindow.selectRows(
-                                rows.getPage(pageIndex), rowBits, context.predicates, false, buffers));
-            }
-        };
-        return RowBlock.splitRows(
-                rows, pages, findRow(memoryRows, startPosition), findRow(memoryRows, endPosition - 1) + 1);
-    }
-
-    private int findRow(MemoryRows memoryRows, int position) {
-        long sequence = index.getSequence(position);
-        return retainedBits == null
-                ? position
-                : memoryRows.getChunk(sequence).getClusteredRow(MemoryChunk.getRowIndex(sequence));
-    }
-
-    /** Like {@link ShardSnapshot#readVisibleBits}, without the removed rows. {@code baseRow} starts a page. */
-    private long[] readVisibleBits(ShardSnapshot snapshot, int baseRow, int startRow, int endRow) {
-        long[] bits = snapshot.readVisibleBits(rows, baseRow, startRow, endRow);
-        for (int wordIndex = 0; retainedBits != null && wordIndex < bits.length; wordIndex++) {
-            bits[wordIndex] &= retainedBits[(baseRow >>> 6) + wordIndex];
-        }
-        return bits;
     }
 
     /** Returns the number of retained rows that are visible in the latest state. */

@@ -4,12 +4,12 @@ import io.mergepool.format.ColumnVector;
 import io.mergepool.format.parquet.ColumnStatistics;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 
 /** Reads the visible, matching rows of one base file for one scan. */
-final class FileScanner implements RowBlock.PageSource {
+final class FileScanner implements RowSource {
     /** A window of at most this many rows decodes only those rows, and bypasses the {@link ColumnPageCache}. */
     private static final int MAX_SPARSE_ROW_COUNT = 64;
 
@@ -29,8 +29,9 @@ final class FileScanner implements RowBlock.PageSource {
     }
 
     /** Returns the rows within {@code bounds}. */
-    Iterator<RowBlock> readBlocks(KeyBounds bounds) {
-        return RowBlock.splitRows(file, this, file.findLowerBound(bounds.start()), file.findEndRow(bounds.end()));
+    List<RowBlock> listBlocks(KeyBounds bounds) {
+        return RowBlock.splitRows(
+                file.cacheIdentity, this, file.findLowerBound(bounds.start()), file.findEndRow(bounds.end()));
     }
 
     @Override
@@ -44,22 +45,44 @@ final class FileScanner implements RowBlock.PageSource {
     }
 
     @Override
-    public RowBlock.Page createPage(int pageIndex, int startRow, int endRow) {
-        return createPage(pageIndex, startRow, endRow, false);
+    public long[] readVisibleBits(int pageIndex, int startRow, int endRow) {
+        return snapshot.readVisibleBits(file, getPageStartRow(pageIndex), startRow, endRow);
+    }
+
+    @Override
+    public RowWindow selectRows(int pageIndex, long[] rowBits) {
+        return selectRows(pageIndex, rowBits, RowWindow.countBits(rowBits) <= MAX_SPARSE_ROW_COUNT, false);
+    }
+
+    /** A few rows are not worth decoding a page that is not cached. */
+    @Override
+    public RowWindow selectRows(int pageIndex, int[] rowsInPage) {
+        IntFunction<ColumnPage> columns = columnIndex -> {
+            ColumnPage page = ColumnPageCache.findPage(file, columnIndex, pageIndex);
+            return page == null ? createSparsePage(columnIndex, getPageStartRow(pageIndex)) : page;
+        };
+        return new RowWindow(columns, rowsInPage, rowsInPage.length, buffers).applyPredicates(context.predicates);
+    }
+
+    @Override
+    public boolean readHiddenRows(
+            long startSequence, long endSequence, int startRow, int endRow, IntConsumer consumer) {
+        return snapshot.hiddenRowLog.readLocations(
+                startSequence,
+                endSequence,
+                file.firstLocation + startRow,
+                file.firstLocation + endRow,
+                location -> consumer.accept((int) (location - file.firstLocation)));
     }
 
     /** Selects among rows [startRow, endRow) of one page. The selection ascends and is relative to that page. */
     RowWindow readWindow(int startRow, int endRow) {
-        RowBlock.Page page = createPage(file.reader.findPageOfRow(startRow), startRow, endRow, true);
-        return page.selectRows().apply(page.visibleBits());
-    }
-
-    private RowBlock.Page createPage(int pageIndex, int startRow, int endRow, boolean isOrdered) {
-        boolean isSparse = endRow - startRow <= MAX_SPARSE_ROW_COUNT;
-        return new RowBlock.Page(
+        int pageIndex = findPageOfRow(startRow);
+        return selectRows(
                 pageIndex,
-                snapshot.readVisibleBits(file, file.reader.getPageStartRow(pageIndex), startRow, endRow),
-                rowBits -> selectRows(pageIndex, rowBits, isSparse, isOrdered));
+                readVisibleBits(pageIndex, startRow, endRow),
+                endRow - startRow <= MAX_SPARSE_ROW_COUNT,
+                true);
     }
 
     private RowWindow selectRows(int pageIndex, long[] rowBits, boolean isSparse, boolean isOrdered) {

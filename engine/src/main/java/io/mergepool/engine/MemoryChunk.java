@@ -7,7 +7,6 @@ import io.mergepool.format.RowBatch;
 import io.mergepool.format.TableSchema;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -22,11 +21,6 @@ final class MemoryChunk extends Segment implements IntFunction<ColumnPage> {
     static final int ROW_BITS = 11;
     static final int ROW_CAPACITY = 1 << ROW_BITS;
     private static final MemoryColumn[] NO_COLUMNS = {};
-
-    private static final AtomicLong NEXT_ID = new AtomicLong();
-
-    /** Unique in the process. The location is not: a chunk that an install drops may be created again for later rows. */
-    final long id = NEXT_ID.getAndIncrement();
 
     /** The normalized keys; see {@link #getKeyStart}. */
     volatile byte[] keyData;

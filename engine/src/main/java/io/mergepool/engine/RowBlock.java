@@ -1,81 +1,70 @@
 package io.mergepool.engine;
 
 import com.google.common.collect.AbstractIterator;
-import io.mergepool.format.parquet.BaseFileWriter;
+import com.google.common.collect.Iterators;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive pages of a base file, or of clustered rows, or consecutive chunks, as one snapshot sees them.
+ * The rows [startRow, endRow) of a source.
  *
- * @param id equal for two blocks only if their equal page ids mean the same rows under the same key bounds
+ * @param id equal for two blocks only if equal row indexes mean the same rows under the same key bounds, and their
+ *     start rows are equal
  */
-record RowBlock(Object id, List<Page> pages, int visibleRowCount) {
-    /** The rows of a block are numbered {@code position of the page * MAX_PAGE_ROW_COUNT + row in the page}. */
-    static final int MAX_PAGE_ROW_COUNT = BaseFileWriter.MAX_PAGE_ROW_COUNT;
+record RowBlock(Object id, RowSource source, int startRow, int endRow) {
+    /** A larger block makes a repeated aggregation cheaper, and the loss of a summary more expensive. */
+    static final int TARGET_ROW_COUNT = 1 << 17;
 
-    static final int TARGET_ROW_COUNT = 1 << 16;
+    /** The rows [startRow, endRow) of one page. */
+    record PageRange(RowSource source, int pageIndex, int startRow, int endRow) {
+        long[] readVisibleBits() {
+            return source.readVisibleBits(pageIndex, startRow, endRow);
+        }
 
-    /**
-     * @param visibleBits one bit per row of the page that the scan reads
-     * @param selectRows returns the matching rows among those of a bitmap, which it may change
-     */
-    @SuppressWarnings("ArrayRecordComponent")
-    record Page(long id, long[] visibleBits, Function<long[], RowWindow> selectRows) {
         RowWindow readWindow() {
-            return selectRows.apply(visibleBits.clone());
+            return source.selectRows(pageIndex, readVisibleBits());
         }
     }
 
-    /** Pages with consecutive row indexes. */
-    interface PageSource {
-        int findPageOfRow(int rowIndex);
+    private record RangeId(Object sourceIdentity, int startRow, int endRow) {}
 
-        /** {@code pageIndex} may be the page count. */
-        int getPageStartRow(int pageIndex);
-
-        /** Returns the rows [startRow, endRow) of one page. */
-        Page createPage(int pageIndex, int startRow, int endRow);
+    /** Returns the rows [startRow, endRow) of a source. Except at the two ends, every scan gets the same blocks. */
+    static List<RowBlock> splitRows(Object sourceIdentity, RowSource source, int startRow, int endRow) {
+        List<RowBlock> blocks = new ArrayList<>();
+        for (int start = startRow, end; start < endRow; start = end) {
+            end = (int) Math.min(endRow, (start / TARGET_ROW_COUNT + 1L) * TARGET_ROW_COUNT);
+            blocks.add(new RowBlock(new RangeId(sourceIdentity, start, end), source, start, end));
+        }
+        return blocks;
     }
 
-    /** Identifies the rows [startRow, endRow) of a segment. */
-    private record RangeId(Object segmentIdentity, int startRow, int endRow) {}
+    int getRowCount() {
+        return endRow - startRow;
+    }
 
-    /** Returns the rows [startRow, endRow) of a segment. Except at the two ends, every scan gets the same blocks. */
-    static Iterator<RowBlock> splitRows(Segment segment, PageSource source, int startRow, int endRow) {
-        return new AbstractIterator<>() {
-            private int nextRow = startRow;
+    /** Returns the pages of the rows [firstRow, rangeEndRow). */
+    Iterable<PageRange> listPages(int firstRow, int rangeEndRow) {
+        return () -> new AbstractIterator<>() {
+            private int nextRow = firstRow;
+            private int pageIndex = firstRow < rangeEndRow ? source.findPageOfRow(firstRow) : 0;
 
             @Override
-            protected @Nullable RowBlock computeNext() {
-                if (nextRow >= endRow) {
+            protected @Nullable PageRange computeNext() {
+                if (nextRow >= rangeEndRow) {
                     return endOfData();
                 }
-                int blockStartRow = nextRow;
-                List<Page> pages = new ArrayList<>();
-                int pageIndex = source.findPageOfRow(blockStartRow);
-                do {
-                    int pageEndRow = Math.min(endRow, source.getPageStartRow(pageIndex + 1));
-                    pages.add(source.createPage(pageIndex, nextRow, pageEndRow));
-                    nextRow = pageEndRow;
-                } while (++pageIndex % (TARGET_ROW_COUNT / MAX_PAGE_ROW_COUNT) != 0 && nextRow < endRow);
-                return new RowBlock(new RangeId(segment.cacheIdentity, blockStartRow, nextRow), pages);
+                PageRange page = new PageRange(
+                        source, pageIndex, nextRow, Math.min(rangeEndRow, source.getPageStartRow(pageIndex + 1)));
+                pageIndex++;
+                nextRow = page.endRow;
+                return page;
             }
         };
     }
 
-    RowBlock(Object id, List<Page> pages) {
-        this(id, pages, countVisibleRows(pages));
-    }
-
-    private static int countVisibleRows(List<Page> pages) {
-        int rowCount = 0;
-        for (Page page : pages) {
-            rowCount += RowWindow.countBits(page.visibleBits);
-        }
-        return rowCount;
+    Iterator<RowWindow> readWindows() {
+        return Iterators.transform(listPages(startRow, endRow).iterator(), PageRange::readWindow);
     }
 }

@@ -10,7 +10,6 @@ import io.mergepool.protocol.ScanRequest;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** Executes {@link ScanRequest}s. A result does its work in {@code readBatch}, on the caller's thread. */
@@ -19,7 +18,13 @@ public final class Scans {
      * Bounds the memory of page buffers when queries arrive faster than they finish. It is well above the processor
      * count, because a scan may wait for the object store, and so that short scans overtake long ones.
      */
-    private static final Semaphore RUNNING_SCAN_PERMITS = new Semaphore(64, true);
+    private static final ScanPermits ROW_SCAN_PERMITS = new ScanPermits("scans", 64, Integer.MAX_VALUE);
+
+    /**
+     * Aggregations have permits of their own, so that a queue of them neither delays lookups nor takes all of a node's
+     * request threads. One is refused before it has returned a row.
+     */
+    private static final ScanPermits AGGREGATION_PERMITS = new ScanPermits("aggregations", 16, 256);
 
     private Scans() {}
 
@@ -32,12 +37,7 @@ public final class Scans {
         return new BatchIterator() {
             @Override
             public @Nullable RowBatch readBatch() {
-                RUNNING_SCAN_PERMITS.acquireUninterruptibly();
-                try {
-                    return result.readBatch();
-                } finally {
-                    RUNNING_SCAN_PERMITS.release();
-                }
+                return request.getIsAggregation() ? result.readBatch() : ROW_SCAN_PERMITS.runStep(result::readBatch);
             }
 
             @Override
@@ -58,7 +58,7 @@ public final class Scans {
             }
             WindowScan scan = new WindowScan(snapshots, context);
             return request.getIsAggregation()
-                    ? new AggregationResult(scan::aggregateRows, closeInputs)
+                    ? new AggregationResult(() -> AGGREGATION_PERMITS.runStep(scan::aggregateRows), closeInputs)
                     : new ProjectionResult(scan.readWindows(), request, closeInputs);
         } catch (RuntimeException e) {
             closeInputs.run();

@@ -23,6 +23,7 @@ public final class ShardSnapshot implements AutoCloseable {
     final TableSchema schema;
     final FileSet fileSet;
     final MemoryRows memoryRows;
+    final HiddenRowLog hiddenRowLog;
 
     private final long lastSequence;
     private final long liveRowCount;
@@ -33,7 +34,8 @@ public final class ShardSnapshot implements AutoCloseable {
 
     private ChangeLogEntry lastAppliedChange;
 
-    ShardSnapshot(TableSchema schema, ShardState state, FilePins pins) {
+    ShardSnapshot(TableSchema schema, ShardState state, HiddenRowLog hiddenRowLog, FilePins pins) {
+        this.hiddenRowLog = hiddenRowLog;
         this.schema = schema;
         this.fileSet = state.fileSet();
         this.memoryRows = state.memoryRows();
@@ -48,6 +50,7 @@ public final class ShardSnapshot implements AutoCloseable {
         this.schema = original.schema;
         this.fileSet = original.fileSet;
         this.memoryRows = original.memoryRows;
+        this.hiddenRowLog = original.hiddenRowLog;
         this.lastSequence = original.lastSequence;
         this.liveRowCount = original.liveRowCount;
         this.lastAppliedChange = original.lastAppliedChange;

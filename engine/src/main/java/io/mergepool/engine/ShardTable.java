@@ -38,6 +38,7 @@ public final class ShardTable implements AutoCloseable {
     private final FileCache cache;
     private final FilePins pins = new FilePins();
     private final SequenceHints hints = new SequenceHints();
+    private final HiddenRowLog hiddenRowLog = new HiddenRowLog();
     private final AtomicInteger nextFileNumber = new AtomicInteger();
     /** A state with another file set is assigned while holding the monitor of pins. */
     private volatile ShardState state;
@@ -164,6 +165,7 @@ public final class ShardTable implements AutoCloseable {
             supersededRows[rowIndex] = row;
             hiddenLocations[rowIndex] = row == null ? Segment.NO_LOCATION : row.getLocation();
         }
+        hiddenRowLog.appendLocations(firstSequence, hiddenLocations);
         ChangeLogEntry change = new ChangeLogEntry(batch.keys, hiddenLocations);
         current.lastChange().next = change;
         // A reader that sees a cleared bit must also see the entry that restores it.
@@ -294,7 +296,7 @@ public final class ShardTable implements AutoCloseable {
     public ShardSnapshot acquireSnapshot() {
         synchronized (pins) {
             checkOpen();
-            return new ShardSnapshot(schema, state, pins);
+            return new ShardSnapshot(schema, state, hiddenRowLog, pins);
         }
     }
 

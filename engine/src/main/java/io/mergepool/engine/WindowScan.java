@@ -2,21 +2,15 @@ package io.mergepool.engine;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
-import com.google.protobuf.ByteString;
 import io.mergepool.format.TableSchema;
-import io.mergepool.protocol.ColumnFilter;
 import io.mergepool.protocol.ScanRequest;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Produces the windows of a scan, each segment by itself. The windows of whole keys are in key order. */
@@ -52,19 +46,21 @@ final class WindowScan {
         BlockAggregation aggregation = new BlockAggregation(total, schema, request);
         for (ShardSnapshot snapshot : snapshots) {
             for (KeyBounds bounds : KeyBounds.fromRequest(request)) {
-                long fileRowCount = 0;
-                for (Iterator<RowBlock> blocks = readFileBlocks(snapshot, bounds); blocks.hasNext(); ) {
+                long nextSequence = snapshot.memoryRows.lastSequence + 1;
+                long sortedRowCount = 0;
+                for (Iterator<RowBlock> blocks = readSortedBlocks(snapshot, bounds); blocks.hasNext(); ) {
                     RowBlock block = blocks.next();
-                    fileRowCount += block.visibleRowCount();
-                    aggregation.addBlock(block);
+                    sortedRowCount += block.getRowCount();
+                    aggregation.addBlock(block, nextSequence);
                 }
-                readClusteredBlocks(snapshot, bounds).forEachRemaining(aggregation::addBlock);
-                // After that many file rows, reading every chunk adds little, and searching the index could cost more.
-                if (fileRowCount < snapshot.memoryRows.getUnclusteredSequences().countSequences()
+                // After that many rows, reading every chunk adds little, and searching the index could cost more.
+                if (sortedRowCount
+                                < snapshot.memoryRows.getUnclusteredSequences().countSequences()
                         && shouldReadIndex(snapshot, bounds)) {
                     readIndexedRows(snapshot, bounds).forEachRemaining(window -> total.addRows(window, 0));
                 } else {
-                    readChunkBlocks(snapshot, bounds).forEachRemaining(aggregation::addBlock);
+                    ChunkScanner.listBlocks(snapshot, bounds, context, buffers)
+                            .forEach(block -> aggregation.addBlock(block, nextSequence));
                 }
             }
         }
@@ -103,90 +99,34 @@ final class WindowScan {
         return flatMap(
                 KeyBounds.fromRequest(request),
                 bounds -> Iterators.concat(
-                        readPages(readFileBlocks(snapshot, bounds)),
-                        readPages(readClusteredBlocks(snapshot, bounds)),
+                        Iterators.concat(
+                                Iterators.transform(readSortedBlocks(snapshot, bounds), RowBlock::readWindows)),
                         shouldReadIndex(snapshot, bounds)
                                 ? readIndexedRows(snapshot, bounds)
-                                : readPages(readChunkBlocks(snapshot, bounds))));
-    }
-
-    private static Iterator<RowWindow> readPages(Iterator<RowBlock> blocks) {
-        return Iterators.concat(Iterators.transform(
-                blocks, block -> Iterators.transform(block.pages().iterator(), RowBlock.Page::readWindow)));
+                                : flatMap(
+                                        ChunkScanner.listBlocks(snapshot, bounds, context, buffers),
+                                        RowBlock::readWindows)));
     }
 
     private static boolean shouldReadIndex(ShardSnapshot snapshot, KeyBounds bounds) {
         return snapshot.memoryRows.estimateFraction(bounds) < MAX_INDEX_SCAN_FRACTION;
     }
 
-    private Iterator<RowBlock> readFileBlocks(ShardSnapshot snapshot, KeyBounds bounds) {
-        return flatMap(
-                snapshot.fileSet.runs,
-                run -> flatMap(
-                        run.findFiles(bounds),
-                        file -> new FileScanner(snapshot, file, context, buffers).readBlocks(bounds)));
-    }
-
-    private Iterator<RowBlock> readClusteredBlocks(ShardSnapshot snapshot, KeyBounds bounds) {
-        return flatMap(snapshot.memoryRows.clusteredRuns, run -> run.readBlocks(snapshot, bounds, context, buffers));
-    }
-
-    /** Identifies the chunks from a first one on, and the key bounds that select their rows. */
-    private record ChunkBlockId(Object firstChunkIdentity, ByteString startKey, ByteString endKey) {}
-
-    private Iterator<RowBlock> readChunkBlocks(ShardSnapshot snapshot, KeyBounds bounds) {
-        Optional<List<ColumnFilter>> keyFilters = bounds.findEquivalentFilters(snapshot.schema);
-        List<ColumnPredicate> predicates = Stream.concat(
-                        keyFilters.orElse(List.of()).stream()
-                                .map(filter -> new ColumnPredicate(filter, snapshot.schema)),
-                        context.predicates.stream())
-                .toList();
-        Map<Long, List<MemoryRows.ChunkSlice>> blockSlices =
-                snapshot.memoryRows.getSlices(snapshot.memoryRows.getUnclusteredSequences()).stream()
-                        .collect(Collectors.groupingBy(
-                                slice -> slice.chunk().firstLocation / RowBlock.TARGET_ROW_COUNT,
-                                LinkedHashMap::new,
-                                Collectors.toList()));
-        return Iterators.transform(
-                blockSlices.values().iterator(),
-                slices -> new RowBlock(
-                        new ChunkBlockId(
-                                slices.getFirst().chunk().cacheIdentity,
-                                ByteString.copyFrom(bounds.start()),
-                                ByteString.copyFrom(bounds.end())),
-                        slices.stream()
-                                .map(slice ->
-                                        createPage(snapshot, slice, predicates, keyFilters.isEmpty() ? bounds : null))
-                                .toList()));
-    }
-
-    /** @param bounds null if {@code predicates} include them */
-    private RowBlock.Page createPage(
-            ShardSnapshot snapshot,
-            MemoryRows.ChunkSlice slice,
-            List<ColumnPredicate> predicates,
-            @Nullable KeyBounds bounds) {
-        MemoryChunk chunk = slice.chunk();
-        return new RowBlock.Page(
-                chunk.id, snapshot.readVisibleBits(chunk, 0, slice.startRow(), slice.endRow()), rowBits -> {
-                    RowWindow window = RowWindow.selectRows(chunk, rowBits, predicates, false, buffers);
-                    if (bounds != null) {
-                        filterKeys(chunk, bounds, window);
-                    }
-                    return window;
-                });
-    }
-
-    private static void filterKeys(MemoryChunk chunk, KeyBounds bounds, RowWindow window) {
-        byte[] keyData = chunk.keyData;
-        int keptCount = 0;
-        for (int index = 0; index < window.selectedCount; index++) {
-            int rowIndex = window.selection[index];
-            window.selection[keptCount] = rowIndex;
-            keptCount +=
-                    bounds.containsKey(keyData, chunk.getKeyStart(rowIndex), chunk.getKeyStart(rowIndex + 1)) ? 1 : 0;
-        }
-        window.selectedCount = keptCount;
+    /** Returns the rows of base files and clustered runs that are within {@code bounds}. */
+    private Iterator<RowBlock> readSortedBlocks(ShardSnapshot snapshot, KeyBounds bounds) {
+        return Iterators.concat(
+                flatMap(
+                        snapshot.fileSet.runs,
+                        run -> flatMap(
+                                run.findFiles(bounds),
+                                file -> new FileScanner(snapshot, file, context, buffers)
+                                        .listBlocks(bounds)
+                                        .iterator())),
+                flatMap(
+                        snapshot.memoryRows.clusteredRuns,
+                        run -> new ClusteredScanner(snapshot, run, context, buffers)
+                                .listBlocks(bounds)
+                                .iterator()));
     }
 
     private Iterator<RowWindow> readIndexedRows(ShardSnapshot snapshot, KeyBounds bounds) {

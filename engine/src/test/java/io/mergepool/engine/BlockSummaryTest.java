@@ -2,7 +2,6 @@ package io.mergepool.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergepool.engine.BlockSummary.Validity;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.RowBatch;
@@ -14,7 +13,10 @@ import io.mergepool.protocol.ScanRequest;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +48,12 @@ final class BlockSummaryTest {
             .build();
 
     private final RowBatch rows = createRows();
+
+    /** By sequence, the row that its write hid. */
+    private List<Integer> hiddenRows = List.of();
+
+    private boolean isLogComplete = true;
+    private boolean canRemoveRows = true;
     private int readRowCount;
 
     private static RowBatch createRows() {
@@ -66,79 +74,133 @@ final class BlockSummaryTest {
         return builder.build();
     }
 
-    private RowBlock createBlock(int... hiddenRows) {
-        BitSet visibleRows = new BitSet();
-        visibleRows.set(0, ROW_COUNT);
-        Arrays.stream(hiddenRows).forEach(visibleRows::clear);
-        return new RowBlock("block", List.of(new RowBlock.Page(0, visibleRows.toLongArray(), rowBits -> {
-            readRowCount += RowWindow.countBits(rowBits);
-            return RowWindow.selectRows(
-                    columnIndex -> new VectorColumn(rows.columns().get(columnIndex)),
-                    rowBits,
-                    List.of(),
-                    false,
-                    new ScanBuffers());
-        })));
+    /** Returns the block of the first {@code rowCount} rows after the writes below {@code nextSequence}. */
+    private RowBlock createBlock(int nextSequence, int rowCount) {
+        IntFunction<ColumnPage> columns =
+                columnIndex -> new VectorColumn(rows.columns().get(columnIndex));
+        RowSource source = new RowSource() {
+            @Override
+            public int findPageOfRow(int rowIndex) {
+                return 0;
+            }
+
+            @Override
+            public int getPageStartRow(int pageIndex) {
+                return pageIndex * ROW_COUNT;
+            }
+
+            @Override
+            public long[] readVisibleBits(int pageIndex, int startRow, int endRow) {
+                BitSet visibleRows = new BitSet();
+                visibleRows.set(startRow, endRow);
+                hiddenRows.subList(0, nextSequence).forEach(visibleRows::clear);
+                return visibleRows.toLongArray();
+            }
+
+            @Override
+            public RowWindow selectRows(int pageIndex, long[] rowBits) {
+                readRowCount += RowWindow.countBits(rowBits);
+                return RowWindow.selectRows(columns, rowBits, List.of(), false, new ScanBuffers());
+            }
+
+            @Override
+            public RowWindow selectRows(int pageIndex, int[] rowsInPage) {
+                readRowCount += rowsInPage.length;
+                return new RowWindow(columns, rowsInPage, rowsInPage.length, new ScanBuffers());
+            }
+
+            @Override
+            public boolean readHiddenRows(
+                    long startSequence, long endSequence, int startRow, int endRow, IntConsumer consumer) {
+                hiddenRows.subList((int) startSequence, (int) endSequence).stream()
+                        .filter(rowIndex -> rowIndex < endRow)
+                        .forEach(consumer::accept);
+                return isLogComplete;
+            }
+        };
+        return new RowBlock("block", source, 0, rowCount);
     }
 
-    private static Aggregator aggregateRows(RowBlock block) {
-        Aggregator aggregator = new Aggregator(SCHEMA, REQUEST);
-        aggregator.addRows(block.pages().getFirst().readWindow(), 0);
-        return aggregator;
+    private static Aggregator createAggregator() {
+        return new Aggregator(SCHEMA, REQUEST);
     }
 
-    private static List<List<@Nullable Object>> listGroups(Aggregator aggregator) {
-        return RowBatches.toObjects(aggregator.readBatches().next(), Scans.getResultTypes(SCHEMA, REQUEST));
+    private static List<List<@Nullable Object>> listGroups(@Nullable BlockSummary summary) {
+        Aggregator total = createAggregator();
+        Objects.requireNonNull(summary).addTo(total);
+        return RowBatches.toObjects(total.readBatches().next(), Scans.getResultTypes(SCHEMA, REQUEST));
     }
 
-    private static BlockSummary summarizeBlock(RowBlock block) {
-        return new BlockSummary(block, aggregateRows(block));
+    private BlockSummary summarizeBlock(int nextSequence, int rowCount) {
+        return BlockSummary.summarizeBlock(createBlock(nextSequence, rowCount), nextSequence, createAggregator());
+    }
+
+    private @Nullable BlockSummary applyChanges(@Nullable BlockSummary summary, int nextSequence, int rowCount) {
+        return Objects.requireNonNull(summary)
+                .applyChanges(
+                        createBlock(nextSequence, rowCount),
+                        nextSequence,
+                        BlockSummaryTest::createAggregator,
+                        canRemoveRows);
     }
 
     @Test
-    void readsOnlyTheRowsWhoseVisibilityChanged() {
-        BlockSummary summary = summarizeBlock(createBlock(500, ROW_COUNT - 1));
-        RowBlock changedBlock = createBlock(500, 600, ROW_WITH_LEAST_LONG);
-        Aggregator total = new Aggregator(SCHEMA, REQUEST);
+    void readsOnlyTheRowsThatWereHiddenOrAppended() {
+        hiddenRows = List.of(500, 600, ROW_WITH_LEAST_LONG);
+        BlockSummary summary = summarizeBlock(1, ROW_COUNT - 1);
         readRowCount = 0;
 
-        assertThat(summary.getValidity(changedBlock, true)).isEqualTo(Validity.CURRENT);
-        summary.addTo(total, changedBlock);
+        BlockSummary changed = applyChanges(summary, 3, ROW_COUNT);
 
         assertThat(readRowCount).isEqualTo(3);
-        assertThat(listGroups(total)).containsExactlyInAnyOrderElementsOf(listGroups(aggregateRows(changedBlock)));
+        assertThat(listGroups(changed)).containsExactlyInAnyOrderElementsOf(listGroups(summarizeBlock(3, ROW_COUNT)));
+    }
+
+    @Test
+    void restoresHiddenRowsForAnOlderSnapshot() {
+        hiddenRows = List.of(500, ONLY_ROW_OF_GROUP, ROW_COUNT - 1);
+        BlockSummary summary = summarizeBlock(3, ROW_COUNT);
+
+        assertThat(listGroups(applyChanges(summary, 1, ROW_COUNT)))
+                .containsExactlyInAnyOrderElementsOf(listGroups(summarizeBlock(1, ROW_COUNT)));
+        assertThat(applyChanges(summary, 1, ROW_COUNT - 1)).isNull();
     }
 
     @ParameterizedTest
     @ValueSource(ints = {ONLY_ROW_OF_GROUP, ONLY_ROW_OF_NULL_GROUP, ONLY_AMOUNT_OF_GROUP, ROW_COUNT - 1})
     void isInvalidOnceAWitnessIsHidden(int hiddenRow) {
-        assertThat(summarizeBlock(createBlock()).getValidity(createBlock(hiddenRow), true))
-                .isEqualTo(Validity.INVALID);
+        hiddenRows = List.of(hiddenRow);
+
+        assertThat(applyChanges(summarizeBlock(0, ROW_COUNT), 1, ROW_COUNT)).isNull();
     }
 
-    @Test
-    void keepsOldWitnessesAndAddsNewOnesWhenItAppliesChanges() {
-        RowBlock block = createBlock(500);
-        BlockSummary summary =
-                summarizeBlock(createBlock(ROW_COUNT - 1)).applyChanges(block, new Aggregator(SCHEMA, REQUEST));
-        Aggregator total = new Aggregator(SCHEMA, REQUEST);
-        readRowCount = 0;
+    @ParameterizedTest
+    @ValueSource(ints = {ONLY_ROW_OF_GROUP, ROW_COUNT - 1})
+    void keepsOldWitnessesAndAddsNewOnesWhenItAppliesChanges(int witnessRow) {
+        hiddenRows = List.of(500, 2, witnessRow);
+        BlockSummary summary = applyChanges(summarizeBlock(0, ROW_COUNT - 1), 1, ROW_COUNT);
 
-        summary.addTo(total, block);
-
-        assertThat(readRowCount).isZero();
-        assertThat(listGroups(total)).containsExactlyInAnyOrderElementsOf(listGroups(aggregateRows(block)));
-        assertThat(summary.getValidity(createBlock(500, 2), true)).isEqualTo(Validity.CURRENT);
-        assertThat(summary.getValidity(createBlock(500, ROW_COUNT - 1), true)).isEqualTo(Validity.INVALID);
-        assertThat(summary.getValidity(createBlock(500, ONLY_ROW_OF_GROUP), true))
-                .isEqualTo(Validity.INVALID);
+        assertThat(applyChanges(summary, 2, ROW_COUNT)).isNotNull();
+        assertThat(applyChanges(summary, 3, ROW_COUNT)).isNull();
     }
 
     @Test
     void onlyAddsRowsIfAnAggregateCannotRemoveThem() {
-        BlockSummary summary = summarizeBlock(createBlock(500));
+        hiddenRows = List.of(500, 600);
+        canRemoveRows = false;
+        BlockSummary summary = summarizeBlock(1, ROW_COUNT);
 
-        assertThat(summary.getValidity(createBlock(), false)).isEqualTo(Validity.CURRENT);
-        assertThat(summary.getValidity(createBlock(500, 600), false)).isEqualTo(Validity.INVALID);
+        assertThat(applyChanges(summary, 0, ROW_COUNT)).isNotNull();
+        assertThat(applyChanges(summary, 2, ROW_COUNT)).isNull();
+    }
+
+    @Test
+    void outlivesTheLogOnlyIfNoRowOfTheBlockWasHidden() {
+        hiddenRows = List.of(500, 600, ROW_COUNT + 1, 700);
+        BlockSummary summary = applyChanges(summarizeBlock(1, ROW_COUNT - 1), 2, ROW_COUNT);
+        isLogComplete = false;
+
+        assertThat(applyChanges(summary, 3, ROW_COUNT)).isSameAs(summary);
+        assertThat(applyChanges(summary, 4, ROW_COUNT)).isNull();
     }
 }

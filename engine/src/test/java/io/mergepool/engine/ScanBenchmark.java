@@ -32,13 +32,13 @@ import java.util.stream.LongStream;
 /**
  * Prints the median time of several query shapes on shards without and with a backlog. The queries rotate over the
  * shards, so that their data is not in the processor's cache. It is not a test; journal/read-path.md has the results.
- * The first argument is the key, {@code composite} or {@code string}. The second is a pattern of query names.
+ * The first argument is the key, {@code composite} or {@code string}. The second is a pattern of query names, and the third
+ * the backlog of a shard in rows.
  */
 final class ScanBenchmark {
     private static final int SHARD_COUNT = 6;
     private static final int BASE_ROW_COUNT = 600_000;
     private static final int PARTITION_ROW_COUNT = 400_000;
-    private static final int BACKLOG_ROW_COUNT = 45_000;
     private static final int BATCH_ROW_COUNT = 36;
     private static final int SAMPLE_COUNT = 400;
     private static final int DAY = 0;
@@ -73,7 +73,7 @@ final class ScanBenchmark {
     }
 
     public static void main(String[] arguments) {
-        new ScanBenchmark(arguments[0].equals("string")).measureQueries(arguments[1]);
+        new ScanBenchmark(arguments[0].equals("string")).measureQueries(arguments[1], Integer.parseInt(arguments[2]));
     }
 
     private List<Object> createKey(long id) {
@@ -102,7 +102,7 @@ final class ScanBenchmark {
         return Math.max(0, BASE_ROW_COUNT - 1 - (long) (random.nextExponential() * BASE_ROW_COUNT / 5));
     }
 
-    private void measureQueries(String namePattern) {
+    private void measureQueries(String namePattern, int backlogRowCount) {
         InMemoryFileCache cache = new InMemoryFileCache(1 << 30);
         long[] ids = LongStream.range(0, BASE_ROW_COUNT).toArray();
         List<FileMetadata> files =
@@ -110,7 +110,7 @@ final class ScanBenchmark {
         List<ShardTable> tables = new ArrayList<>();
         for (int index = 0; index < 2 * SHARD_COUNT; index++) {
             ShardTable table = ShardTable.open(schema, files, cache);
-            for (int rowCount = 0; rowCount < index % 2 * BACKLOG_ROW_COUNT; rowCount += BATCH_ROW_COUNT) {
+            for (int rowCount = 0; rowCount < index % 2 * backlogRowCount; rowCount += BATCH_ROW_COUNT) {
                 RowBatch rows =
                         createRows(LongStream.generate(this::sampleRecentId).limit(BATCH_ROW_COUNT));
                 table.publish(table.prepare(rows), BASE_ROW_COUNT + rowCount);

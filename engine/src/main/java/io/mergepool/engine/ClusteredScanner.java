@@ -1,0 +1,84 @@
+package io.mergepool.engine;
+
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/** Reads one clustered run of a snapshot for one scan. */
+final class ClusteredScanner implements RowSource {
+    private final ShardSnapshot snapshot;
+    private final ClusteredRun run;
+    private final ScanContext context;
+    private final ScanBuffers buffers;
+
+    /** An install removes rows without an entry in the {@link HiddenRowLog}, so it changes the identity. */
+    private record RunId(Object rowsIdentity, long sequenceCount) {}
+
+    ClusteredScanner(ShardSnapshot snapshot, ClusteredRun run, ScanContext context, ScanBuffers buffers) {
+        this.snapshot = snapshot;
+        this.run = run;
+        this.context = context;
+        this.buffers = buffers;
+    }
+
+    /** Returns the rows within {@code bounds}. */
+    List<RowBlock> listBlocks(KeyBounds bounds) {
+        int startPosition = run.index().findLowerBound(snapshot.memoryRows, bounds.start());
+        int endPosition = run.index().findEndIndex(snapshot.memoryRows, bounds.end());
+        if (startPosition >= endPosition) {
+            return List.of();
+        }
+        return RowBlock.splitRows(
+                new RunId(run.rows().cacheIdentity, run.sequenceCount()),
+                this,
+                findRow(run.index().getSequence(startPosition)),
+                findRow(run.index().getSequence(endPosition - 1)) + 1);
+    }
+
+    private int findRow(long sequence) {
+        return snapshot.memoryRows.getChunk(sequence).getClusteredRow(MemoryChunk.getRowIndex(sequence));
+    }
+
+    @Override
+    public int findPageOfRow(int rowIndex) {
+        return rowIndex / ClusteredRows.PAGE_ROW_COUNT;
+    }
+
+    @Override
+    public int getPageStartRow(int pageIndex) {
+        return pageIndex * ClusteredRows.PAGE_ROW_COUNT;
+    }
+
+    @Override
+    public long[] readVisibleBits(int pageIndex, int startRow, int endRow) {
+        int pageStartRow = getPageStartRow(pageIndex);
+        long[] bits = snapshot.readVisibleBits(run.rows(), pageStartRow, startRow, endRow);
+        long[] retainedBits = run.retainedBits();
+        for (int wordIndex = 0; retainedBits != null && wordIndex < bits.length; wordIndex++) {
+            bits[wordIndex] &= retainedBits[pageStartRow / Long.SIZE + wordIndex];
+        }
+        return bits;
+    }
+
+    @Override
+    public RowWindow selectRows(int pageIndex, long[] rowBits) {
+        return RowWindow.selectRows(run.rows().getPage(pageIndex), rowBits, context.predicates, false, buffers);
+    }
+
+    @Override
+    public RowWindow selectRows(int pageIndex, int[] rowsInPage) {
+        return new RowWindow(run.rows().getPage(pageIndex), rowsInPage, rowsInPage.length, buffers)
+                .applyPredicates(context.predicates);
+    }
+
+    @Override
+    public boolean readHiddenRows(
+            long startSequence, long endSequence, int startRow, int endRow, IntConsumer consumer) {
+        return snapshot.hiddenRowLog.readLocations(
+                startSequence, endSequence, run.index().startSequence, run.index().endSequence, sequence -> {
+                    int rowIndex = findRow(sequence);
+                    if (rowIndex >= startRow && rowIndex < endRow) {
+                        consumer.accept(rowIndex);
+                    }
+                });
+    }
+}
