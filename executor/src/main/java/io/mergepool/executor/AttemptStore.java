@@ -2,9 +2,9 @@ package io.mergepool.executor;
 
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.format.EncodedFile;
+import io.mergepool.format.encoding.BufferPool;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.store.ObjectStore;
-import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -19,22 +19,26 @@ import java.util.function.Supplier;
 final class AttemptStore {
     private final Supplier<ObjectStore> store;
     private final AttemptLease lease;
+    private final BufferPool buffers;
     private final Map<Long, CompletableFuture<?>> pendingRequests = new ConcurrentHashMap<>();
     private final AtomicLong sentRequestCount = new AtomicLong();
     private final AtomicLong completedRequestCount = new AtomicLong();
 
     /** @param store opens the store on first use, which may block */
-    AttemptStore(Supplier<ObjectStore> store, AttemptLease lease) {
+    AttemptStore(Supplier<ObjectStore> store, AttemptLease lease, BufferPool buffers) {
+        this.buffers = buffers;
         this.store = store;
         this.lease = lease;
     }
 
     CompletableFuture<byte[]> readRange(FileMetadata file, long offset, int length) {
-        return sendRequest(() -> store.get().getRange(file.getName(), offset, length));
+        return sendRequest(() -> store.get().getRange(file.getName(), offset, length, buffers::acquireBuffer));
     }
 
+    /** Takes over the array of {@code file}. After a failure the store might still read it, so it is not reused. */
     CompletableFuture<Void> writeFile(EncodedFile file) {
-        return sendRequest(() -> store.get().put(file.metadata().getName(), ByteBuffer.wrap(file.data())));
+        return sendRequest(() -> store.get().put(file.metadata().getName(), file.getBody()))
+                .thenRun(() -> buffers.releaseBuffer(file.data()));
     }
 
     long getCompletedRequestCount() {

@@ -30,7 +30,8 @@ final class OutputUploads {
 
     /** Throws the error of an earlier upload that has failed. */
     void uploadFiles(List<EncodedFile> files, Checkpoint checkpoint) {
-        long sizeBytes = files.stream().mapToLong(file -> file.data().length).sum();
+        long sizeBytes =
+                files.stream().mapToLong(file -> file.metadata().getSizeBytes()).sum();
         CompletableFuture<Void> uploads =
                 CompletableFuture.allOf(files.stream().map(store::writeFile).toArray(CompletableFuture<?>[]::new));
         lastCompletion = CompletableFuture.allOf(lastCompletion, uploads).thenRun(() -> storedCheckpoint = checkpoint);

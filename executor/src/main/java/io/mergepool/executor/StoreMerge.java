@@ -1,6 +1,7 @@
 package io.mergepool.executor;
 
 import io.mergepool.format.EncodedFile;
+import io.mergepool.format.encoding.BufferPool;
 import io.mergepool.merge.MergeEnvironment;
 import io.mergepool.merge.Merger;
 import io.mergepool.protocol.AttemptGrant;
@@ -15,6 +16,9 @@ import java.util.function.Supplier;
 
 /** One merge between objects in the store. {@link #run} blocks its thread; the MergeTask methods are thread-safe. */
 final class StoreMerge implements MergeRunner.MergeTask, MergeEnvironment {
+    /** All merges of the process share it. */
+    private static final BufferPool BUFFERS = new SoftBufferPool();
+
     private final AttemptGrant grant;
     private final AttemptLease lease;
     private final Path spillDirectory;
@@ -36,7 +40,7 @@ final class StoreMerge implements MergeRunner.MergeTask, MergeEnvironment {
         this.deltaRowCount = countDeltaRows(grant);
         this.minCounterToStop = computeMinCounterToStop(grant);
         this.spillDirectory = spillDirectory;
-        this.store = new AttemptStore(storeSupplier, lease);
+        this.store = new AttemptStore(storeSupplier, lease, BUFFERS);
         this.outputs = new OutputUploads(store, grant.getCheckpoint());
     }
 
@@ -85,6 +89,11 @@ final class StoreMerge implements MergeRunner.MergeTask, MergeEnvironment {
     @Override
     public CompletableFuture<byte[]> readRange(FileMetadata file, long offset, int length) {
         return store.readRange(file, offset, length);
+    }
+
+    @Override
+    public BufferPool getBufferPool() {
+        return BUFFERS;
     }
 
     @Override

@@ -78,7 +78,7 @@ public record DeltaFile(long firstSequence, List<RowBatch> blocks) {
             output.putInt(encodedBatch.length).put(encodedBatch);
         }
         Preconditions.checkArgument(rowCount > 0, "Delta file %s has no rows", name);
-        output.putInt(HEADER_BYTES - Integer.BYTES, computeBodyChecksum(data));
+        output.putInt(HEADER_BYTES - Integer.BYTES, computeBodyChecksum(data, data.length));
         return new EncodedFile(
                 data,
                 FileMetadata.newBuilder()
@@ -93,14 +93,14 @@ public record DeltaFile(long firstSequence, List<RowBatch> blocks) {
                         .build());
     }
 
-    private static int computeBodyChecksum(byte[] data) {
-        return Bytes.computeCrc32c(data, HEADER_BYTES, data.length - HEADER_BYTES);
+    private static int computeBodyChecksum(byte[] data, int size) {
+        return Bytes.computeCrc32c(data, HEADER_BYTES, size - HEADER_BYTES);
     }
 
     /** Decodes a whole file. Any damage fails with CORRUPT_DATA. */
     public static DeltaFile read(byte[] data) {
         List<RowBatch> blocks =
-                readBlocks(data).stream().map(EncodedBatch::decode).toList();
+                readBlocks(data, data.length).stream().map(EncodedBatch::decode).toList();
         return new DeltaFile(getFirstSequence(data), blocks);
     }
 
@@ -109,9 +109,9 @@ public record DeltaFile(long firstSequence, List<RowBatch> blocks) {
         return Bytes.getLong(data, HEADER_BYTES);
     }
 
-    /** Verifies a whole file and returns its blocks, which refer to {@code data}. Damage fails with CORRUPT_DATA. */
-    public static List<EncodedBatch> readBlocks(byte[] data) {
-        ByteInput input = new ByteInput(data, 0, data.length);
+    /** Verifies the file {@code data[0, size)} and returns its blocks, which refer to data. Damage fails with CORRUPT_DATA. */
+    public static List<EncodedBatch> readBlocks(byte[] data, int size) {
+        ByteInput input = new ByteInput(data, 0, size);
         int magic = input.readInt();
         int version = input.readInt();
         if (magic != MAGIC || version != FORMAT_VERSION) {
@@ -121,7 +121,7 @@ public record DeltaFile(long firstSequence, List<RowBatch> blocks) {
                             .formatted(FORMAT_VERSION, magic, version));
         }
         int expectedChecksum = input.readInt();
-        int actualChecksum = computeBodyChecksum(data);
+        int actualChecksum = computeBodyChecksum(data, size);
         if (actualChecksum != expectedChecksum) {
             throw new MergepoolException(
                     ErrorCode.CORRUPT_DATA,

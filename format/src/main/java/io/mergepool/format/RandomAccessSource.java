@@ -21,10 +21,15 @@ public interface RandomAccessSource {
 
     /** Returns a thread-safe source over {@code data}. */
     static RandomAccessSource wrap(byte[] data) {
+        return wrap(data, data.length);
+    }
+
+    /** Returns a thread-safe source over {@code data[0, size)}. */
+    static RandomAccessSource wrap(byte[] data, int size) {
         return new RandomAccessSource() {
             @Override
             public long getSize() {
-                return data.length;
+                return size;
             }
 
             @Override

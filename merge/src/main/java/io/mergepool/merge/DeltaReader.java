@@ -54,6 +54,9 @@ final class DeltaReader {
     private final Deque<FileMetadata> unrequestedFiles;
     private final Deque<Read> reads = new ArrayDeque<>();
     private final Deque<Block> blocks = new ArrayDeque<>();
+    /** The arrays of parsed files. Only the last can have unread blocks. */
+    private final Deque<byte[]> parsedFiles = new ArrayDeque<>();
+
     private final long totalRowCount;
     private long requestedBytes;
 
@@ -81,6 +84,13 @@ final class DeltaReader {
         return blocks.pollFirst();
     }
 
+    /** Invalidates the blocks read so far. */
+    void releaseBlocks() {
+        while (parsedFiles.size() > (blocks.isEmpty() ? 0 : 1)) {
+            environment.getBufferPool().releaseBuffer(parsedFiles.removeFirst());
+        }
+    }
+
     private void requestFiles() {
         while (!unrequestedFiles.isEmpty() && requestedBytes < READ_AHEAD_BYTES && reads.size() < MAX_READ_COUNT) {
             FileMetadata file = unrequestedFiles.removeFirst();
@@ -91,7 +101,8 @@ final class DeltaReader {
 
     private Deque<Block> parseFile(Read read) {
         byte[] data = RemoteFile.awaitData(read.data, read.file.getSizeBytes());
-        List<EncodedBatch> batches = DeltaFile.readBlocks(data);
+        parsedFiles.addLast(data);
+        List<EncodedBatch> batches = DeltaFile.readBlocks(data, Math.toIntExact(read.file.getSizeBytes()));
         long firstSequence = DeltaFile.getFirstSequence(data);
         Deque<Block> fileBlocks = new ArrayDeque<>();
         long rowCount = 0;

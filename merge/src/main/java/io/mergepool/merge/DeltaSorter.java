@@ -72,6 +72,7 @@ final class DeltaSorter {
     @Nullable
     Window loadRun() {
         blocks.clear();
+        reader.releaseBlocks();
         int rowCount = 0;
         long sizeBytes = 0;
         while (rowCount < targetRowCount && sizeBytes < TARGET_LOGICAL_BYTES) {

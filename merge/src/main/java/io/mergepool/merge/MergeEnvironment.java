@@ -1,6 +1,7 @@
 package io.mergepool.merge;
 
 import io.mergepool.format.EncodedFile;
+import io.mergepool.format.encoding.BufferPool;
 import io.mergepool.protocol.Checkpoint;
 import io.mergepool.protocol.FileMetadata;
 import java.util.List;
@@ -9,8 +10,8 @@ import java.util.concurrent.CompletableFuture;
 /** The I/O of one {@link Merger}, which calls every method on its own thread. An exception ends the merge. */
 public interface MergeEnvironment {
     /**
-     * Starts reading exactly {@code length} bytes of {@code input} and returns without blocking. The merger reads ahead
-     * and bounds the bytes that it has requested.
+     * Starts reading {@code length} bytes of {@code input} to the start of an array, and returns without blocking. The
+     * merger reads ahead and bounds the bytes that it has requested.
      */
     CompletableFuture<byte[]> readRange(FileMetadata input, long offset, int length);
 
@@ -28,4 +29,9 @@ public interface MergeEnvironment {
      * @return false to finish the open files and stop at a checkpoint
      */
     boolean reportProgress(long progressCounter, double progressFraction);
+
+    /** The merger takes the arrays of its outputs from this pool, and releases those of its reads to it. */
+    default BufferPool getBufferPool() {
+        return BufferPool.UNPOOLED;
+    }
 }

@@ -110,8 +110,9 @@ public final class Merger {
         if (checkpoint.getIsComplete()) {
             return checkpoint.build();
         }
-        try (PageScratch scratch = new PageScratch();
-                TemporaryRuns runs = new TemporaryRuns(spillDirectory, getMaxRunMemoryBytes())) {
+        try (PageScratch scratch = new PageScratch(environment.getBufferPool());
+                TemporaryRuns runs =
+                        new TemporaryRuns(spillDirectory, getMaxRunMemoryBytes(), environment.getBufferPool())) {
             OutputFiles outputs = new OutputFiles(
                     layout,
                     scratch,
@@ -150,27 +151,21 @@ public final class Merger {
         List<FileMetadata> deltas = selectInputs(/* isDelta */ true)
                 .sorted(Comparator.comparingLong(FileMetadata::getMinSequence))
                 .toList();
-        DeltaSorter sorter = new DeltaSorter(
-                new DeltaReader(deltas, schema.getColumnTypes(), environment),
-                layout,
-                dictionaries,
-                scratch,
-                targetFileBytes);
+        DeltaReader reader = new DeltaReader(deltas, schema.getColumnTypes(), environment);
+        DeltaSorter sorter = new DeltaSorter(reader, layout, dictionaries, scratch, targetFileBytes);
         for (Window rows = sorter.loadRun(); rows != null; rows = sorter.loadRun()) {
             if (!reportProgress(rows.getRowCount())) {
                 return false;
             }
             if (isWholeJob(rows)) {
                 writeWholeJob(rows, outputs);
+                reader.releaseBlocks();
                 return false;
             }
             DeltaSorter.Run run = sorter.sortRun();
             if (hasUnmergedKeys(run.file().metadata())) {
                 inputs.add(new SortedInput(
-                        run.file().metadata(),
-                        run.layout(),
-                        run.codeDictionaries(),
-                        runs.storeRun(run.file().data())));
+                        run.file().metadata(), run.layout(), run.codeDictionaries(), runs.storeRun(run.file())));
             }
         }
         return true;
@@ -245,6 +240,7 @@ public final class Merger {
                 }
             }
         }
+        loader.releaseExhaustedInputs();
         publishCheckpoint(outputs.finishFiles(), null);
     }
 

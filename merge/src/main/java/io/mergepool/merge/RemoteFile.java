@@ -6,6 +6,7 @@ import io.mergepool.format.RandomAccessSource;
 import io.mergepool.format.encoding.ByteInput;
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.protocol.FileMetadata;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -37,8 +38,16 @@ final class RemoteFile implements RandomAccessSource {
         return data;
     }
 
+    /** Invalidates every view of the range. */
     void releaseRange(long offset) {
-        ranges.remove(offset);
+        Range range = ranges.remove(offset);
+        if (range != null) {
+            var _ = range.data.thenAccept(environment.getBufferPool()::releaseBuffer);
+        }
+    }
+
+    void releaseAllRanges() {
+        List.copyOf(ranges.keySet()).forEach(this::releaseRange);
     }
 
     @Override
@@ -65,7 +74,7 @@ final class RemoteFile implements RandomAccessSource {
     static byte[] awaitData(CompletableFuture<byte[]> read, long expectedLength) {
         try {
             byte[] data = read.get();
-            if (data.length != expectedLength) {
+            if (data.length < expectedLength) {
                 throw new MergepoolException(
                         ErrorCode.CORRUPT_DATA,
                         "A read of an input returned %d bytes, expected %d".formatted(data.length, expectedLength));

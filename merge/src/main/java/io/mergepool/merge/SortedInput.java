@@ -81,6 +81,13 @@ final class SortedInput implements RowSlice {
         return sliceEnd == metadata.getRowCount();
     }
 
+    /** Call it once the last slice has been read. */
+    void releaseBuffers() {
+        if (source instanceof RemoteFile file) {
+            file.releaseAllRanges();
+        }
+    }
+
     /** Returns whether the planned pages have rows after the current slice. */
     boolean hasPlannedRows() {
         return sliceEnd < getReader().getPageStartRow(plannedPageCount);

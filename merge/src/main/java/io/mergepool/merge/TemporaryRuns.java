@@ -1,6 +1,8 @@
 package io.mergepool.merge;
 
+import io.mergepool.format.EncodedFile;
 import io.mergepool.format.RandomAccessSource;
+import io.mergepool.format.encoding.BufferPool;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,6 +11,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the runs of sorted deltas: the first in memory, the rest in one unlinked file that no crash leaves behind. */
@@ -17,19 +21,26 @@ final class TemporaryRuns implements AutoCloseable {
     private static final int MAX_TRANSFER_BYTES = 256 << 10;
 
     private final Path spillDirectory;
+    private final BufferPool buffers;
+    private final List<byte[]> memoryRuns = new ArrayList<>();
     private long remainingMemoryBytes;
     private @Nullable FileChannel spillFile;
     private long spilledBytes;
 
-    TemporaryRuns(Path spillDirectory, long maxMemoryBytes) {
+    TemporaryRuns(Path spillDirectory, long maxMemoryBytes, BufferPool buffers) {
+        this.buffers = buffers;
         this.spillDirectory = spillDirectory;
         this.remainingMemoryBytes = maxMemoryBytes;
     }
 
-    RandomAccessSource storeRun(byte[] data) {
+    /** Takes over the array of {@code run}. */
+    RandomAccessSource storeRun(EncodedFile run) {
+        byte[] data = run.data();
+        int size = run.getBody().limit();
         if (data.length <= remainingMemoryBytes) {
             remainingMemoryBytes -= data.length;
-            return RandomAccessSource.wrap(data);
+            memoryRuns.add(data);
+            return RandomAccessSource.wrap(data, size);
         }
         try {
             if (spillFile == null) {
@@ -39,15 +50,15 @@ final class TemporaryRuns implements AutoCloseable {
                         StandardOpenOption.WRITE,
                         StandardOpenOption.DELETE_ON_CLOSE);
             }
-            for (int offset = 0; offset < data.length; ) {
-                offset += spillFile.write(
-                        ByteBuffer.wrap(data, offset, Math.min(MAX_TRANSFER_BYTES, data.length - offset)));
+            for (int offset = 0; offset < size; ) {
+                offset += spillFile.write(ByteBuffer.wrap(data, offset, Math.min(MAX_TRANSFER_BYTES, size - offset)));
             }
         } catch (IOException error) {
             throw new UncheckedIOException("Cannot write to spillDirectory " + spillDirectory + ": " + error, error);
         }
-        spilledBytes += data.length;
-        return new SpilledRun(spillFile, spilledBytes - data.length, data.length);
+        buffers.releaseBuffer(data);
+        spilledBytes += size;
+        return new SpilledRun(spillFile, spilledBytes - size, size);
     }
 
     private record SpilledRun(FileChannel file, long start, long size) implements RandomAccessSource {
@@ -76,6 +87,7 @@ final class TemporaryRuns implements AutoCloseable {
 
     @Override
     public void close() {
+        memoryRuns.forEach(buffers::releaseBuffer);
         try {
             if (spillFile != null) {
                 spillFile.close();

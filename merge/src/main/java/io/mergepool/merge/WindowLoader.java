@@ -74,7 +74,7 @@ final class WindowLoader {
 
     /** Loads the next window, with keys below {@code maxEndKey}, which must be null or above {@link #getNextKey}. */
     void loadWindow(Window window, byte @Nullable [] maxEndKey) {
-        activeInputs.removeIf(SortedInput::isExhausted);
+        releaseExhaustedInputs();
         byte[] endKey = planPages(maxEndKey);
         requestAhead();
         slices.clear();
@@ -93,6 +93,12 @@ final class WindowLoader {
             loadKeys(window, slice, endKey);
         }
         window.loadVersions();
+    }
+
+    /** Invalidates the last window. */
+    void releaseExhaustedInputs() {
+        activeInputs.stream().filter(SortedInput::isExhausted).forEach(SortedInput::releaseBuffers);
+        activeInputs.removeIf(SortedInput::isExhausted);
     }
 
     /** Ends the slice before endKey. Only its last page can reach that far, and is decoded in steps until it does. */

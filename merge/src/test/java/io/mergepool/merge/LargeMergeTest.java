@@ -7,6 +7,7 @@ import io.mergepool.format.BytesVector;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.DeltaFile;
+import io.mergepool.format.EncodedFile;
 import io.mergepool.format.KeyCodec;
 import io.mergepool.format.LongVector;
 import io.mergepool.format.RandomAccessSource;
@@ -14,6 +15,7 @@ import io.mergepool.format.RowBatch;
 import io.mergepool.format.RowBatchBuilder;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.Values;
+import io.mergepool.format.encoding.BufferPool;
 import io.mergepool.format.parquet.BaseFileReader;
 import io.mergepool.format.parquet.BaseFiles;
 import io.mergepool.protocol.Checkpoint;
@@ -94,10 +96,12 @@ class LargeMergeTest {
         Checkpoint stopped =
                 new Merger(specification, Checkpoint.getDefaultInstance(), "a-", spillDirectory, environment).run();
         long firstReadBytes = environment.readBytes;
+        environment.acquiredBuffers.clear();
         environment.shouldContinue = _ -> true;
         Checkpoint result = new Merger(specification, stopped, "b-", spillDirectory, environment).run();
 
         assertThat(stopped.getIsComplete()).isFalse();
+        assertThat(environment.acquiredBuffers.size()).isZero();
         assertThat(firstReadBytes).isLessThan((long) (1.05 * (base.getSizeBytes() + delta.getSizeBytes())));
         assertThat(environment.readBytes - firstReadBytes - delta.getSizeBytes())
                 .isLessThan(base.getSizeBytes() / 2);
@@ -181,9 +185,14 @@ class LargeMergeTest {
         Arrays.stream(contents).forEach(random::nextBytes);
         Path directory = spillDirectory.resolve("spill");
 
-        try (TemporaryRuns runs = new TemporaryRuns(directory, 1_000_000)) {
-            List<RandomAccessSource> sources =
-                    Arrays.stream(contents).map(runs::storeRun).toList();
+        try (TemporaryRuns runs = new TemporaryRuns(directory, 1_000_000, BufferPool.UNPOOLED)) {
+            List<RandomAccessSource> sources = Arrays.stream(contents)
+                    .map(content -> runs.storeRun(new EncodedFile(
+                            content,
+                            FileMetadata.newBuilder()
+                                    .setSizeBytes(content.length)
+                                    .build())))
+                    .toList();
             for (int index = 0; index < contents.length; index++) {
                 byte[] actual = new byte[600_000];
                 sources.get(index).read(100_000, actual, 0, actual.length);

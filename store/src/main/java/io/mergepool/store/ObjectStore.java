@@ -4,12 +4,13 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 
 /**
  * One bucket. Thread-safe; no method blocks.
  *
  * <p>A future that fails with UNAVAILABLE has an unknown outcome: the request may have been applied, or may be applied
- * later. The caller must not modify a body after passing it.
+ * later. The caller must not modify a body after passing it, unless the request has succeeded.
  */
 public interface ObjectStore {
     @SuppressWarnings("ArrayRecordComponent") // Callers parse the body in place and never compare records.
@@ -40,6 +41,15 @@ public interface ObjectStore {
 
     /** Reads exactly {@code length} bytes. Fails with NOT_FOUND if the key is missing. */
     CompletableFuture<byte[]> getRange(String key, long offset, int length);
+
+    /**
+     * Like {@link #getRange(String, long, int)}, but the bytes may be at the start of a longer array.
+     *
+     * @param allocator returns an array of at least the given length; called any number of times, on any thread
+     */
+    default CompletableFuture<byte[]> getRange(String key, long offset, int length, IntFunction<byte[]> allocator) {
+        return getRange(key, offset, length);
+    }
 
     CompletableFuture<Optional<ObjectAttributes>> getAttributes(String key);
 

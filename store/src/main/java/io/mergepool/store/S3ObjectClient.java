@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +73,7 @@ final class S3ObjectClient {
     /** Verifies the body if the object has a whole-object CRC32C. */
     StoredObject getObject(String key) {
         return sendRequest(SdkHttpMethod.GET, key, CHECKSUM_MODE, null, (response, input) -> {
-            byte[] body = readBody(response, input);
+            byte[] body = readBody(response, input, byte[]::new).array();
             if (findChecksum(response)
                     .filter(expected -> expected != ObjectChecksums.compute(ByteBuffer.wrap(body)))
                     .isPresent()) {
@@ -83,9 +84,10 @@ final class S3ObjectClient {
     }
 
     /** Returns fewer than {@code length} bytes if the object ends within the range. */
-    byte[] getRange(String key, long offset, int length) {
+    ByteBuffer getRange(String key, long offset, int length, IntFunction<byte[]> allocator) {
         Map<String, String> range = Map.of("Range", "bytes=" + offset + "-" + (offset + length - 1));
-        return sendRequest(SdkHttpMethod.GET, key, range, null, S3ObjectClient::readBody);
+        return sendRequest(
+                SdkHttpMethod.GET, key, range, null, (response, input) -> readBody(response, input, allocator));
     }
 
     ObjectAttributes headObject(String key) {
@@ -155,12 +157,14 @@ final class S3ObjectClient {
                 .request();
     }
 
-    private static byte[] readBody(SdkHttpResponse response, InputStream input) throws IOException {
-        byte[] bytes = new byte[Math.toIntExact(getContentLength(response))];
-        if (input.readNBytes(bytes, 0, bytes.length) != bytes.length || input.read() != -1) {
-            throw new EOFException("Response body differs from Content-Length=" + bytes.length);
+    private static ByteBuffer readBody(SdkHttpResponse response, InputStream input, IntFunction<byte[]> allocator)
+            throws IOException {
+        int length = Math.toIntExact(getContentLength(response));
+        byte[] bytes = allocator.apply(length);
+        if (input.readNBytes(bytes, 0, length) != length || input.read() != -1) {
+            throw new EOFException("Response body differs from Content-Length=" + length);
         }
-        return bytes;
+        return ByteBuffer.wrap(bytes, 0, length);
     }
 
     private static long getContentLength(SdkHttpResponse response) throws IOException {

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
@@ -116,6 +117,11 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public CompletableFuture<byte[]> getRange(String key, long offset, int length) {
+        return getRange(key, offset, length, byte[]::new);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> getRange(String key, long offset, int length, IntFunction<byte[]> allocator) {
         if (offset < 0 || length < 0) {
             return CompletableFuture.failedFuture(createRangeError(key, offset, length));
         }
@@ -130,14 +136,14 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             });
         }
         return transferPool.submit(() -> {
-            byte[] bytes = readObject("get", key, client -> client.getRange(key, offset, length))
+            ByteBuffer bytes = readObject("get", key, client -> client.getRange(key, offset, length, allocator))
                     .orElseThrow(() -> createNotFoundError(key));
-            readBytes.increment(bytes.length);
+            readBytes.increment(bytes.limit());
             // S3 truncates a range that ends after the object.
-            if (bytes.length != length) {
+            if (bytes.limit() != length) {
                 throw createRangeError(key, offset, length);
             }
-            return bytes;
+            return bytes.array();
         });
     }
 

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 
 /** The two requests that a merge makes: it reads from one directory and writes to another, after an optional latency. */
 final class DirectoryStore implements ObjectStore {
@@ -38,15 +39,20 @@ final class DirectoryStore implements ObjectStore {
 
     @Override
     public CompletableFuture<byte[]> getRange(String key, long offset, int length) {
-        readCount++;
-        return CompletableFuture.supplyAsync(() -> readFile(inputDirectory.resolve(key), offset, length), executor);
+        return getRange(key, offset, length, byte[]::new);
     }
 
-    private static byte[] readFile(Path path, long offset, int length) {
-        byte[] data = new byte[length];
+    @Override
+    public CompletableFuture<byte[]> getRange(String key, long offset, int length, IntFunction<byte[]> allocator) {
+        readCount++;
+        return CompletableFuture.supplyAsync(
+                () -> readFile(inputDirectory.resolve(key), offset, length, allocator.apply(length)), executor);
+    }
+
+    private static byte[] readFile(Path path, long offset, int length, byte[] data) {
         try (FileChannel file = FileChannel.open(path)) {
             for (int position = 0; position < length; ) {
-                int count = file.read(sliceTransfer(ByteBuffer.wrap(data), position), offset + position);
+                int count = file.read(sliceTransfer(ByteBuffer.wrap(data, 0, length), position), offset + position);
                 if (count < 0) {
                     throw new EOFException(path + " ends before offset " + (offset + length));
                 }

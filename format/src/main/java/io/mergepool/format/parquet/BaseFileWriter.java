@@ -8,8 +8,10 @@ import io.mergepool.format.ColumnType;
 import io.mergepool.format.ColumnVector;
 import io.mergepool.format.EncodedFile;
 import io.mergepool.format.KeyCodec;
+import io.mergepool.format.encoding.BufferPool;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -56,6 +58,7 @@ public final class BaseFileWriter {
 
     private final BaseFileLayout layout;
     private final boolean isTemporary;
+    private final BufferPool buffers;
     private final KeyCodec keyCodec;
     private final List<ColumnType> keyTypes;
     private final List<ColumnWriter> columnWriters = new ArrayList<>();
@@ -74,6 +77,7 @@ public final class BaseFileWriter {
     public BaseFileWriter(BaseFileLayout layout, PageScratch scratch, boolean isTemporary) {
         this.layout = layout;
         this.isTemporary = isTemporary;
+        this.buffers = scratch.buffers;
         this.bloomFilter = new KeyBloomFilter(layout);
         this.keyCodec = layout.createKeyCodec();
         this.keyTypes = layout.keyColumnIndexes().stream().map(layout::getType).toList();
@@ -218,18 +222,18 @@ public final class BaseFileWriter {
         return Math.max(MAX_UNCONDITIONAL_FILTER_BYTES, Math.max(keyBytes, totalBytes / 8));
     }
 
-    /** Returns the current file, which must have a row, and starts an empty one. */
+    /** Returns the current file, which must have a row, in an array from the scratch's pool, and starts an empty one. */
     public EncodedFile finishFile(String name) {
         Preconditions.checkState(getRowCount() > 0, "Base file %s has no rows", name);
         if (!rowGroupPages.isEmpty()) {
             finishRowGroup();
         }
         CRC32C checksum = new CRC32C();
-        byte[] data = new FileAssembler(layout, rowGroups)
+        ByteBuffer data = new FileAssembler(layout, rowGroups)
                 .assembleFile(
-                        columnWriters.stream().map(ColumnWriter::getDataPages).toList(), checksum);
+                        columnWriters.stream().map(ColumnWriter::getDataPages).toList(), checksum, buffers);
         FileMetadata finishedMetadata = metadata.setName(name)
-                .setSizeBytes(data.length)
+                .setSizeBytes(data.limit())
                 .setChecksum((int) checksum.getValue())
                 .build();
         columnWriters.forEach(writer -> writer.getDataPages().clear());
@@ -238,6 +242,6 @@ public final class BaseFileWriter {
         sizeBytesBeforeRowGroup = 0;
         rowCountBeforeRowGroup = 0;
         dictionaryAndFilterBytes = 0;
-        return new EncodedFile(data, finishedMetadata);
+        return new EncodedFile(data.array(), finishedMetadata);
     }
 }

@@ -8,6 +8,7 @@ import io.mergepool.format.RandomAccessSource;
 import io.mergepool.format.RowBatch;
 import io.mergepool.format.RowBatches;
 import io.mergepool.format.TableSchema;
+import io.mergepool.format.encoding.BufferPool;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -38,7 +39,7 @@ public final class BaseFiles {
         int[] selection =
                 IntStream.range(0, Math.min(BATCH_ROW_COUNT, rows.rowCount())).toArray();
         long averageRowBytes = RowBatches.estimateSizeBytes(rows) / Math.max(1, rows.rowCount());
-        try (PageScratch scratch = new PageScratch()) {
+        try (PageScratch scratch = new PageScratch(BufferPool.UNPOOLED)) {
             BaseFileWriter writer = new BaseFileWriter(layout, scratch, false);
             for (int start = 0; start < rows.rowCount(); start += BATCH_ROW_COUNT) {
                 int rowCount = Math.min(BATCH_ROW_COUNT, rows.rowCount() - start);

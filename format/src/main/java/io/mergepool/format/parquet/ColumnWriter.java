@@ -48,7 +48,7 @@ abstract sealed class ColumnWriter permits LongColumnWriter, BytesColumnWriter {
         this.column = column;
         this.type = column.type();
         this.scratch = scratch;
-        this.dataPages = new PageBytes(scratch.freeBlocks);
+        this.dataPages = new PageBytes(scratch.buffers);
     }
 
     /** Encodes the first valueCount values of the scratch, at least one, which came from {@code source}. */

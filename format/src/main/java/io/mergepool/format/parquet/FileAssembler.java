@@ -1,6 +1,7 @@
 package io.mergepool.format.parquet;
 
 import io.mergepool.format.ColumnType;
+import io.mergepool.format.encoding.BufferPool;
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.encoding.Bytes;
 import io.mergepool.format.parquet.BaseFileWriter.PageRows;
@@ -59,7 +60,7 @@ final class FileAssembler {
      * @param dataPages for each column, the data pages of all its chunks
      * @param checksum is updated with the whole file
      */
-    byte[] assembleFile(List<PageBytes> dataPages, Checksum checksum) {
+    ByteBuffer assembleFile(List<PageBytes> dataPages, Checksum checksum, BufferPool buffers) {
         try {
             List<RowGroup> footerGroups = addColumnChunks(dataPages);
             long[] bloomFilterOffsets = addBloomFilters(footerGroups);
@@ -71,15 +72,14 @@ final class FileAssembler {
 
             ByteOutput tail = FileIndex.encodeTail(metadata.toByteArray(), footer.toByteArray());
             addSection(tail.getData(), 0, tail.getSize());
-            return concatenateSections(checksum);
+            return concatenateSections(checksum, buffers.acquireBuffer(Math.toIntExact(position)));
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }
     }
 
     /** Copies in small steps, so that the checksum reads from the cache. */
-    private byte[] concatenateSections(Checksum checksum) {
-        byte[] file = new byte[Math.toIntExact(position)];
+    private ByteBuffer concatenateSections(Checksum checksum, byte[] file) {
         Bytes.setInt(file, 0, FileIndex.MAGIC);
         checksum.update(file, 0, Integer.BYTES);
         int offset = Integer.BYTES;
@@ -91,7 +91,7 @@ final class FileAssembler {
                 offset += length;
             }
         }
-        return file;
+        return ByteBuffer.wrap(file, 0, offset);
     }
 
     private void addSection(byte[] data, int offset, int length) {

@@ -1,21 +1,21 @@
 package io.mergepool.format.parquet;
 
+import io.mergepool.format.encoding.BufferPool;
 import io.mergepool.format.encoding.ByteOutput;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 
-/** The data pages of one column of an open file, in blocks that later files reuse. Growing copies nothing. */
+/** The data pages of one column of an open file, in pooled blocks. Growing copies nothing. */
 final class PageBytes {
     private static final int BLOCK_BYTES = 16 << 10;
 
-    private final Deque<byte[]> freeBlocks;
+    private final BufferPool buffers;
     private final List<byte[]> blocks = new ArrayList<>();
     private int size;
 
-    PageBytes(Deque<byte[]> freeBlocks) {
-        this.freeBlocks = freeBlocks;
+    PageBytes(BufferPool buffers) {
+        this.buffers = buffers;
     }
 
     int getSize() {
@@ -25,7 +25,7 @@ final class PageBytes {
     void appendBytes(ByteOutput source) {
         for (int offset = 0; offset < source.getSize(); ) {
             if (size % BLOCK_BYTES == 0) {
-                blocks.add(freeBlocks.isEmpty() ? new byte[BLOCK_BYTES] : freeBlocks.pop());
+                blocks.add(buffers.acquireBuffer(BLOCK_BYTES));
             }
             int length = Math.min(source.getSize() - offset, BLOCK_BYTES - size % BLOCK_BYTES);
             System.arraycopy(source.getData(), offset, blocks.getLast(), size % BLOCK_BYTES, length);
@@ -48,7 +48,7 @@ final class PageBytes {
     }
 
     void clear() {
-        blocks.reversed().forEach(freeBlocks::push);
+        blocks.reversed().forEach(buffers::releaseBuffer);
         blocks.clear();
         size = 0;
     }

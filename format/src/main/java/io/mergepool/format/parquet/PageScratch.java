@@ -1,10 +1,9 @@
 package io.mergepool.format.parquet;
 
 import io.mergepool.format.encoding.BitPacking;
+import io.mergepool.format.encoding.BufferPool;
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.encoding.Prefetcher;
-import java.util.ArrayDeque;
-import java.util.Deque;
 
 /** The working memory for encoding one page, which the writers of one thread share so that it stays in cache. */
 public final class PageScratch implements AutoCloseable {
@@ -22,10 +21,14 @@ public final class PageScratch implements AutoCloseable {
     final ByteOutput encodedLevels = new ByteOutput(0);
     final ByteOutput encodedValues = new ByteOutput(0);
     final ByteOutput compressedValues = new ByteOutput(0);
-    /** For {@link PageBytes}. */
-    final Deque<byte[]> freeBlocks = new ArrayDeque<>();
+    /** For the pages of open files, and for finished files. */
+    final BufferPool buffers;
 
     final PageCompressor compressor = new PageCompressor();
+
+    public PageScratch(BufferPool buffers) {
+        this.buffers = buffers;
+    }
 
     @Override
     public void close() {
