@@ -32,7 +32,8 @@ final class Placement {
 
     /**
      * Like {@link #rebalanceShards}, but while every shard has an owner, each member gains only a part of its share. A
-     * process that has just started is slow, and its whole share at once would stall requests for seconds.
+     * process that has just started is slow, and its whole share at once would stall requests for seconds. Tables with
+     * few shards move first, because the first moves are the slowest and a slow shard delays all writers of its table.
      */
     static void rebalanceOneStep(GroupCatalog.Builder catalog) {
         GroupCatalog previous = catalog.build();
@@ -46,10 +47,14 @@ final class Placement {
         }
         int maxGainedCount = Math.ceilDiv(previousNames.size(), nodeNames.size() * STEP_COUNT);
         Map<String, Integer> gainedCounts = new TreeMap<>();
-        Iterator<String> previousNameIterator = previousNames.iterator();
-        for (CatalogTable.Builder table : catalog.getTablesBuilderList()) {
+        List<Integer> tableIndexes = IntStream.range(0, previous.getTablesCount())
+                .boxed()
+                .sorted(Comparator.comparingInt(index -> previous.getTables(index).getNodeNamesCount()))
+                .toList();
+        for (int tableIndex : tableIndexes) {
+            CatalogTable.Builder table = catalog.getTablesBuilder(tableIndex);
             for (int shardIndex = 0; shardIndex < table.getNodeNamesCount(); shardIndex++) {
-                String previousName = previousNameIterator.next();
+                String previousName = previous.getTables(tableIndex).getNodeNames(shardIndex);
                 String name = table.getNodeNames(shardIndex);
                 if (!name.equals(previousName) && gainedCounts.merge(name, 1, Integer::sum) > maxGainedCount) {
                     table.setNodeNames(shardIndex, previousName);

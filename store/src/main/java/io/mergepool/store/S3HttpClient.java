@@ -1,5 +1,8 @@
 package io.mergepool.store;
 
+import org.apache.hc.core5.http.io.SocketConfig;
+import org.apache.hc.core5.http.Method;
+import org.apache.hc.core5.io.CloseMode;
 import io.mergepool.common.TlsSettings;
 import java.io.IOException;
 import java.time.Duration;
@@ -33,11 +36,32 @@ final class S3HttpClient implements SdkHttpClient {
     private static final Timeout CONNECT_TIMEOUT = Timeout.ofSeconds(2);
     private static final Timeout SOCKET_TIMEOUT = Timeout.ofSeconds(15);
 
-    private final CloseableHttpClient client;
+    /**
+     * Bounds the bytes that one file transfer has in the network's queues, where they delay or displace the packets of
+     * WAL appends. At a round trip of 1 ms it still allows over 100 MB/s a connection. See journal/scale-out.md.
+     */
+    private static final int TRANSFER_SOCKET_BUFFER_BYTES = 128 << 10;
+
+    private final CloseableHttpClient requestClient;
+    private final CloseableHttpClient transferClient;
 
     /** @param tls names the certificates to trust */
     S3HttpClient(TlsSettings tls, int maxConnectionCount, Duration idleTimeout) {
+        requestClient = createClient(tls, maxConnectionCount, idleTimeout, SocketConfig.DEFAULT);
+        transferClient = createClient(
+                tls,
+                maxConnectionCount,
+                idleTimeout,
+                SocketConfig.custom()
+                        .setRcvBufSize(TRANSFER_SOCKET_BUFFER_BYTES)
+                        .setSndBufSize(TRANSFER_SOCKET_BUFFER_BYTES)
+                        .build());
+    }
+
+    private static CloseableHttpClient createClient(
+            TlsSettings tls, int maxConnectionCount, Duration idleTimeout, SocketConfig socketConfig) {
         PoolingHttpClientConnectionManagerBuilder connections = PoolingHttpClientConnectionManagerBuilder.create()
+                .setDefaultSocketConfig(socketConfig)
                 .setMaxConnTotal(maxConnectionCount)
                 .setMaxConnPerRoute(maxConnectionCount)
                 .setDefaultConnectionConfig(ConnectionConfig.custom()
@@ -47,7 +71,7 @@ final class S3HttpClient implements SdkHttpClient {
         if (tls.caFile() != null) {
             connections.setTlsSocketStrategy(new DefaultClientTlsStrategy(tls.createJdkClientContext()));
         }
-        client = HttpClients.custom()
+        return HttpClients.custom()
                 .setConnectionManager(connections.build())
                 .setProxySelector(java.net.ProxySelector.getDefault())
                 .setDefaultRequestConfig(
@@ -80,6 +104,7 @@ final class S3HttpClient implements SdkHttpClient {
                         null,
                         null,
                         output -> content.newStream().transferTo(output))));
+        CloseableHttpClient client = isFileTransfer(request) ? transferClient : requestClient;
         return new ExecutableHttpRequest() {
             @Override
             public HttpExecuteResponse call() throws IOException {
@@ -91,6 +116,13 @@ final class S3HttpClient implements SdkHttpClient {
                 request.abort();
             }
         };
+    }
+
+    private static boolean isFileTransfer(HttpUriRequestBase request) {
+        return request.containsHeader(HttpHeaders.RANGE)
+                || (Method.PUT.isSame(request.getMethod())
+                        && !request.containsHeader(HttpHeaders.IF_MATCH)
+                        && !request.containsHeader(HttpHeaders.IF_NONE_MATCH));
     }
 
     /** The connection returns to the pool when the body has been read or closed, or at once if there is none. */
@@ -110,6 +142,7 @@ final class S3HttpClient implements SdkHttpClient {
 
     @Override
     public void close() {
-        client.close(org.apache.hc.core5.io.CloseMode.IMMEDIATE);
+        requestClient.close(CloseMode.IMMEDIATE);
+        transferClient.close(CloseMode.IMMEDIATE);
     }
 }
