@@ -7,7 +7,6 @@ import io.mergepool.protocol.ShardId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,7 +48,8 @@ final class Placement {
         Map<String, Integer> gainedCounts = new TreeMap<>();
         List<Integer> tableIndexes = IntStream.range(0, previous.getTablesCount())
                 .boxed()
-                .sorted(Comparator.comparingInt(index -> previous.getTables(index).getNodeNamesCount()))
+                .sorted(Comparator.comparingInt(
+                        index -> previous.getTables(index).getNodeNamesCount()))
                 .toList();
         for (int tableIndex : tableIndexes) {
             CatalogTable.Builder table = catalog.getTablesBuilder(tableIndex);

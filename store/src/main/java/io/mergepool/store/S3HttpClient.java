@@ -1,8 +1,5 @@
 package io.mergepool.store;
 
-import org.apache.hc.core5.http.io.SocketConfig;
-import org.apache.hc.core5.http.Method;
-import org.apache.hc.core5.io.CloseMode;
 import io.mergepool.common.TlsSettings;
 import java.io.IOException;
 import java.time.Duration;
@@ -17,7 +14,10 @@ import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpEntity;
 import org.apache.hc.core5.http.HttpHeaders;
+import org.apache.hc.core5.http.Method;
+import org.apache.hc.core5.http.io.SocketConfig;
 import org.apache.hc.core5.http.io.entity.EntityTemplate;
+import org.apache.hc.core5.io.CloseMode;
 import org.apache.hc.core5.util.TimeValue;
 import org.apache.hc.core5.util.Timeout;
 import software.amazon.awssdk.http.AbortableInputStream;
