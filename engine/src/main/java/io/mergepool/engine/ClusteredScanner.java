@@ -22,16 +22,18 @@ final class ClusteredScanner implements RowSource {
 
     /** Returns the rows within {@code bounds}. */
     List<RowBlock> listBlocks(KeyBounds bounds) {
-        int startPosition = run.index().findLowerBound(snapshot.memoryRows, bounds.start());
-        int endPosition = run.index().findEndIndex(snapshot.memoryRows, bounds.end());
-        if (startPosition >= endPosition) {
-            return List.of();
-        }
         return RowBlock.splitRows(
                 new RunId(run.rows().cacheIdentity, run.sequenceCount()),
                 this,
-                findRow(run.index().getSequence(startPosition)),
-                findRow(run.index().getSequence(endPosition - 1)) + 1);
+                run.rows().findLowerBound(bounds.start()),
+                run.rows().findEndRow(bounds.end()));
+    }
+
+    /** Selects among rows [startRow, endRow) of one page. The selection ascends and is relative to that page. */
+    RowWindow readWindow(int startRow, int endRow) {
+        int pageIndex = findPageOfRow(startRow);
+        long[] rowBits = readVisibleBits(pageIndex, startRow, endRow);
+        return RowWindow.selectRows(run.rows().getPage(pageIndex), rowBits, context.predicates, true, buffers);
     }
 
     private int findRow(long sequence) {

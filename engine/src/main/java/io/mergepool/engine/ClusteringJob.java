@@ -35,6 +35,9 @@ final class ClusteringJob {
     private int rowCount;
     private long memoryBytes;
 
+    /** The highest of any chunk, since key order may bring the widest rows together. */
+    private int averageRowBytes;
+
     /** @param maxMemoryBytes the size of the result beyond which the job fails */
     ClusteringJob(MemoryRows source, long startSequence, long endSequence, long maxMemoryBytes) {
         this.source = source;
@@ -47,6 +50,7 @@ final class ClusteringJob {
         this.clusteredRowIndexes = new int[selectedBits.length][];
         for (MemoryRows.ChunkSlice slice : source.getSlices(startSequence, endSequence)) {
             int chunkIndex = getChunkIndex(slice.chunk().firstLocation);
+            averageRowBytes = Math.max(averageRowBytes, slice.chunk().getAverageRowBytes());
             selectedBits[chunkIndex] = new long[slice.chunk().visibleBits.length];
             clusteredRowIndexes[chunkIndex] = new int[MemoryChunk.ROW_CAPACITY];
         }
@@ -141,7 +145,7 @@ final class ClusteringJob {
     ClusteredRun createRun() {
         return new ClusteredRun(
                 new MemoryRun(startSequence, endSequence, offsets.build().toArray()),
-                new ClusteredRows(pages, rowCount, memoryBytes),
+                new ClusteredRows(source.schema, pages, rowCount, memoryBytes, averageRowBytes),
                 source.sequences.intersectRange(startSequence, endSequence).countSequences(),
                 null);
     }

@@ -13,17 +13,21 @@ final class MemoryKeyCursor extends KeyCursor {
     private long sequence;
 
     MemoryKeyCursor(ShardSnapshot snapshot, KeyBounds bounds) {
+        this(snapshot, snapshot.memoryRows.listAllRuns(), bounds);
+    }
+
+    /** Reads only the rows of {@code runs} and the unsorted ones. */
+    MemoryKeyCursor(ShardSnapshot snapshot, List<MemoryRun> runs, KeyBounds bounds) {
         this.snapshot = snapshot;
         this.bounds = bounds;
-        this.heap = new CursorHeap<>(
-                Lists.transform(addUnsortedRows(snapshot.memoryRows.listAllRuns(), snapshot, bounds), RunCursor::new));
+        this.heap = new CursorHeap<>(Lists.transform(addUnsortedRows(runs, snapshot, bounds), RunCursor::new));
     }
 
     /** Returns in ascending order the unclustered sequences that a cursor would return, without merging runs. */
     static long[] listSequences(ShardSnapshot snapshot, KeyBounds bounds) {
         MemoryRows rows = snapshot.memoryRows;
         LongStream.Builder sequences = LongStream.builder();
-        for (MemoryRun run : addUnsortedRows(new ArrayList<>(rows.runs), snapshot, bounds)) {
+        for (MemoryRun run : addUnsortedRows(rows.runs, snapshot, bounds)) {
             int endIndex = run.findEndIndex(rows, bounds.end());
             for (int index = run.findLowerBound(rows, bounds.start()); index < endIndex; index++) {
                 sequences.add(run.getSequence(index));
@@ -32,9 +36,11 @@ final class MemoryKeyCursor extends KeyCursor {
         return sequences.build().sorted().filter(snapshot::isMemoryRowVisible).toArray();
     }
 
-    /** Adds a run of the unsorted rows within {@code bounds} to {@code runs}, and returns that list. */
-    private static List<MemoryRun> addUnsortedRows(List<MemoryRun> runs, ShardSnapshot snapshot, KeyBounds bounds) {
+    /** Returns {@code sortedRuns} and a run of the unsorted rows within {@code bounds}. */
+    private static List<MemoryRun> addUnsortedRows(
+            List<MemoryRun> sortedRuns, ShardSnapshot snapshot, KeyBounds bounds) {
         MemoryRows rows = snapshot.memoryRows;
+        List<MemoryRun> runs = new ArrayList<>(sortedRuns);
         if (rows.unsortedSequence <= rows.lastSequence) {
             runs.add(MemoryRun.sortRows(rows, rows.unsortedSequence, rows.lastSequence + 1, (chunk, wordIndex) -> {
                 // Rows after the snapshot are being appended, so their keys must not be read.

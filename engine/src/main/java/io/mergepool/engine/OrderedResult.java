@@ -1,5 +1,6 @@
 package io.mergepool.engine;
 
+import io.mergepool.format.BytesVector;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.ColumnVector;
 import io.mergepool.format.RowBatch;
@@ -10,6 +11,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Returns rows in key order. It merges keys only, and then decodes the other columns of the rows that it returns. */
@@ -103,10 +105,10 @@ final class OrderedResult extends ResultIterator {
         }
     }
 
-    private final class ChunkRows extends TakenRows {
+    private final class InMemoryRows extends TakenRows {
         final ScatteredRows rows = new ScatteredRows();
 
-        ChunkRows(InterleavedRows batchRows) {
+        InMemoryRows(InterleavedRows batchRows) {
             super(batchRows);
         }
 
@@ -120,21 +122,91 @@ final class OrderedResult extends ResultIterator {
     private CursorHeap<RowCursor> createHeap(KeyBounds bounds) {
         List<RowCursor> cursors = new ArrayList<>();
         for (ShardSnapshot snapshot : snapshots) {
-            cursors.add(new MemoryCursor(snapshot, bounds));
+            cursors.add(new ChunkCursor(snapshot, bounds));
+            snapshot.memoryRows.clusteredRuns.forEach(run -> cursors.add(new ClusteredCursor(snapshot, run, bounds)));
             snapshot.fileSet.runs.forEach(run -> cursors.add(new RunCursor(snapshot, run, bounds)));
         }
         return new CursorHeap<>(cursors);
     }
 
-    private final class MemoryCursor extends RowCursor {
+    private abstract class MemoryCursor extends RowCursor {
+        private @Nullable InMemoryRows takenRows;
+
+        final void takeMemoryRow(InterleavedRows rows, IntFunction<ColumnPage> page, int rowInPage) {
+            if (takenRows == null || !takenRows.batchRows.equals(rows)) {
+                takenRows = new InMemoryRows(rows);
+            }
+            takenRows.rows.addRow(page, rowInPage);
+            takenRows.addRow(rowInPage);
+        }
+    }
+
+    private final class ClusteredCursor extends MemoryCursor {
+        private final ClusteredRows rows;
+        private final ClusteredScanner scanner;
+        private final int endRow;
+        private @Nullable BytesVector keys;
+        private int[] selection = new int[0];
+        private int selectedCount;
+        private int selectionIndex;
+        private int pageIndex;
+        private int windowEndRow;
+
+        /** Grows with each window, so that a small limit encodes few keys. */
+        private int windowRowCount = 32;
+
+        ClusteredCursor(ShardSnapshot snapshot, ClusteredRun run, KeyBounds bounds) {
+            this.rows = run.rows();
+            this.scanner = new ClusteredScanner(snapshot, run, context, buffers);
+            this.windowEndRow = rows.findLowerBound(bounds.start());
+            this.endRow = rows.findEndRow(bounds.end());
+        }
+
+        @Override
+        boolean advanceRow() {
+            for (selectionIndex++; selectionIndex >= selectedCount; selectionIndex = 0) {
+                if (windowEndRow >= endRow) {
+                    return false;
+                }
+                readWindow();
+            }
+            BytesVector windowKeys = Objects.requireNonNull(keys);
+            setKey(windowKeys.data(), windowKeys.getStart(selectionIndex), windowKeys.getEnd(selectionIndex));
+            return true;
+        }
+
+        private void readWindow() {
+            int startRow = windowEndRow;
+            pageIndex = scanner.findPageOfRow(startRow);
+            windowEndRow =
+                    Math.min(Math.min(endRow, scanner.getPageStartRow(pageIndex + 1)), startRow + windowRowCount);
+            windowRowCount = Math.min(2 * windowRowCount, ClusteredRows.PAGE_ROW_COUNT);
+            RowWindow window = scanner.readWindow(startRow, windowEndRow);
+            selection = window.selection;
+            selectedCount = window.selectedCount;
+            keys = selectedCount == 0 ? null : rows.readKeys(pageIndex, selection, selectedCount);
+        }
+
+        @Override
+        void takeRow(InterleavedRows batchRows) {
+            takeMemoryRow(batchRows, rows.getPage(pageIndex), selection[selectionIndex]);
+        }
+
+        @Override
+        long estimateRowBytes() {
+            return rows.averageRowBytes;
+        }
+    }
+
+    /** Reads the unclustered in-memory rows. */
+    private final class ChunkCursor extends MemoryCursor {
         private final ShardSnapshot snapshot;
         private final MemoryKeyCursor keys;
         private long sequence;
-        private @Nullable ChunkRows takenRows;
 
-        MemoryCursor(ShardSnapshot snapshot, KeyBounds bounds) {
+        ChunkCursor(ShardSnapshot snapshot, KeyBounds bounds) {
             this.snapshot = snapshot;
-            this.keys = new MemoryKeyCursor(snapshot, bounds);
+            this.keys = new MemoryKeyCursor(snapshot, snapshot.memoryRows.runs, bounds);
         }
 
         @Override
@@ -159,11 +231,7 @@ final class OrderedResult extends ResultIterator {
 
         @Override
         void takeRow(InterleavedRows rows) {
-            if (takenRows == null || !takenRows.batchRows.equals(rows)) {
-                takenRows = new ChunkRows(rows);
-            }
-            takenRows.rows.addRow(snapshot.memoryRows, sequence);
-            takenRows.addRow(MemoryChunk.getRowIndex(sequence));
+            takeMemoryRow(rows, snapshot.memoryRows.getChunk(sequence), MemoryChunk.getRowIndex(sequence));
         }
 
         @Override

@@ -18,12 +18,17 @@ final class ScatteredRows {
 
     /** Adds a row that some snapshot of {@code memoryRows} sees. */
     void addRow(MemoryRows memoryRows, long sequence) {
+        MemoryChunk chunk = memoryRows.getChunk(sequence);
+        int rowIndex = MemoryChunk.getRowIndex(sequence);
+        addRow(chunk.getPage(rowIndex), chunk.getRowInPage(rowIndex));
+    }
+
+    void addRow(IntFunction<ColumnPage> page, int rowInPage) {
         if (pages.size() == rowsInPage.length) {
             rowsInPage = Arrays.copyOf(rowsInPage, 4 * rowsInPage.length);
         }
-        MemoryChunk chunk = memoryRows.getChunk(sequence);
-        rowsInPage[pages.size()] = chunk.getRowInPage(MemoryChunk.getRowIndex(sequence));
-        pages.add(chunk.getPage(MemoryChunk.getRowIndex(sequence)));
+        rowsInPage[pages.size()] = rowInPage;
+        pages.add(page);
     }
 
     /** Returns a new vector with the rows {@code [start, start + count)} of the list. */

@@ -141,27 +141,39 @@ final class MemoryRowsTest {
         }
     }
 
-    @Test
-    void repeatedAggregationIsExactAfterAnInstallHasReplacedTheLastChunk() {
+    private static void verifySum(ModelShard shard) {
         ScanRequest request = ScanRequest.newBuilder()
                 .setIsAggregation(true)
                 .addAggregates(Aggregate.newBuilder().setFunction(Aggregate.Function.SUM))
                 .build();
+        ReferenceScan.verifyResult(
+                Scans.scan(List.of(shard.table.acquireSnapshot()), request),
+                shard.definition.schema,
+                request,
+                shard.expectedRows);
+    }
+
+    @Test
+    void repeatedAggregationIsExactAfterAnInstallHasReplacedTheLastChunk() {
         try (ModelShard shard = new ModelShard(RandomTable.INTEGER_KEY, random, 1 << 30)) {
-            Runnable verifySum = () -> ReferenceScan.verifyResult(
-                    Scans.scan(List.of(shard.table.acquireSnapshot()), request),
-                    shard.definition.schema,
-                    request,
-                    shard.expectedRows);
             // Sequences start at 1, so the second delta file begins a chunk.
             shard.writeDeltaFile(IntStream.range(1, 2 * MemoryChunk.ROW_CAPACITY), false);
             FileMetadata lastDelta = shard.writeDeltaFile(IntStream.range(10_000, 10_010), false);
-            verifySum.run();
-
+            verifySum(shard);
             shard.installMerge(shard.mergeFiles(List.of(lastDelta), _ -> true));
             shard.writeDeltaFile(IntStream.of(20_000), false);
+            verifySum(shard);
+        }
+    }
 
-            verifySum.run();
+    @Test
+    void repeatedAggregationIsExactAfterAnInstallHasRemovedTheFirstRowsOfAChunk() {
+        try (ModelShard shard = new ModelShard(RandomTable.INTEGER_KEY, random, 1 << 30)) {
+            FileMetadata firstDelta = shard.writeDeltaFile(IntStream.range(10_000, 10_010), false);
+            shard.writeDeltaFile(IntStream.range(0, 2 * MemoryChunk.ROW_CAPACITY), false);
+            verifySum(shard);
+            shard.installMerge(shard.mergeFiles(List.of(firstDelta), _ -> true));
+            verifySum(shard);
         }
     }
 
