@@ -90,20 +90,19 @@ final class ClusteringJob {
     }
 
     /**
-     * Copies every row, and calls {@code pause} after each page. Returns false if the result is too large, as when long
+     * Copies every row, and calls {@code pause} between short steps. Returns false if the result is too large, as when long
      * strings repeat in arrival order but not in key order.
      */
     boolean copyRows(Runnable pause) {
-        for (ScatteredRows rows = selectPageRows(); rows.getRowCount() > 0; rows = selectPageRows()) {
-            if (!copyPage(rows)) {
+        for (ScatteredRows rows = selectPageRows(pause); rows.getRowCount() > 0; rows = selectPageRows(pause)) {
+            if (!copyPage(rows, pause)) {
                 return false;
             }
-            pause.run();
         }
         return true;
     }
 
-    private ScatteredRows selectPageRows() {
+    private ScatteredRows selectPageRows(Runnable pause) {
         ScatteredRows rows = new ScatteredRows();
         while (rows.getRowCount() < ClusteredRows.PAGE_ROW_COUNT) {
             InputCursor cursor = heap.advanceRow();
@@ -116,11 +115,14 @@ final class ClusteringJob {
             clusteredRowIndexes[chunkIndex][rowIndex] = rowCount++;
             offsets.add((int) (cursor.sequence - startSequence));
             rows.addRow(source, cursor.sequence);
+            if (rowCount % SLICE_ROW_COUNT == 0) {
+                pause.run();
+            }
         }
         return rows;
     }
 
-    private boolean copyPage(ScatteredRows rows) {
+    private boolean copyPage(ScatteredRows rows, Runnable pause) {
         ColumnPage[] columnPages = new ColumnPage[columnTypes.size()];
         for (int columnIndex = 0; columnIndex < columnPages.length; columnIndex++) {
             boolean isBytes = columnTypes.get(columnIndex).isBytes();
@@ -136,6 +138,7 @@ final class ClusteringJob {
             columnPages[columnIndex] = sealed.page();
             memoryBytes += sealed.memoryBytes();
             previousColumns[columnIndex] = column;
+            pause.run();
         }
         pages.add(new ClusteredRows.Page(columnPages));
         return true;

@@ -21,7 +21,10 @@ public final class RowClusterer implements AutoCloseable {
     private static final Duration INTERVAL = Duration.ofSeconds(5);
     private static final int PAUSE_TO_WORK_RATIO = 3;
 
-    /** Limits the pause after a page that took long only because the thread was not running. */
+    /** The work between two pauses, and so about the longest delay that it causes to a request. */
+    private static final long MIN_WORK_NANOS = 200_000;
+
+    /** Limits the pause after a step that took long only because the thread was not running. */
     private static final Duration MAX_PAUSE = Duration.ofMillis(50);
 
     /** A table's next sequence at the last pass, and at the one before it. */
@@ -60,9 +63,11 @@ public final class RowClusterer implements AutoCloseable {
     }
 
     private void pauseWork() {
-        LockSupport.parkNanos(
-                Math.min(MAX_PAUSE.toNanos(), PAUSE_TO_WORK_RATIO * (System.nanoTime() - workStartNanos)));
-        workStartNanos = System.nanoTime();
+        long workNanos = System.nanoTime() - workStartNanos;
+        if (workNanos >= MIN_WORK_NANOS) {
+            LockSupport.parkNanos(Math.min(MAX_PAUSE.toNanos(), PAUSE_TO_WORK_RATIO * workNanos));
+            workStartNanos = System.nanoTime();
+        }
     }
 
     /** Starts no further pass. A running one ends without pauses. */

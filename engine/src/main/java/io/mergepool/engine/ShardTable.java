@@ -264,7 +264,7 @@ public final class ShardTable implements AutoCloseable {
      * Clusters by key the in-memory rows below {@code endSequence} that {@code policy} selects, which changes no answer.
      * For one thread at a time, which may run beside the publishing one.
      *
-     * @param pause is called after each page of rows, while no lock is held
+     * @param pause is called between short steps, while no lock is held
      */
     void clusterRows(ClusteringPolicy policy, long endSequence, Runnable pause) {
         while (true) {

@@ -78,10 +78,14 @@ final class ShardTableModelTest {
             }
         }
 
-        /** Clusters some of the in-memory rows, and runs {@code operation} while each job is unfinished. */
+        /** Clusters some of the in-memory rows, and sometimes runs {@code operation} while a job is unfinished. */
         void clusterRows(Runnable operation) {
             ClusteringPolicy policy = new ClusteringPolicy(1 + random.nextInt(3000), 1L << random.nextInt(18, 24));
-            shard.table.clusterRows(policy, shard.table.getNextSequence() - random.nextInt(500), operation);
+            shard.table.clusterRows(policy, shard.table.getNextSequence() - random.nextInt(500), () -> {
+                if (random.nextInt(20) == 0) {
+                    operation.run();
+                }
+            });
         }
 
         void prepareMerge() {
