@@ -1,5 +1,11 @@
 package io.mergepool.node;
 
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.NettyServerBuilder;
 import io.netty.channel.EventLoop;
@@ -15,6 +21,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -34,7 +41,28 @@ final class NetworkThreads {
         return NettyServerBuilder.forAddress(bindAddress)
                 .channelType(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .bossEventLoopGroup(group)
-                .workerEventLoopGroup(group);
+                .workerEventLoopGroup(group)
+                .intercept(new LateCloseFilter());
+    }
+
+    /** A request thread may end its call after {@link #closeSockets}. The client has then already seen the call fail. */
+    private static final class LateCloseFilter implements ServerInterceptor {
+        @Override
+        public <Q, R> ServerCall.Listener<Q> interceptCall(
+                ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+            return next.startCall(
+                    new SimpleForwardingServerCall<>(call) {
+                        @Override
+                        public void close(Status status, Metadata trailers) {
+                            try {
+                                super.close(status, trailers);
+                            } catch (RejectedExecutionException _) {
+                                // No thread is left to send the status.
+                            }
+                        }
+                    },
+                    headers);
+        }
     }
 
     /** Returns one of the threads. Its tasks must not block. */

@@ -1,6 +1,7 @@
 package io.mergepool.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.ManagedChannel;
@@ -18,7 +19,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -27,13 +27,13 @@ class NetworkThreadsTest {
     /** The server is never shut down, so the call stands for one that survives shutdownNow. */
     @Test
     void failsACallThatTheServerNeverAnswers() throws Exception {
-        CountDownLatch callArrival = new CountDownLatch(1);
+        CompletableFuture<StreamObserver<Empty>> callArrival = new CompletableFuture<>();
         NetworkThreads threads = new NetworkThreads();
         Server server = threads.createServerBuilder(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                 .addService(new PeerServiceGrpc.PeerServiceImplBase() {
                     @Override
                     public void drain(Empty request, StreamObserver<Empty> observer) {
-                        callArrival.countDown();
+                        callArrival.complete(observer);
                     }
                 })
                 .build()
@@ -45,11 +45,13 @@ class NetworkThreadsTest {
             CompletableFuture<Status> status = CompletableFuture.supplyAsync(
                             () -> PeerServiceGrpc.newBlockingStub(channel).drain(Empty.getDefaultInstance()))
                     .handle((_, error) -> error == null ? Status.OK : Status.fromThrowable(error));
-            callArrival.await();
+            StreamObserver<Empty> observer = callArrival.get();
 
             threads.closeSockets(Duration.ofSeconds(30));
 
             assertThat(status.get().getCode()).isEqualTo(Status.Code.UNAVAILABLE);
+            assertThatCode(() -> observer.onError(Status.UNAVAILABLE.asException()))
+                    .doesNotThrowAnyException();
         } finally {
             channel.shutdownNow();
         }
