@@ -3,6 +3,8 @@ package io.mergepool.engine;
 import io.mergepool.format.parquet.BaseFileReader;
 import io.mergepool.format.parquet.BaseFileReader.ByteRange;
 import io.mergepool.protocol.FileMetadata;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -13,6 +15,8 @@ import java.util.List;
 final class FilePrefetcher {
     private static final int METADATA_BYTES = 256 << 10;
     private static final int MAX_READAHEAD_BYTES = 4 << 20;
+    /** Transferring a gap of this size between two ranges costs less than a second request. */
+    private static final int MAX_GAP_BYTES = StoreReader.REQUEST_COST_BYTES;
 
     private final FileMetadata metadata;
     private final BaseFileReader reader;
@@ -41,7 +45,9 @@ final class FilePrefetcher {
                 && reader.getPagesRange(columnIndex, firstPage, endPage).length() > MAX_READAHEAD_BYTES) {
             endPage = (firstPage + endPage) / 2;
         }
-        prefetchPageRange(columnIndex, firstPage, endPage);
+        if (!isLocal()) {
+            prefetchPageRange(List.of(columnIndex), firstPage, endPage);
+        }
         return endPage;
     }
 
@@ -57,7 +63,7 @@ final class FilePrefetcher {
     /** Announces a read of one page of each of {@code columnIndexes}. */
     void prefetchPage(List<Integer> columnIndexes, int pageIndex) {
         if (!isLocal()) {
-            columnIndexes.forEach(columnIndex -> prefetchPageRange(columnIndex, pageIndex, pageIndex + 1));
+            prefetchPageRange(columnIndexes, pageIndex, pageIndex + 1);
         }
     }
 
@@ -79,12 +85,25 @@ final class FilePrefetcher {
         prefetchRange(reader.getUnreadBloomFilterRange(reader.findRowGroupOfPage(pageIndex)));
     }
 
-    private void prefetchPageRange(int columnIndex, int firstPage, int endPage) {
+    private void prefetchPageRange(List<Integer> columnIndexes, int firstPage, int endPage) {
         int groupIndex = reader.findRowGroupOfPage(firstPage);
-        if (!reader.hasCachedDictionary(columnIndex, groupIndex)) {
-            prefetchRange(reader.getDictionaryRange(columnIndex, groupIndex));
+        List<ByteRange> ranges = new ArrayList<>();
+        for (int columnIndex : columnIndexes) {
+            ranges.add(reader.getPagesRange(columnIndex, firstPage, endPage));
+            ByteRange dictionary = reader.getDictionaryRange(columnIndex, groupIndex);
+            if (dictionary.length() > 0 && !reader.hasCachedDictionary(columnIndex, groupIndex)) {
+                ranges.add(dictionary);
+            }
         }
-        prefetchRange(reader.getPagesRange(columnIndex, firstPage, endPage));
+        ranges.sort(Comparator.comparingLong(ByteRange::offset));
+        for (int index = 0; index < ranges.size(); ) {
+            long start = ranges.get(index).offset();
+            long end = start;
+            for (; index < ranges.size() && ranges.get(index).offset() <= end + MAX_GAP_BYTES; index++) {
+                end = ranges.get(index).offset() + ranges.get(index).length();
+            }
+            prefetchRange(new ByteRange(start, (int) (end - start)));
+        }
     }
 
     private void prefetchRange(ByteRange range) {

@@ -8,7 +8,6 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.zip.CRC32C;
@@ -31,7 +30,11 @@ final class LocalCopy {
         this.sizeBytes = sizeBytes;
     }
 
-    void writeRange(long position, byte[] data) {
+    /** The first call must have position 0, and the calls must cover the file. */
+    void writeRange(long position, byte[] data, SpareFiles spareFiles) {
+        if (position == 0) {
+            spareFiles.moveFileTo(path, sizeBytes);
+        }
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             for (ByteBuffer buffer = ByteBuffer.wrap(data); buffer.hasRemaining(); ) {
                 channel.write(buffer, position + buffer.position());
@@ -83,12 +86,9 @@ final class LocalCopy {
         }
     }
 
-    void deleteFile() {
+    /** Ends all reads, and only then passes the file on to be overwritten or deleted. */
+    void releaseFile(SpareFiles spareFiles) {
         arena.close();
-        try {
-            Files.deleteIfExists(path);
-        } catch (IOException e) {
-            LOGGER.warn("Cannot delete {}: {}", path, e.toString());
-        }
+        spareFiles.addFile(path, sizeBytes);
     }
 }

@@ -51,11 +51,16 @@ public final class LocalFileCache implements FileCache, AutoCloseable {
     /** A file of new rows starts with one read for this many bytes, about as if it had been scanned once. */
     private static final int BYTES_PER_INITIAL_READ = 32 << 10;
 
+    private static final long MAX_SPARE_BYTES = 128 << 20;
+    private static final int CAPACITY_BYTES_PER_SPARE_BYTE = 64;
     private static final String FILE_SUFFIX = ".cached";
 
     private final StoreReader storeReader;
     private final Path directory;
+    private final SpareFiles spareFiles;
+    /** Excludes the capacity of spareFiles. */
     private final long capacityBytes;
+
     private final RateLimiter downloadLimiter;
     private final Ticker ticker;
     /** Each queue holds at most one task per open file. */
@@ -80,7 +85,9 @@ public final class LocalFileCache implements FileCache, AutoCloseable {
         this.storeReader = new StoreReader(store);
         this.directory = directory;
         this.ticker = ticker;
-        this.capacityBytes = capacityBytes;
+        long spareBytes = Math.min(MAX_SPARE_BYTES, capacityBytes / CAPACITY_BYTES_PER_SPARE_BYTE);
+        this.spareFiles = new SpareFiles(spareBytes);
+        this.capacityBytes = capacityBytes - spareBytes;
         this.downloadLimiter = RateLimiter.create((double) downloadBytesPerSecond);
         try (Stream<Path> paths = Files.list(Files.createDirectories(directory))) {
             for (Path path :
@@ -237,7 +244,7 @@ public final class LocalFileCache implements FileCache, AutoCloseable {
                 downloadLimiter.acquire(data.length);
                 LocalCopy copy =
                         Objects.requireNonNull(downloads.get(range.file().getName()));
-                copy.writeRange(range.offset(), data);
+                copy.writeRange(range.offset(), data, spareFiles);
                 if (range.isLast()) {
                     copy.mapFile();
                     downloads.remove(range.file().getName());
@@ -335,7 +342,7 @@ public final class LocalFileCache implements FileCache, AutoCloseable {
     private synchronized void discardCopy(@Nullable LocalCopy copy) {
         if (copy != null) {
             usedBytes -= copy.sizeBytes;
-            cleanupThread.execute(copy::deleteFile);
+            cleanupThread.execute(() -> copy.releaseFile(spareFiles));
         }
     }
 
@@ -378,5 +385,6 @@ public final class LocalFileCache implements FileCache, AutoCloseable {
     public void close() {
         warmUpThread.shutdownNow();
         cleanupThread.close();
+        spareFiles.deleteFilesAbove(0);
     }
 }

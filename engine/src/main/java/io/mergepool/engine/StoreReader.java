@@ -28,7 +28,7 @@ final class StoreReader {
     /** Adjacent blocks are fetched with one request of at most this many. */
     private static final int MAX_REQUEST_BLOCK_COUNT = 32;
     /** A request costs about as much as the transfer of this many bytes. */
-    private static final int REQUEST_COST_BYTES = 128 << 10;
+    static final int REQUEST_COST_BYTES = 128 << 10;
 
     /** From about 4 MiB on, collectors give an array regions of its own; under G1 each may start a marking cycle. */
     private static final int DOWNLOAD_RANGE_BYTES = 2 << 20;

@@ -131,7 +131,7 @@ final class LocalFileCacheTest {
 
     @Test
     void admitsAMergeOutputOnlyInPlaceOfFilesThatAreReadLess() {
-        try (LocalFileCache cache = new LocalFileCache(store, directory, 2000, UNLIMITED_BYTES, new FakeTicker())) {
+        try (LocalFileCache cache = new LocalFileCache(store, directory, 2500, UNLIMITED_BYTES, new FakeTicker())) {
             FileMetadata hot = openAndReadFile(cache, "hot", 1000);
             FileMetadata warm = openAndReadFile(cache, "warm", 100);
             FileMetadata output = openAndReadFile(cache, "output", 0);
@@ -149,7 +149,7 @@ final class LocalFileCacheTest {
     @Test
     void evictsAFileWhoseReadsAreOld() {
         FakeTicker ticker = new FakeTicker();
-        try (LocalFileCache cache = new LocalFileCache(store, directory, 2000, UNLIMITED_BYTES, ticker)) {
+        try (LocalFileCache cache = new LocalFileCache(store, directory, 2500, UNLIMITED_BYTES, ticker)) {
             FileMetadata old = openAndReadFile(cache, "old", 1000);
             FileMetadata first = openAndReadFile(cache, "first", 10);
             FileMetadata second = openAndReadFile(cache, "second", 10);

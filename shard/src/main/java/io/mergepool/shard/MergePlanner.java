@@ -23,7 +23,7 @@ final class MergePlanner {
     private static final double EAGER_FILE_FRACTION = 0.5;
 
     private static final Duration PLANNING_INTERVAL = Duration.ofSeconds(1);
-    /** Runs change only with the manifest, which plans at once. This interval serves the dead-row and idle triggers. */
+    /** Runs change only at an install, which plans at once. This interval serves the dead-row and idle triggers. */
     private static final Duration RUN_PLANNING_INTERVAL = Duration.ofSeconds(5);
 
     private static final Duration CANCELLATION_DELAY = Duration.ofSeconds(10);
@@ -60,8 +60,13 @@ final class MergePlanner {
 
     void handleTick() {
         if (context.hasElapsed(lastPlanningNanos, PLANNING_INTERVAL)) {
-            planMerges(context.hasElapsed(lastRunPlanningNanos, RUN_PLANNING_INTERVAL));
+            planDueMerges();
         }
+    }
+
+    /** Plans merges of delta files, and of runs if those were last planned {@link #RUN_PLANNING_INTERVAL} ago. */
+    void planDueMerges() {
+        planMerges(context.hasElapsed(lastRunPlanningNanos, RUN_PLANNING_INTERVAL));
     }
 
     /** Keeps the policy from selecting a cancelled job's inputs again at once. */

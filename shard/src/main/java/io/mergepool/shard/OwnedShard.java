@@ -180,7 +180,7 @@ final class OwnedShard {
                                 KeyRanges.sumRows(deltas),
                                 KeyRanges.sumBytes(deltas),
                                 deltas.size() + jobs.getPlanner().countExtraRuns()));
-        jobs.getPlanner().planMerges();
+        jobs.getPlanner().planDueMerges();
     }
 
     private void setManifestBacklog(ManifestBacklog next) {
