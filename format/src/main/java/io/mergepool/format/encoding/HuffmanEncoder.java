@@ -29,6 +29,7 @@ public final class HuffmanEncoder {
     private static final double MAX_SIZE_GROWTH = 1.03;
 
     private long[] joinedCodes = new long[0];
+    private long[] codePairs = new long[0];
     private @Nullable HuffmanCode code;
     private double maxSizeRatio;
 
@@ -71,6 +72,7 @@ public final class HuffmanEncoder {
             counts[symbol] += code.entries[symbol] == HuffmanCode.ABSENT ? 0 : 1;
         }
         joinedCodes = new long[CHUNK_BYTES / VectorKernels.JOINED_CODE_COUNT];
+        codePairs = new long[joinedCodes.length / 2];
         return Arrays.stream(counts).filter(count -> count > 0).count() < 2 ? null : new HuffmanCode(counts);
     }
 
@@ -127,7 +129,12 @@ public final class HuffmanEncoder {
             if (!VectorKernels.joinCodes(entries, input, position - length, length, joinedCodes)) {
                 return false;
             }
-            appendJoinedCodes(length / VectorKernels.JOINED_CODE_COUNT, output);
+            int count = length / VectorKernels.JOINED_CODE_COUNT;
+            if (VectorKernels.joinCodePairs(joinedCodes, count, codePairs)) {
+                appendJoinedCodes(codePairs, count / 2, output);
+            } else {
+                appendJoinedCodes(joinedCodes, count, output);
+            }
         }
         appendCode(/* end marker */ 1, 1, output);
         output.setSize(output.getSize() + Math.ceilDiv(pendingBitCount, Byte.SIZE));
@@ -136,12 +143,11 @@ public final class HuffmanEncoder {
 
     private void appendCode(long bits, int bitCount, ByteOutput output) {
         joinedCodes[0] = bits << Byte.SIZE | bitCount;
-        appendJoinedCodes(1, output);
+        appendJoinedCodes(joinedCodes, 1, output);
     }
 
-    /** Appends {@code joinedCodes[0, count)} in reverse order. Each has its length in its low byte. */
-    private void appendJoinedCodes(int count, ByteOutput output) {
-        long[] codes = joinedCodes;
+    /** Appends {@code codes[0, count)} in reverse order. Each has its length in its low byte. */
+    private void appendJoinedCodes(long[] codes, int count, ByteOutput output) {
         byte[] target = output.getData();
         int position = output.getSize();
         long word = pendingBits;

@@ -155,16 +155,23 @@ public final class VectorKernels {
      * spares a short string the unpredictable branches on its length, so both arrays need that much padding.
      */
     public static void copySlices(byte[] data, long[] slices, int count, byte[] target, int offset) {
+        long combinedSlices = 0;
+        for (int index = 0; index < count; index++) {
+            combinedSlices |= slices[index];
+        }
+        boolean hasLongSlice = (int) combinedSlices >= VECTOR_BYTES;
         int position = offset;
         for (int index = 0; index < count; index++) {
             int start = (int) (slices[index] >>> 32);
             int length = (int) slices[index];
-            // The second copy ends the string, or repeats the first.
-            int lastOffset = Math.max(0, length - VECTOR_BYTES);
             ByteVector.fromArray(BYTES, data, start).intoArray(target, position);
-            ByteVector.fromArray(BYTES, data, start + lastOffset).intoArray(target, position + lastOffset);
-            if (lastOffset > VECTOR_BYTES) {
-                System.arraycopy(data, start, target, position, lastOffset);
+            if (hasLongSlice) {
+                // The second copy ends the string, or repeats the first.
+                int lastOffset = Math.max(0, length - VECTOR_BYTES);
+                ByteVector.fromArray(BYTES, data, start + lastOffset).intoArray(target, position + lastOffset);
+                if (lastOffset > VECTOR_BYTES) {
+                    System.arraycopy(data, start, target, position, lastOffset);
+                }
             }
             position += length;
         }
@@ -210,6 +217,31 @@ public final class VectorKernels {
                     .intoArray(joinedCodes, index / JOINED_CODE_COUNT);
         }
         return signs.reduceLanes(VectorOperators.OR) >= 0;
+    }
+
+    /**
+     * Joins each pair of {@code codes[0, count)}, results of {@link #joinCodes}, in the same form. Returns false if a
+     * pair has too many bits for that.
+     */
+    static boolean joinCodePairs(long[] codes, int count, long[] pairs) {
+        LongVector evenLanes = LongVector.fromArray(LONGS, LANE_INDEXES, 0).lanewise(LSHL, 1);
+        LongVector oddLanes = evenLanes.add(1);
+        LongVector maxLengths = LongVector.zero(LONGS);
+        for (int index = 0; index < count; index += 2 * LANE_COUNT) {
+            LongVector low = LongVector.fromArray(LONGS, codes, index);
+            LongVector high = LongVector.fromArray(LONGS, codes, index + LANE_COUNT);
+            LongVector first = evenLanes.selectFrom(low, high);
+            LongVector second = oddLanes.selectFrom(low, high);
+            LongVector firstLengths = first.and(0xFF);
+            LongVector secondLengths = second.and(0xFF);
+            maxLengths = maxLengths.max(firstLengths.add(secondLengths));
+            first.sub(firstLengths)
+                    .lanewise(LSHL, secondLengths)
+                    .add(second)
+                    .add(firstLengths)
+                    .intoArray(pairs, index >>> 1);
+        }
+        return maxLengths.reduceLanes(VectorOperators.MAX) <= Long.SIZE - Byte.SIZE;
     }
 
     /** Sets the bits of {@code hashes[0, count)} in a split block Bloom filter with eight salts. */
