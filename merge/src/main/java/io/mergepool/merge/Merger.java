@@ -188,10 +188,7 @@ public final class Merger {
         for (int start = 0, end, outputStart = 0; start < keyCount; start = end) {
             byte[] fileEndKey = findFileEndKey(window.getNormalizedKey(selection[start]));
             end = window.findFirstKeyNotBelow(fileEndKey, index -> selection[index], start, keyCount);
-            long inputRowCount = 0;
-            for (int index = start; index < end; index++) {
-                inputRowCount += versionCounts[selection[index]];
-            }
+            long inputRowCount = sumSelectedValues(versionCounts, selection, start, end);
             int outputCount = dropTombstones(window, selection, start, end, outputStart);
             outputStart += outputCount;
             byte[] nextKey = end < keyCount ? window.getNormalizedKey(selection[end]) : null;
@@ -209,6 +206,14 @@ public final class Merger {
             addToCounters(range);
             publishCheckpoint(files, range.nextKey);
         }
+    }
+
+    private static long sumSelectedValues(long[] values, int[] selection, int start, int end) {
+        long sum = 0;
+        for (int index = start; index < end; index++) {
+            sum += values[selection[index]];
+        }
+        return sum;
     }
 
     private boolean hasUnmergedKeys(FileMetadata file) {

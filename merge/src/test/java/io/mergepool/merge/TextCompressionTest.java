@@ -115,6 +115,20 @@ class TextCompressionTest {
     }
 
     @Test
+    void shortTextIsHuffmanCodedWhetherOrNotPageIsAscii() {
+        List<String> texts = IntStream.range(0, 20_000)
+                .mapToObj(row -> Long.toHexString(random.nextLong())
+                        + Long.toHexString(random.nextLong())
+                        + (row % 9_000 == 8_999 ? "é" : ""))
+                .toList();
+
+        byte[] merged = mergeInterleaved(texts.subList(0, 1), texts.subList(1, texts.size()));
+
+        assertThat(readTexts(merged)).isEqualTo(texts);
+        assertThat(merged.length).isLessThan(texts.size() * 32 * 2 / 3);
+    }
+
+    @Test
     void randomTextIsNotCompressed() {
         byte[] bytes = new byte[60];
         List<String> texts = IntStream.range(0, ROW_COUNT)

@@ -17,10 +17,15 @@ public final class ByteOutput {
     /** Returns the backing array, with space for {@code length} bytes and the padding after {@link #getSize}. */
     public byte[] reserve(int length) {
         if (length > data.length - size - PADDING_BYTES) {
-            int requiredLength = Math.addExact(Math.addExact(size, length), PADDING_BYTES);
-            data = Arrays.copyOf(data, Math.max(requiredLength, data.length + (data.length >> 1)));
+            growArray(length);
         }
         return data;
+    }
+
+    /** A method of its own, so that the JIT compiler does not copy it into every write. */
+    private void growArray(int length) {
+        int requiredLength = Math.addExact(Math.addExact(size, length), PADDING_BYTES);
+        data = Arrays.copyOf(data, Math.max(requiredLength, data.length + (data.length >> 1)));
     }
 
     /** Returns the backing array, which the next write may replace. */

@@ -21,6 +21,9 @@ final class CompressionPolicy {
     /** Keys are read far more often than other columns: for every update, lookup and install. */
     private static final double MAX_KEY_MATCHING_SIZE_RATIO = 0.33;
 
+    /** Match finding goes without Huffman coding if the page then grows by at most this factor. */
+    private static final double MAX_MATCHES_ONLY_SIZE_RATIO = 1.1;
+
     /** Text that neither method reduces to this fraction, such as random identifiers, is not compressed. */
     private static final double MAX_TEXT_SIZE_RATIO = 0.7;
 
@@ -86,7 +89,9 @@ final class CompressionPolicy {
         int matchedBytes = writeFrame(start, end, Mode.LEVEL_1);
         int otherBytes = canUseHuffman ? writeFrame(start, end, Mode.HUFFMAN) : end - start;
         if (matchedBytes < otherBytes * (isKey ? MAX_KEY_MATCHING_SIZE_RATIO : MAX_MATCHING_SIZE_RATIO)) {
-            return Mode.LEVEL_1;
+            return writeFrame(start, end, Mode.MATCHES_ONLY) <= matchedBytes * MAX_MATCHES_ONLY_SIZE_RATIO
+                    ? Mode.MATCHES_ONLY
+                    : Mode.LEVEL_1;
         }
         return canUseHuffman && Math.min(matchedBytes, otherBytes) <= (end - start) * MAX_TEXT_SIZE_RATIO
                 ? Mode.HUFFMAN

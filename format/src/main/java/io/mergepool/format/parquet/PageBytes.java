@@ -8,10 +8,11 @@ import java.util.List;
 
 /** The data pages of one column of an open file, in pooled blocks. Growing copies nothing. */
 final class PageBytes {
-    private static final int BLOCK_BYTES = 16 << 10;
+    private static final int MIN_BLOCK_BYTES = 16 << 10;
+    private static final int MAX_BLOCK_BYTES = 256 << 10;
 
     private final BufferPool buffers;
-    private final List<byte[]> blocks = new ArrayList<>();
+    private final List<ByteBuffer> blocks = new ArrayList<>();
     private int size;
 
     PageBytes(BufferPool buffers) {
@@ -24,11 +25,12 @@ final class PageBytes {
 
     void appendBytes(ByteOutput source) {
         for (int offset = 0; offset < source.getSize(); ) {
-            if (size % BLOCK_BYTES == 0) {
-                blocks.add(buffers.acquireBuffer(BLOCK_BYTES));
+            if (blocks.isEmpty() || !blocks.getLast().hasRemaining()) {
+                int blockBytes = Math.clamp(Integer.highestOneBit(size / 4), MIN_BLOCK_BYTES, MAX_BLOCK_BYTES);
+                blocks.add(ByteBuffer.wrap(buffers.acquireBuffer(blockBytes)));
             }
-            int length = Math.min(source.getSize() - offset, BLOCK_BYTES - size % BLOCK_BYTES);
-            System.arraycopy(source.getData(), offset, blocks.getLast(), size % BLOCK_BYTES, length);
+            int length = Math.min(source.getSize() - offset, blocks.getLast().remaining());
+            blocks.getLast().put(source.getData(), offset, length);
             offset += length;
             size = Math.addExact(size, length);
         }
@@ -37,18 +39,20 @@ final class PageBytes {
     /** Returns views of the bytes {@code [start, start + length)}, which are valid until {@link #clear}. */
     List<ByteBuffer> getRange(int start, int length) {
         List<ByteBuffer> views = new ArrayList<>();
-        for (int position = start;
-                position < start + length;
-                position += views.getLast().remaining()) {
-            int offset = position % BLOCK_BYTES;
-            int viewLength = Math.min(start + length - position, BLOCK_BYTES - offset);
-            views.add(ByteBuffer.wrap(blocks.get(position / BLOCK_BYTES), offset, viewLength));
+        int blockStart = 0;
+        for (ByteBuffer block : blocks) {
+            int viewStart = Math.max(0, start - blockStart);
+            int viewEnd = Math.min(block.position(), start + length - blockStart);
+            if (viewStart < viewEnd) {
+                views.add(block.slice(viewStart, viewEnd - viewStart));
+            }
+            blockStart += block.position();
         }
         return views;
     }
 
     void clear() {
-        blocks.reversed().forEach(buffers::releaseBuffer);
+        blocks.reversed().forEach(block -> buffers.releaseBuffer(block.array()));
         blocks.clear();
         size = 0;
     }

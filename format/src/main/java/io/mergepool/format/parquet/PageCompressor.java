@@ -25,9 +25,19 @@ import java.util.concurrent.BlockingQueue;
  */
 final class PageCompressor implements AutoCloseable {
     enum Mode {
-        STORE,
-        HUFFMAN,
-        LEVEL_1
+        STORE(NO_MATCHING_LEVEL, false),
+        HUFFMAN(NO_MATCHING_LEVEL, true),
+        /** Match finding without Huffman coding. */
+        MATCHES_ONLY(-1, false),
+        LEVEL_1(1, true);
+
+        private final int level;
+        private final boolean hasHuffmanCoding;
+
+        Mode(int level, boolean hasHuffmanCoding) {
+            this.level = level;
+            this.hasHuffmanCoding = hasHuffmanCoding;
+        }
     }
 
     // Values of ZSTD_cParameter and ZSTD_ParamSwitch_e in zstd.h.
@@ -75,9 +85,9 @@ final class PageCompressor implements AutoCloseable {
                     throw new OutOfMemoryError("Cannot allocate a Zstandard compression context");
                 }
             }
-            setParameter(LITERAL_COMPRESSION_MODE, mode == Mode.STORE ? DISABLE : ENABLE);
-            setParameter(COMPRESSION_LEVEL, mode == Mode.LEVEL_1 ? 1 : NO_MATCHING_LEVEL);
-            setParameter(HASH_LOG, mode == Mode.LEVEL_1 ? /* the level's default */ 0 : MIN_HASH_LOG);
+            setParameter(LITERAL_COMPRESSION_MODE, mode.hasHuffmanCoding ? ENABLE : DISABLE);
+            setParameter(COMPRESSION_LEVEL, mode.level);
+            setParameter(HASH_LOG, mode.level == NO_MATCHING_LEVEL ? MIN_HASH_LOG : /* the level's default */ 0);
             long length = (long) COMPRESS.invokeExact(context, target, maxLength, source, source.byteSize());
             checkResult(length);
             output.setSize(output.getSize() + (int) length);
