@@ -18,6 +18,8 @@ from verify_merge_output import find_mismatches
 
 MERGEPOOL = Path(__file__).resolve().parent.parent / "bin" / "mergepool"
 FASTEST_PEERS = "lz4/plain|(sort-lead|anti-join)/snappy/v2"
+# A host's speed drifts within minutes, so a round of many peers repeats Mergepool between them.
+PEERS_PER_MERGEPOOL_RUN = 6
 
 
 def run_mergepool(case_directory: Path, converted_directory: str, cpu: int) -> dict[str, object]:
@@ -38,8 +40,9 @@ def compare_case(case_directory: Path, arguments: argparse.Namespace, peers: dic
     results = defaultdict(list)
     with tempfile.TemporaryDirectory(prefix="merge-inputs-") as converted_directory:
         for _ in range(arguments.rounds):
-            results["mergepool"].append(run_mergepool(case_directory, converted_directory, arguments.cpu))
-            for name, measure_peer in peers.items():
+            for peer_index, (name, measure_peer) in enumerate(peers.items()):
+                if peer_index % PEERS_PER_MERGEPOOL_RUN == 0:
+                    results["mergepool"].append(run_mergepool(case_directory, converted_directory, arguments.cpu))
                 results[name].append(run_peer(measure_peer, case_directory, arguments.cpu, arguments.repetitions))
     rates = {name: [result["rows_per_cpu_second"] for result in series] for name, series in results.items()}
     fastest_peer = max(peers, key=lambda name: statistics.median(rates[name]))
@@ -61,7 +64,7 @@ def compare_case(case_directory: Path, arguments: argparse.Namespace, peers: dic
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("case_directories", type=Path, nargs="+")
-    parser.add_argument("--rounds", type=int, default=3, help="how often each engine is started")
+    parser.add_argument("--rounds", type=int, default=3, help="how often each peer is started")
     add_peer_arguments(parser, default_peers=FASTEST_PEERS)
     arguments = parser.parse_args()
     if arguments.rounds < 1:

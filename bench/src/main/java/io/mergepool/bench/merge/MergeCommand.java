@@ -40,16 +40,18 @@ public final class MergeCommand implements Callable<Integer> {
 
     /**
      * @param busyFraction the merging thread's CPU time over the elapsed time
+     * @param processBusyFraction the CPU time of all threads, those of store requests included, over the elapsed time
      * @param compilerFraction the JIT compiler's time over the elapsed time
      */
     record Run(
             long rowsPerCpuSecond,
             double elapsedSeconds,
             double busyFraction,
+            double processBusyFraction,
             double compilerFraction,
             long readCount) {}
 
-    /** The rate and the busy fraction are those of the median of the timed runs. */
+    /** The rate and the busy fractions are those of the median of the timed runs. */
     record Report(
             boolean passed,
             List<String> failures,
@@ -57,6 +59,7 @@ public final class MergeCommand implements Callable<Integer> {
             long rowsPerCpuSecond,
             List<Long> rowsPerCpuSecondRange,
             double busyFraction,
+            double processBusyFraction,
             long inputRowCount,
             long inputBytes,
             long outputRowCount,
@@ -175,6 +178,7 @@ public final class MergeCommand implements Callable<Integer> {
                 Math.round(result.getInputRowCount() * NANOS_PER_SECOND / cpuNanos),
                 elapsedNanos / NANOS_PER_SECOND,
                 threadNanos / elapsedNanos,
+                cpuNanos / elapsedNanos,
                 (compiler.getTotalCompilationTime() - startCompilerMillis) * NANOS_PER_MILLI / elapsedNanos,
                 store.getReadCount());
     }
@@ -202,6 +206,7 @@ public final class MergeCommand implements Callable<Integer> {
                         sortedRuns.getFirst().rowsPerCpuSecond(),
                         sortedRuns.getLast().rowsPerCpuSecond()),
                 medianRun.busyFraction(),
+                medianRun.processBusyFraction(),
                 result.getInputRowCount(),
                 sumBytes(specification.getInputsList()),
                 outputRowCount,
