@@ -10,6 +10,8 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,12 +30,15 @@ final class BlobServer implements AutoCloseable {
         BlobServerConfig.checkSetting(
                 !secrets.s3AccessKey().isEmpty() && !secrets.s3SecretKey().isEmpty(),
                 "The blob service needs s3_access_key and s3_secret_key in --secrets-file");
+        UnaryOperator<ThreadFactory> bulkPriority =
+                config.hasDedicatedCpus() ? IdlePriority::wrapFactory : UnaryOperator.identity();
         try {
             closer.register(DataDirectory.open(config));
             ChunkCache cache = closer.register(new ChunkCache(config.cacheBytes()));
-            Network network = closer.register(new Network(tls, listener.getMaxConnectionCount()));
+            Network network = closer.register(new Network(tls, listener.getMaxConnectionCount(), bulkPriority));
             BodyStore bodies = closer.register(new BodyStore(
                     BodyFiles.open(config.dataDirectory().resolve("bodies"), config.spaceLimits(), FileChannel::open),
+                    bulkPriority,
                     registry));
             Peers peers = closer.register(new Peers(config, secrets.clusterSecret(), network));
             ObjectIndex index = new ObjectIndex(id -> {
@@ -51,15 +56,16 @@ final class BlobServer implements AutoCloseable {
                 PeerHandshake handshake = Peers.createHandshake(config, secrets.clusterSecret(), config.name());
                 network.listen(
                         listener.getBindAddress(peerAddress.getPort(), tls),
-                        pipeline -> pipeline.addLast(new PeerHandler(handshake, raft, metadata, bodies, replicas)));
+                        pipeline -> pipeline.addLast(
+                                new PeerHandler(network, handshake, raft, metadata, bodies, replicas)));
             }
             S3Operations operations = new S3Operations(config, metadata, index, replicas);
             SignatureVerifier verifier = new SignatureVerifier(secrets.s3AccessKey(), secrets.s3SecretKey());
             S3Metrics metrics = new S3Metrics(registry);
             port = network.listen(
                     listener.getServiceAddress(tls),
-                    pipeline ->
-                            S3Connection.addHandlers(pipeline, verifier, operations, metrics, config.addedLatency()));
+                    pipeline -> S3Connection.addHandlers(
+                            pipeline, network, verifier, operations, metrics, config.addedLatency()));
         } catch (IOException | RuntimeException error) {
             closer.close();
             throw error;

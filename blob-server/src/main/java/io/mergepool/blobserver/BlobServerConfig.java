@@ -12,6 +12,7 @@ import java.util.Map;
  * The settings of one server.
  *
  * @param peerAddresses the replication address of every server, this one included; empty for a single server
+ * @param hasDedicatedCpus whether large transfers run at idle priority
  * @param isRecoveryGateDisabled whether to vote without first asking the other servers what they know
  */
 record BlobServerConfig(
@@ -24,6 +25,7 @@ record BlobServerConfig(
         SpaceLimits spaceLimits,
         long cacheBytes,
         Timing timing,
+        boolean hasDedicatedCpus,
         boolean isRecoveryGateDisabled) {
     /** @param minFreeBytes disk space that bodies leave for the Raft log, so that deletes work on a full disk */
     record SpaceLimits(long maxStoredBytes, long minFreeBytes) {
@@ -66,6 +68,8 @@ record BlobServerConfig(
         checkSetting(
                 replicaCount >= 1 && replicaCount <= serverCount,
                 "Expected 1 <= --replica-count <= %d servers: --replica-count=%d".formatted(serverCount, replicaCount));
+        checkSetting(
+                !hasDedicatedCpus || System.getProperty("os.name").equals("Linux"), "--dedicated-cpus needs Linux");
         checkSetting(cacheBytes >= 0, "Expected --cache-bytes >= 0: " + cacheBytes);
         checkSetting(!addedLatency.isNegative(), "Expected --latency-millis >= 0: " + addedLatency.toMillis());
         checkSetting(

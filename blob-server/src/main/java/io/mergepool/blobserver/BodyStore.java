@@ -22,7 +22,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,16 +53,19 @@ final class BodyStore implements Closeable {
     private final ReplicaMap replicas;
     private final SegmentWriter segmentWriter;
     private final BulkIoLimiter limiter = new BulkIoLimiter();
-    private final LifoExecutor criticalExecutor =
-            new LifoExecutor("blob-disk", CRITICAL_THREAD_COUNT, MAX_QUEUED_TASK_COUNT);
-    private final LifoExecutor bulkWriteExecutor =
-            new LifoExecutor("blob-bulk-write", BULK_THREAD_COUNT, MAX_QUEUED_TASK_COUNT);
-    private final LifoExecutor bulkReadExecutor =
-            new LifoExecutor("blob-bulk-read", BULK_THREAD_COUNT, MAX_QUEUED_TASK_COUNT);
+    private final ExecutorService criticalExecutor =
+            Threads.createStartedPool("blob-disk", CRITICAL_THREAD_COUNT, MAX_QUEUED_TASK_COUNT);
+    private final LifoExecutor bulkWriteExecutor;
+    private final LifoExecutor bulkReadExecutor;
     private final ScheduledExecutorService cleanupScheduler = Threads.createScheduler("blob-cleanup");
     private final Counter corruptReplicaCounter;
 
-    BodyStore(BodyFiles files, MeterRegistry registry) throws IOException {
+    /** @param bulkPriority wraps the factories of the threads of large transfers */
+    BodyStore(BodyFiles files, UnaryOperator<ThreadFactory> bulkPriority, MeterRegistry registry) throws IOException {
+        this.bulkWriteExecutor = new LifoExecutor(
+                bulkPriority.apply(Threads.createFactory("blob-bulk-write")), BULK_THREAD_COUNT, MAX_QUEUED_TASK_COUNT);
+        this.bulkReadExecutor = new LifoExecutor(
+                bulkPriority.apply(Threads.createFactory("blob-bulk-read")), BULK_THREAD_COUNT, MAX_QUEUED_TASK_COUNT);
         this.files = files;
         this.replicas = new ReplicaMap(files);
         this.segmentWriter = new SegmentWriter(files, replicas);
@@ -263,7 +269,9 @@ final class BodyStore implements Closeable {
     public void close() {
         cleanupScheduler.close();
         segmentWriter.close();
-        List.of(criticalExecutor, bulkWriteExecutor, bulkReadExecutor).forEach(LifoExecutor::close);
+        criticalExecutor.close();
+        bulkWriteExecutor.close();
+        bulkReadExecutor.close();
         files.deleteReleasedFiles(Duration.ZERO);
     }
 }

@@ -47,6 +47,16 @@ final class GetOperation implements S3Operation {
         this.budget = budget;
     }
 
+    /** The size of a whole object is not known before its lookup. Files are read in ranges, and WAL objects whole. */
+    @Override
+    public boolean isBulk() {
+        Matcher matcher = RANGE.matcher(request.headers().get(HttpHeaderNames.RANGE, ""));
+        return matcher.matches()
+                && Longs.tryParse(matcher.group(1)) instanceof Long first
+                && Longs.tryParse(matcher.group(2)) instanceof Long last
+                && last - first >= BodyStore.MAX_SMALL_BODY_BYTES;
+    }
+
     @Override
     public CompletableFuture<Void> execute(int bodyChecksum) {
         return lookUpAndSend(1);

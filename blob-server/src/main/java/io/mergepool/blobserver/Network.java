@@ -26,12 +26,14 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.List;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** A server's event loops, socket options and TLS contexts. */
+/** A server's event loops, socket options and TLS contexts. Large transfers have their own event loops. */
 final class Network implements Closeable {
     private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
     private static final int MAX_READ_BYTES = 256 * 1024;
@@ -39,22 +41,40 @@ final class Network implements Closeable {
     private static final int MAX_READS_PER_EVENT = 2;
 
     private final EventLoopGroup eventLoops;
+    private final EventLoopGroup bulkEventLoops;
     private final int maxConnectionCount;
     private final @Nullable SslContext serverContext;
     private final @Nullable SslContext clientContext;
 
-    Network(TlsSettings tls, int maxConnectionCount) {
+    /** @param bulkPriority wraps the factory of the threads of large transfers */
+    Network(TlsSettings tls, int maxConnectionCount, UnaryOperator<ThreadFactory> bulkPriority) {
         this.serverContext = tls.isEnabled() ? tls.buildContext(tls.createServerContextBuilder()) : null;
         this.clientContext = tls.isEnabled() ? tls.buildContext(tls.createClientContextBuilder()) : null;
         this.maxConnectionCount = maxConnectionCount;
-        this.eventLoops = new MultiThreadIoEventLoopGroup(
+        this.eventLoops = createEventLoops(new DefaultThreadFactory("blob-network", true));
+        // A loop would otherwise inherit the priority of the thread that first uses it.
+        eventLoops.forEach(loop -> loop.execute(() -> {}));
+        this.bulkEventLoops = createEventLoops(bulkPriority.apply(new DefaultThreadFactory("blob-bulk-net", true)));
+    }
+
+    private static EventLoopGroup createEventLoops(ThreadFactory threadFactory) {
+        return new MultiThreadIoEventLoopGroup(
                 Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8),
-                new DefaultThreadFactory("blob-network", true),
+                threadFactory,
                 Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 
-    ScheduledExecutorService getScheduler() {
-        return eventLoops;
+    /**
+     * Moves an accepted connection to the event loops of its traffic, and then runs {@code continuation} there. Call it on
+     * the channel's event loop, while no write is pending and no other thread uses the channel.
+     */
+    void assignEventLoop(Channel channel, boolean isBulk, Runnable continuation) {
+        EventLoopGroup target = isBulk ? bulkEventLoops : eventLoops;
+        if (target.equals(channel.eventLoop().parent())) {
+            continuation.run();
+            return;
+        }
+        channel.deregister().addListener(_ -> target.register(channel).addListener(_ -> continuation.run()));
     }
 
     /** Returns the bound port. */
@@ -85,9 +105,9 @@ final class Network implements Closeable {
         return ((InetSocketAddress) binding.channel().localAddress()).getPort();
     }
 
-    ChannelFuture connect(HostAndPort address, Consumer<ChannelPipeline> initializer) {
+    ChannelFuture connect(HostAndPort address, boolean isBulk, Consumer<ChannelPipeline> initializer) {
         return new Bootstrap()
-                .group(eventLoops)
+                .group(isBulk ? bulkEventLoops : eventLoops)
                 .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .handler(createInitializer(pipeline -> {
@@ -118,6 +138,8 @@ final class Network implements Closeable {
 
     @Override
     public void close() {
-        eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+        for (EventLoopGroup group : List.of(eventLoops, bulkEventLoops)) {
+            group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+        }
     }
 }

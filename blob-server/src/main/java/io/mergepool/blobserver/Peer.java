@@ -101,7 +101,8 @@ final class Peer {
     }
 
     private PeerConnection openConnection(TrafficClass trafficClass) {
-        PeerConnection connection = PeerConnection.open(network, address, handshake);
+        PeerConnection connection =
+                PeerConnection.open(network, address, trafficClass == TrafficClass.BULK_BODY, handshake);
         if (trafficClass == TrafficClass.CONTROL) {
             // The sockets of a process that has ended close at once, well before a heartbeat is missed.
             var _ = connection

@@ -33,10 +33,10 @@ final class PeerConnection extends FrameHandler<PeerResponse> {
     private boolean isHandshakeSent;
     private final CompletableFuture<String> closeCause = new CompletableFuture<>();
 
-    private PeerConnection(Network network, HostAndPort address, PeerHandshake handshake) {
+    private PeerConnection(Network network, HostAndPort address, boolean isBulk, PeerHandshake handshake) {
         super(PeerResponse.parser());
         this.peerName = handshake.getTargetName();
-        ChannelFuture connecting = network.connect(address, pipeline -> pipeline.addLast(this));
+        ChannelFuture connecting = network.connect(address, isBulk, pipeline -> pipeline.addLast(this));
         this.channel = connecting.channel();
         connecting.addListener(result -> {
             if (result.isSuccess()) {
@@ -51,8 +51,8 @@ final class PeerConnection extends FrameHandler<PeerResponse> {
         });
     }
 
-    static PeerConnection open(Network network, HostAndPort address, PeerHandshake handshake) {
-        return new PeerConnection(network, address, handshake);
+    static PeerConnection open(Network network, HostAndPort address, boolean isBulk, PeerHandshake handshake) {
+        return new PeerConnection(network, address, isBulk, handshake);
     }
 
     /** Sends {@code request} and releases {@code payload}. Calls from one thread arrive in order. */

@@ -1,5 +1,6 @@
 package io.mergepool.blobserver;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -15,11 +16,14 @@ import io.mergepool.protocol.blob.WriteChunkRequest;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Serves one incoming connection from another server, on its event loop. */
 final class PeerHandler extends FrameHandler<PeerRequest> {
@@ -27,15 +31,20 @@ final class PeerHandler extends FrameHandler<PeerRequest> {
     private static final int HANDSHAKE_TIMEOUT_SECONDS = 10;
     private static final PeerResponse EMPTY_RESPONSE = PeerResponse.getDefaultInstance();
 
+    private final Network network;
     private final PeerHandshake expectedHandshake;
     private final RaftMember raft;
     private final MetadataService metadata;
     private final BodyStore bodies;
     private final Replicas replicas;
     private final Map<BodyId, BodyWriter> writers = new HashMap<>();
-    private boolean isAuthenticated;
+    private volatile boolean isAuthenticated;
+    private boolean hasReceivedRequest;
+    /** The requests that have arrived while the connection moves to another event loop, or null if it does not. */
+    private @Nullable List<Runnable> deferredRequests;
 
     PeerHandler(
+            Network network,
             PeerHandshake expectedHandshake,
             RaftMember raft,
             MetadataService metadata,
@@ -43,6 +52,7 @@ final class PeerHandler extends FrameHandler<PeerRequest> {
             Replicas replicas) {
         super(PeerRequest.parser());
         this.expectedHandshake = expectedHandshake;
+        this.network = network;
         this.raft = raft;
         this.metadata = metadata;
         this.bodies = bodies;
@@ -67,11 +77,43 @@ final class PeerHandler extends FrameHandler<PeerRequest> {
 
     @Override
     void handleFrame(ChannelHandlerContext context, PeerRequest request, ByteBuf payload) {
+        if (!isAuthenticated) {
+            payload.release();
+            authenticate(context, request.getHandshake());
+            return;
+        }
+        // A connection carries one traffic class, and no response is pending before its first request.
+        boolean mustMove = !hasReceivedRequest && isBulk(request);
+        hasReceivedRequest = true;
+        if (mustMove) {
+            deferredRequests = new ArrayList<>();
+        }
+        if (deferredRequests == null) {
+            handleRequest(context, request, payload);
+        } else {
+            deferredRequests.add(() -> handleRequest(context, request, payload));
+        }
+        if (mustMove) {
+            network.assignEventLoop(context.channel(), true, () -> handleDeferredRequests(context));
+        }
+    }
+
+    private static boolean isBulk(PeerRequest request) {
+        return request.hasWriteChunk()
+                ? !request.getWriteChunk().getIsLatencyCritical()
+                : request.getReadChunk().getBody().getSizeBytes() > BodyStore.MAX_SMALL_BODY_BYTES;
+    }
+
+    private void handleDeferredRequests(ChannelHandlerContext context) {
+        requireNonNull(deferredRequests).forEach(Runnable::run);
+        deferredRequests = null;
+        if (!context.channel().isActive()) {
+            abortWriters();
+        }
+    }
+
+    private void handleRequest(ChannelHandlerContext context, PeerRequest request, ByteBuf payload) {
         try {
-            if (!isAuthenticated) {
-                authenticate(context, request.getHandshake());
-                return;
-            }
             var _ = executeRequest(request, payload).whenComplete((reply, error) -> {
                 PeerResponse.Builder response =
                         error == null ? reply.response().toBuilder() : createErrorResponse(S3Error.convertError(error));
@@ -159,6 +201,10 @@ final class PeerHandler extends FrameHandler<PeerRequest> {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         super.channelInactive(context);
+        abortWriters();
+    }
+
+    private void abortWriters() {
         writers.values().forEach(BodyWriter::abort);
         writers.clear();
     }

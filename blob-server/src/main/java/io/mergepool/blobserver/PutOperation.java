@@ -33,6 +33,7 @@ final class PutOperation implements S3Operation {
     private final PutCommand.Builder command = PutCommand.newBuilder();
     private final BodyId bodyId;
     private final long sizeBytes;
+    private final boolean isLatencyCritical;
     private final Runnable reservation;
     private final ReplicatedWrite write;
     private @Nullable ByteBuf chunk;
@@ -65,7 +66,7 @@ final class PutOperation implements S3Operation {
                     "Expected at most %d bytes: sizeBytes=%d".formatted(MAX_OBJECT_BYTES, sizeBytes));
         }
         parseCondition(request.headers());
-        boolean isLatencyCritical =
+        this.isLatencyCritical =
                 command.hasIfAbsent() || command.hasIfMatchEtag() || sizeBytes <= BodyStore.MAX_SMALL_BODY_BYTES;
         this.bodyId = BodyId.newBuilder()
                 .setStartClockMillis(clockMillis)
@@ -91,6 +92,11 @@ final class PutOperation implements S3Operation {
     /** S3 accepts an ETag with or without its quotes. */
     static String quoteEtag(String etag) {
         return etag.startsWith("\"") ? etag : "\"" + etag + "\"";
+    }
+
+    @Override
+    public boolean isBulk() {
+        return !isLatencyCritical;
     }
 
     @Override

@@ -38,6 +38,7 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
 
     private static final int MAX_HEAD_BYTES = 16 * 1024;
 
+    private final Network network;
     private final SignatureVerifier verifier;
     private final S3Operations operations;
     private final S3Metrics metrics;
@@ -48,7 +49,12 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
     private int idleTimeoutCount;
 
     private S3Connection(
-            SignatureVerifier verifier, S3Operations operations, S3Metrics metrics, Duration addedLatency) {
+            Network network,
+            SignatureVerifier verifier,
+            S3Operations operations,
+            S3Metrics metrics,
+            Duration addedLatency) {
+        this.network = network;
         this.verifier = verifier;
         this.operations = operations;
         this.metrics = metrics;
@@ -57,6 +63,7 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
 
     static void addHandlers(
             ChannelPipeline pipeline,
+            Network network,
             SignatureVerifier verifier,
             S3Operations operations,
             S3Metrics metrics,
@@ -67,7 +74,7 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
                         .setMaxInitialLineLength(MAX_HEAD_BYTES)
                         .setMaxHeaderSize(MAX_HEAD_BYTES)
                         .setMaxChunkSize(Chunks.MAX_CHUNK_BYTES)),
-                new S3Connection(verifier, operations, metrics, addedLatency));
+                new S3Connection(network, verifier, operations, metrics, addedLatency));
     }
 
     @Override
@@ -123,6 +130,7 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
         int checksum = request.decoder().finish();
         incoming = null;
         S3Exchange currentExchange = requireNonNull(exchange);
+        currentExchange.completeRequest();
         Runnable execution = () -> {
             var _ = completedFuture(checksum)
                     .thenCompose(request.operation()::execute)
@@ -137,11 +145,14 @@ final class S3Connection extends ChannelInboundHandlerAdapter {
                         }
                     });
         };
-        if (addedLatency.isZero()) {
-            execution.run();
-        } else {
-            var _ = context.executor().schedule(execution, addedLatency.toNanos(), TimeUnit.NANOSECONDS);
-        }
+        // The client now waits for the response, so the connection is idle. Its next request is likely to be similar.
+        network.assignEventLoop(context.channel(), request.operation().isBulk(), () -> {
+            if (addedLatency.isZero()) {
+                execution.run();
+            } else {
+                var _ = context.executor().schedule(execution, addedLatency.toNanos(), TimeUnit.NANOSECONDS);
+            }
+        });
     }
 
     private void discardIncomingRequest() {

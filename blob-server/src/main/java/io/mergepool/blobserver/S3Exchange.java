@@ -31,6 +31,7 @@ final class S3Exchange {
     private final boolean isKeepAlive;
     private final S3Metrics metrics;
     private final long startNanos = System.nanoTime();
+    private volatile boolean isRequestComplete;
     private volatile boolean isResponseStarted;
     private volatile boolean isResponseComplete;
     private volatile @Nullable ChannelFuture lastWrite;
@@ -59,7 +60,15 @@ final class S3Exchange {
 
     /** Stops or resumes reading the request's body. */
     void setReading(boolean isReading) {
-        context.channel().config().setAutoRead(isReading);
+        if (!isRequestComplete) {
+            context.channel().config().setAutoRead(isReading);
+        }
+    }
+
+    /** Makes {@link #setReading} ineffective, so that its late callers do not use a channel that changes event loops. */
+    void completeRequest() {
+        setReading(true);
+        isRequestComplete = true;
     }
 
     CompletableFuture<Void> sendEmptyResponse(HttpResponse response) {

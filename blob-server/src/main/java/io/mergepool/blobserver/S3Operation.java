@@ -13,4 +13,9 @@ interface S3Operation {
 
     /** Frees resources. Called once, whether or not {@link #execute} was called, and after it has completed. */
     default void close() {}
+
+    /** Returns whether this is a large transfer, for which no latency-critical request may wait. */
+    default boolean isBulk() {
+        return false;
+    }
 }

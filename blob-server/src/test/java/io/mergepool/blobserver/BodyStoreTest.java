@@ -20,6 +20,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -38,11 +39,15 @@ final class BodyStoreTest {
     private BlobServerConfig.SpaceLimits limits = new BlobServerConfig.SpaceLimits(Long.MAX_VALUE, 0);
 
     private BodyStore openStore() throws IOException {
-        return new BodyStore(BodyFiles.open(directory, limits, disk), new SimpleMeterRegistry());
+        return new BodyStore(
+                BodyFiles.open(directory, limits, disk), UnaryOperator.identity(), new SimpleMeterRegistry());
     }
 
     private BodyStore openImage(Path imageDirectory) throws IOException {
-        return new BodyStore(BodyFiles.open(imageDirectory, limits, FileChannel::open), new SimpleMeterRegistry());
+        return new BodyStore(
+                BodyFiles.open(imageDirectory, limits, FileChannel::open),
+                UnaryOperator.identity(),
+                new SimpleMeterRegistry());
     }
 
     private static BodyId createId(int sizeBytes) {

@@ -155,6 +155,7 @@ final class TestCluster implements AutoCloseable {
                 spaceLimits,
                 cacheBytes,
                 timing,
+                false,
                 isRecoveryGateDisabled);
         MeterRegistry registry = new SimpleMeterRegistry();
         servers.put(index, new BlobServer(config, listener, SECRETS, TlsSettings.DISABLED, registry));

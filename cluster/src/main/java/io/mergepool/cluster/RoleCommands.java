@@ -40,6 +40,9 @@ record RoleCommands(ClusterDirectory directory, ClusterLayout layout) {
                 addOption(command, "--data-directory", dataDirectory);
                 addUnlessZero(command, "--replica-count", configuration.replicaCount());
                 addUnlessZero(command, "--latency-millis", configuration.blobLatencyMillis());
+                if (configuration.hasDedicatedCpus(Role.BLOB_SERVER)) {
+                    command.add("--dedicated-cpus");
+                }
                 for (Server peer : layout.listServers(Role.BLOB_SERVER)) {
                     addOption(command, "--peer", peer.name() + "=" + ClusterLayout.HOST + ":" + peer.replicationPort());
                 }

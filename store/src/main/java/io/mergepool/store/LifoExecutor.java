@@ -7,6 +7,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +21,8 @@ public final class LifoExecutor implements Executor, AutoCloseable {
     private final Queue<Runnable> queue = new ArrayDeque<>();
     private int runningCount;
 
-    public LifoExecutor(String threadName, int maxThreadCount, int maxQueuedTaskCount) {
-        this.threads = Executors.newCachedThreadPool(
-                Thread.ofPlatform().name(threadName + "-", 0).daemon().factory());
+    public LifoExecutor(ThreadFactory threadFactory, int maxThreadCount, int maxQueuedTaskCount) {
+        this.threads = Executors.newCachedThreadPool(threadFactory);
         this.maxThreadCount = maxThreadCount;
         this.maxQueuedTaskCount = maxQueuedTaskCount;
     }

@@ -33,7 +33,10 @@ final class RequestPool implements AutoCloseable {
     private final LifoExecutor executor;
 
     RequestPool(String threadName, int threadCount) {
-        executor = new LifoExecutor(threadName, threadCount, MAX_QUEUED_REQUEST_COUNT);
+        executor = new LifoExecutor(
+                Thread.ofPlatform().name(threadName + "-", 0).daemon().factory(),
+                threadCount,
+                MAX_QUEUED_REQUEST_COUNT);
     }
 
     <T> CompletableFuture<T> submit(Supplier<T> request) {
