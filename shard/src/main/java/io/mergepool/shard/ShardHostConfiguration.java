@@ -8,7 +8,7 @@ import io.mergepool.store.LeaseConfiguration;
 import java.time.Duration;
 
 /**
- * The settings of one storage node's shards. All nodes of a group must use the same {@code lease} and attempt timing.
+ * The settings of one storage node's shards. All nodes of a group must use the same attempt timing.
  *
  * @param address HOST:PORT at which other nodes and executors reach this node
  * @param storeLocation passed to executors in attempt grants
