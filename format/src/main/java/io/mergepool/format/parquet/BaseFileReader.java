@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a base file. Thread-safe if its source is. Every byte is verified before use; damage fails with CORRUPT_DATA.
@@ -38,7 +39,7 @@ public final class BaseFileReader {
     private final StatisticsReader statistics;
     private final boolean shouldCacheDictionaries;
     private final AtomicReferenceArray<SoftReference<ColumnVector>> dictionaries;
-    private final AtomicReferenceArray<byte[]> bloomFilters;
+    private final AtomicReferenceArray<SoftReference<byte[]>> bloomFilters;
 
     private BaseFileReader(RandomAccessSource source, BaseFileLayout layout, boolean shouldCacheDictionaries) {
         this.source = source;
@@ -53,7 +54,7 @@ public final class BaseFileReader {
         this.bloomFilters = new AtomicReferenceArray<>(index.bloomFilters.length);
     }
 
-    /** Reads the metadata. Dictionaries and Bloom filters are read on first use and then kept. */
+    /** Reads the metadata. Dictionaries and Bloom filters are read on first use and kept while the heap has room. */
     public static BaseFileReader open(RandomAccessSource source, TableSchema schema) {
         return new BaseFileReader(source, BaseFileLayout.create(schema), true);
     }
@@ -138,12 +139,12 @@ public final class BaseFileReader {
         if (groupIndex < 0) {
             return false;
         }
-        byte[] bitSet = bloomFilters.get(groupIndex);
+        byte[] bitSet = findCachedValue(bloomFilters, groupIndex);
         if (bitSet == null) {
             ByteInput input = readSection(index.bloomFilters[groupIndex], new ByteOutput(0));
             bitSet = Arrays.copyOfRange(
                     input.getData(), input.getPosition(), input.getPosition() + input.getRemaining());
-            bloomFilters.set(groupIndex, bitSet);
+            bloomFilters.set(groupIndex, new SoftReference<>(bitSet));
         }
         long hash = keyCodec.getFixedLength() > 0
                 ? keyHasher.hashNormalizedKey(data, start)
@@ -174,14 +175,19 @@ public final class BaseFileReader {
 
     /** Returns whether a dictionary is in memory, so that reading its column does not read the dictionary page. */
     public boolean hasCachedDictionary(int columnIndex, int groupIndex) {
-        SoftReference<ColumnVector> reference = dictionaries.get(columnIndex * getRowGroupCount() + groupIndex);
-        return reference != null && !reference.refersTo(null);
+        return findCachedValue(dictionaries, columnIndex * getRowGroupCount() + groupIndex) != null;
     }
 
-    /** Returns the bytes that {@link #mightContainKey} would read for a row group, which are empty after its first call. */
+    private static <T> @Nullable T findCachedValue(AtomicReferenceArray<SoftReference<T>> references, int index) {
+        SoftReference<T> reference = references.get(index);
+        return reference == null ? null : reference.get();
+    }
+
+    /** Returns the bytes that {@link #mightContainKey} would read for a row group, which are empty if they are in memory. */
     public ByteRange getUnreadBloomFilterRange(int groupIndex) {
         Section section = index.bloomFilters[groupIndex];
-        return new ByteRange(section.offset(), bloomFilters.get(groupIndex) == null ? section.length() : 0);
+        return new ByteRange(
+                section.offset(), findCachedValue(bloomFilters, groupIndex) == null ? section.length() : 0);
     }
 
     public ColumnCursor createCursor(int columnIndex) {
@@ -239,8 +245,7 @@ public final class BaseFileReader {
 
     ColumnVector getDictionary(int columnIndex, int groupIndex) {
         int cacheIndex = columnIndex * getRowGroupCount() + groupIndex;
-        SoftReference<ColumnVector> reference = dictionaries.get(cacheIndex);
-        ColumnVector dictionary = reference == null ? null : reference.get();
+        ColumnVector dictionary = findCachedValue(dictionaries, cacheIndex);
         if (dictionary == null) {
             dictionary = readDictionary(layout.getType(columnIndex), index.dictionaries[columnIndex][groupIndex]);
             if (shouldCacheDictionaries) {
