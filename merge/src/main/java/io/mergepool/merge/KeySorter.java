@@ -89,7 +89,9 @@ final class KeySorter {
             sortRange(
                     range[pendingLength], range[pendingLength + 1], range[pendingLength + 2], range[pendingLength + 3]);
         }
-        return removeSupersededRows(window.getSequences(), rowCount);
+        // A loop of its own, whose cache misses overlap.
+        loadLongWords(0, rowCount, window.getSequences());
+        return removeSupersededRows(rowCount);
     }
 
     /** After an unsorted {@link #selectNewestRows}, sets each selected row's element to how many rows had its key. */
@@ -108,8 +110,12 @@ final class KeySorter {
         }
     }
 
-    /** Uses masks instead of branches, because duplicates are unpredictable. Sequences are not negative. */
-    private int removeSupersededRows(long[] sequences, int rowCount) {
+    /**
+     * Takes the sequences, which are not negative, from words. Uses masks instead of branches, because duplicates are
+     * unpredictable.
+     */
+    private int removeSupersededRows(int rowCount) {
+        long[] sequences = words;
         int[] rows = order;
         byte[] flags = duplicateFlags;
         int selectedIndex = -1;
@@ -117,7 +123,7 @@ final class KeySorter {
         long newestSequence = 0;
         for (int index = 0; index < rowCount; index++) {
             int rowIndex = rows[index];
-            long sequence = sequences[rowIndex];
+            long sequence = sequences[index];
             int isDuplicate = flags[index];
             long keepMask = ((sequence - newestSequence) >> 63) & -isDuplicate;
             newestSequence = sequence ^ ((sequence ^ newestSequence) & keepMask);
