@@ -35,7 +35,13 @@ public final class AsciiPacking {
     /** Stores the {@code count} characters packed at {@code offset} in {@code target} from {@code start} on. */
     public static void unpack(byte[] data, int offset, byte[] target, int start, int count) {
         int wordCount = Math.min(count / Long.BYTES, (data.length - offset - 1) / PACKED_WORD_BYTES);
-        for (int index = 0; index < wordCount; index++) {
+        int groupCount = 0;
+        if (VectorSupport.IS_ENABLED && wordCount > 2 * VectorKernels.LANE_COUNT) {
+            // The load of a group also covers a word after it.
+            groupCount = (wordCount - 1) / VectorKernels.LANE_COUNT;
+            VectorKernels.unpackAsciiGroups(data, offset, target, start, groupCount);
+        }
+        for (int index = groupCount * VectorKernels.LANE_COUNT; index < wordCount; index++) {
             long word = Bytes.getLong(data, offset + index * PACKED_WORD_BYTES);
             Bytes.setLong(target, start + index * Long.BYTES, expandWord(word));
         }

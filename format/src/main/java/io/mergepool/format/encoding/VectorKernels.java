@@ -70,6 +70,26 @@ public final class VectorKernels {
         }
     }
 
+    /** Expands groups of 64 characters of 7 bits to bytes, reading {@link #VECTOR_BYTES} from the start of each group. */
+    static void unpackAsciiGroups(byte[] data, int offset, byte[] target, int start, int groupCount) {
+        LongVector lanes = LongVector.fromArray(LONGS, LANE_INDEXES, 0);
+        LongVector previousLanes = lanes.sub(1);
+        LongVector shifts = lanes.lanewise(LSHL, 3);
+        LongVector previousShifts = shifts.not();
+        for (int group = 0; group < groupCount; group++) {
+            LongVector words = ByteVector.fromArray(BYTES, data, offset + group * (VECTOR_BYTES - LANE_COUNT))
+                    .reinterpretAsLongs();
+            LongVector previous = previousLanes.selectFrom(words).lanewise(LSHR, 1);
+            words = words.lanewise(LSHL, shifts).or(previous.lanewise(LSHR, previousShifts));
+            words = words.and(0xFFFFFFFL).or(words.lanewise(LSHL, 4).and(0x0FFFFFFF00000000L));
+            words = words.and(0x00003FFF00003FFFL).or(words.lanewise(LSHL, 2).and(0x3FFF00003FFF0000L));
+            words.and(0x007F007F007F007FL)
+                    .or(words.lanewise(LSHL, 1).and(0x7F007F007F007F00L))
+                    .reinterpretAsBytes()
+                    .intoArray(target, start + group * VECTOR_BYTES);
+        }
+    }
+
     /** Replaces the values, less base, by half as many of twice the width. Reads up to 15 beyond {@code count}. */
     static void joinPairs(long[] values, int count, long base, int width) {
         LongVector evenLanes = LongVector.fromArray(LONGS, LANE_INDEXES, 0).lanewise(LSHL, 1);

@@ -19,7 +19,7 @@ class AsciiPackingTest {
     @Test
     void restoresTextOfEveryLengthAtTheEndOfItsArray() {
         Random random = new Random(1);
-        for (int length = 0; length < 100; length++) {
+        for (int length = 0; length < 400; length++) {
             byte[] text = new byte[length];
             for (int index = 0; index < length; index++) {
                 text[index] = (byte) random.nextInt(128);
