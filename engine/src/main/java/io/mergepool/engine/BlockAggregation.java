@@ -60,8 +60,7 @@ final class BlockAggregation {
         this.canRemoveRows = sumTypes.stream().noneMatch(type -> type.kind() == TypeKind.DOUBLE);
     }
 
-    /** @param nextSequence is above the sequences of the block's snapshot, and of no later write */
-    void addBlock(RowBlock block, long nextSequence) {
+    void addBlock(RowBlock block, ShardSnapshot snapshot) {
         if (!canSummarize
                 || total.getGroupCount() > MAX_SUMMARIZED_GROUP_COUNT
                 || block.getRowCount() < MIN_SUMMARIZED_ROW_COUNT) {
@@ -73,17 +72,20 @@ final class BlockAggregation {
         lock.lock();
         BlockSummary summary;
         try {
-            summary = updateSummary(id, block, nextSequence);
+            summary = updateSummary(id, block, snapshot);
         } finally {
             lock.unlock();
         }
         summary.addTo(total);
     }
 
-    private BlockSummary updateSummary(SummaryId id, RowBlock block, long nextSequence) {
+    private BlockSummary updateSummary(SummaryId id, RowBlock block, ShardSnapshot snapshot) {
+        long nextSequence = snapshot.memoryRows.lastSequence + 1;
         BlockSummary stored = SUMMARIES.getIfPresent(id);
-        BlockSummary summary =
-                stored == null ? null : stored.applyChanges(block, nextSequence, total::createEmptyCopy, canRemoveRows);
+        BlockSummary summary = stored == null
+                ? null
+                : stored.applyChanges(
+                        block, nextSequence, snapshot.hiddenRowLog, total::createEmptyCopy, canRemoveRows);
         if (summary == null) {
             summary = BlockSummary.summarizeBlock(block, nextSequence, total.createEmptyCopy());
         }

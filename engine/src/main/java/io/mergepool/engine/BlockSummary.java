@@ -99,9 +99,13 @@ final class BlockSummary {
      */
     @Nullable
     BlockSummary applyChanges(
-            RowBlock block, long nextSequence, Supplier<Aggregator> createAggregator, boolean canRemoveRows) {
+            RowBlock block,
+            long nextSequence,
+            HiddenRowLog log,
+            Supplier<Aggregator> createAggregator,
+            boolean canRemoveRows) {
         Position known = position;
-        int[] changedRows = block.endRow() < known.endRow ? null : listChangedRows(block, known, nextSequence);
+        int[] changedRows = block.endRow() < known.endRow ? null : listChangedRows(block, known, nextSequence, log);
         if (changedRows == null || changedRows.length > block.getRowCount() / MIN_ROWS_PER_HIDDEN_ROW) {
             return null;
         }
@@ -143,15 +147,16 @@ final class BlockSummary {
     }
 
     /** Returns in ascending order the rows that are visible in only one of two states, or null if they are unknown. */
-    private static int @Nullable [] listChangedRows(RowBlock block, Position known, long nextSequence) {
+    private static int @Nullable [] listChangedRows(
+            RowBlock block, Position known, long nextSequence, HiddenRowLog log) {
+        long firstLocation = block.source().getFirstLocation();
         ImmutableIntArray.Builder hiddenRows = ImmutableIntArray.builder();
-        if (block.source()
-                .readHiddenRows(
-                        Math.min(known.nextSequence, nextSequence),
-                        Math.max(known.nextSequence, nextSequence),
-                        block.startRow(),
-                        known.endRow,
-                        hiddenRows::add)) {
+        if (log.readLocations(
+                Math.min(known.nextSequence, nextSequence),
+                Math.max(known.nextSequence, nextSequence),
+                firstLocation + block.startRow(),
+                firstLocation + known.endRow,
+                location -> hiddenRows.add((int) (location - firstLocation)))) {
             int[] rows = hiddenRows.build().toArray();
             Arrays.sort(rows);
             return rows;

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that one published batch hid. Entries link forward only, so the garbage collector frees those that precede
- * every open snapshot. An entry is linked before its bits are cleared.
+ * every open snapshot. An entry is linked before its bits are cleared, and unlinked again if there is no reader.
  */
 final class ChangeLogEntry {
     /** The batch's normalized keys. */

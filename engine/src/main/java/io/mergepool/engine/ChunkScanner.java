@@ -5,7 +5,6 @@ import io.mergepool.protocol.ColumnFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -115,13 +114,7 @@ final class ChunkScanner implements RowSource {
     }
 
     @Override
-    public boolean readHiddenRows(
-            long startSequence, long endSequence, int startRow, int endRow, IntConsumer consumer) {
-        return snapshot.hiddenRowLog.readLocations(
-                startSequence,
-                endSequence,
-                firstSequence + startRow,
-                firstSequence + endRow,
-                location -> consumer.accept((int) (location - firstSequence)));
+    public long getFirstLocation() {
+        return firstSequence;
     }
 }

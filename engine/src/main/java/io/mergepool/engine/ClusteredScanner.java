@@ -1,7 +1,6 @@
 package io.mergepool.engine;
 
 import java.util.List;
-import java.util.function.IntConsumer;
 
 /** Reads one clustered run of a snapshot for one scan. */
 final class ClusteredScanner implements RowSource {
@@ -25,6 +24,7 @@ final class ClusteredScanner implements RowSource {
         return RowBlock.splitRows(
                 new RunId(run.rows().cacheIdentity, run.sequenceCount()),
                 this,
+                run.rows().rowCount,
                 run.rows().findLowerBound(bounds.start()),
                 run.rows().findEndRow(bounds.end()));
     }
@@ -34,10 +34,6 @@ final class ClusteredScanner implements RowSource {
         int pageIndex = findPageOfRow(startRow);
         long[] rowBits = readVisibleBits(pageIndex, startRow, endRow);
         return RowWindow.selectRows(run.rows().getPage(pageIndex), rowBits, context.predicates, true, buffers);
-    }
-
-    private int findRow(long sequence) {
-        return snapshot.memoryRows.getChunk(sequence).getClusteredRow(MemoryChunk.getRowIndex(sequence));
     }
 
     @Override
@@ -73,14 +69,7 @@ final class ClusteredScanner implements RowSource {
     }
 
     @Override
-    public boolean readHiddenRows(
-            long startSequence, long endSequence, int startRow, int endRow, IntConsumer consumer) {
-        return snapshot.hiddenRowLog.readLocations(
-                startSequence, endSequence, run.index().startSequence, run.index().endSequence, sequence -> {
-                    int rowIndex = findRow(sequence);
-                    if (rowIndex >= startRow && rowIndex < endRow) {
-                        consumer.accept(rowIndex);
-                    }
-                });
+    public long getFirstLocation() {
+        return run.rows().firstLocation;
     }
 }

@@ -12,7 +12,25 @@ import java.util.stream.Collectors;
 final class FilePins {
     private final Map<BaseFile, Integer> fileSetCounts = new HashMap<>();
 
+    /** The table's own reference, and those of its snapshots and prepared installs. */
+    private int totalReferenceCount;
+
+    /** Returns whether an open table has a snapshot or an install. A later one starts at the latest state. */
+    synchronized boolean hasChangeLogReaders() {
+        return totalReferenceCount > 1;
+    }
+
+    /** Counts a reader of the change log that needs no file. */
+    synchronized void acquireChangeLog() {
+        totalReferenceCount++;
+    }
+
+    synchronized void releaseChangeLog() {
+        totalReferenceCount--;
+    }
+
     synchronized void acquireFileSet(FileSet fileSet) {
+        totalReferenceCount++;
         if (fileSet.referenceCount++ == 0) {
             fileSet.files.forEach(file -> fileSetCounts.merge(file, 1, Integer::sum));
         }
@@ -21,6 +39,7 @@ final class FilePins {
     void releaseFileSet(FileSet fileSet) {
         List<BaseFile> unpinnedFiles = new ArrayList<>();
         synchronized (this) {
+            totalReferenceCount--;
             if (--fileSet.referenceCount > 0) {
                 return;
             }

@@ -5,7 +5,6 @@ import io.mergepool.format.parquet.ColumnStatistics;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 
 /** Reads the visible, matching rows of one base file for one scan. */
@@ -31,7 +30,11 @@ final class FileScanner implements RowSource {
     /** Returns the rows within {@code bounds}. */
     List<RowBlock> listBlocks(KeyBounds bounds) {
         return RowBlock.splitRows(
-                file.cacheIdentity, this, file.findLowerBound(bounds.start()), file.findEndRow(bounds.end()));
+                file.cacheIdentity,
+                this,
+                file.reader.getRowCount(),
+                file.findLowerBound(bounds.start()),
+                file.findEndRow(bounds.end()));
     }
 
     @Override
@@ -65,14 +68,8 @@ final class FileScanner implements RowSource {
     }
 
     @Override
-    public boolean readHiddenRows(
-            long startSequence, long endSequence, int startRow, int endRow, IntConsumer consumer) {
-        return snapshot.hiddenRowLog.readLocations(
-                startSequence,
-                endSequence,
-                file.firstLocation + startRow,
-                file.firstLocation + endRow,
-                location -> consumer.accept((int) (location - file.firstLocation)));
+    public long getFirstLocation() {
+        return file.firstLocation;
     }
 
     /** Selects among rows [startRow, endRow) of one page. The selection ascends and is relative to that page. */

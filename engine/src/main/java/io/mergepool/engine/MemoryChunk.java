@@ -7,6 +7,7 @@ import io.mergepool.format.RowBatch;
 import io.mergepool.format.TableSchema;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,7 @@ final class MemoryChunk extends Segment implements IntFunction<ColumnPage> {
     private final long[] tombstoneBits;
 
     /** Null unless the chunk is clustered. */
-    final @Nullable ClusteredRows clusteredRows;
+    private final @Nullable ClusteredRows clusteredRows;
 
     /** For each row that was visible when the chunk was clustered, its index in clusteredRows. */
     private final int[] clusteredRowIndexes;
@@ -95,9 +96,9 @@ final class MemoryChunk extends Segment implements IntFunction<ColumnPage> {
         return wasVisible;
     }
 
-    /** Returns the index in {@link #clusteredRows} of a row that was visible when the chunk was clustered. */
-    int getClusteredRow(int rowIndex) {
-        return clusteredRowIndexes[rowIndex];
+    /** Returns the location in the clustered rows of a row that was visible when the chunk was clustered. */
+    long getClusteredLocation(int rowIndex) {
+        return Objects.requireNonNull(clusteredRows).firstLocation + clusteredRowIndexes[rowIndex];
     }
 
     /** Returns the columns that have the values of a row, which some snapshot with this chunk sees. */

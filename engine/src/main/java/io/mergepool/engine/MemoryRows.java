@@ -111,6 +111,22 @@ final class MemoryRows {
         return new RowReference(getChunk(sequence), MemoryChunk.getRowIndex(sequence));
     }
 
+    /** Returns the location of the copy of a row below clusteredSequence, which was visible when it was clustered. */
+    long getClusteredLocation(long sequence) {
+        return getChunk(sequence).getClusteredLocation(MemoryChunk.getRowIndex(sequence));
+    }
+
+    /** Returns {@code locations}, or a copy in which those of clustered rows are replaced with their clustered ones. */
+    long[] toClusteredLocations(long[] locations) {
+        return clusteredSequence == 0
+                ? locations
+                : Arrays.stream(locations)
+                        .map(location -> location >= 0 && location < clusteredSequence
+                                ? getClusteredLocation(location)
+                                : location)
+                        .toArray();
+    }
+
     /** Makes the key of a row the current key of {@code cursor}. */
     void readKey(long sequence, KeyCursor cursor) {
         MemoryChunk chunk = getChunk(sequence);

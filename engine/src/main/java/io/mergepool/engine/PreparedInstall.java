@@ -30,6 +30,7 @@ public final class PreparedInstall implements AutoCloseable {
 
     private final AtomicBoolean isFinished = new AtomicBoolean();
     private ChangeLogEntry lastAppliedChange;
+    private Runnable releaseChangeLog = () -> {};
 
     /** Carries over the visibility of {@code snapshot}, from which nothing may have been read. */
     PreparedInstall(ShardSnapshot snapshot, List<FileMetadata> inputs, List<BaseFile> outputFiles) {
@@ -162,6 +163,12 @@ public final class PreparedInstall implements AutoCloseable {
         return false;
     }
 
+    /** Keeps the change log linked until the install is finished. Call it while the install's snapshot is open. */
+    void retainChangeLog(FilePins pins) {
+        pins.acquireChangeLog();
+        releaseChangeLog = pins::releaseChangeLog;
+    }
+
     /** Passes the ownership of the output files to the caller. */
     void markCommitted() {
         Preconditions.checkState(finishInstall(), "The install is already committed or abandoned");
@@ -171,7 +178,11 @@ public final class PreparedInstall implements AutoCloseable {
     private boolean finishInstall() {
         // A caller that keeps this object must not keep every later change log entry alive.
         lastAppliedChange = ChangeLogEntry.createEmpty();
-        return !isFinished.getAndSet(true);
+        if (isFinished.getAndSet(true)) {
+            return false;
+        }
+        releaseChangeLog.run();
+        return true;
     }
 
     @Override

@@ -17,6 +17,8 @@ record RowBlock(Object id, RowSource source, int startRow, int endRow) {
     /** A larger block makes a repeated aggregation cheaper, and the loss of a summary more expensive. */
     static final int TARGET_ROW_COUNT = 1 << 17;
 
+    private static final int EDGE_ROW_COUNT = TARGET_ROW_COUNT / 16;
+
     /** The rows [startRow, endRow) of one page. */
     record PageRange(RowSource source, int pageIndex, int startRow, int endRow) {
         long[] readVisibleBits() {
@@ -30,11 +32,19 @@ record RowBlock(Object id, RowSource source, int startRow, int endRow) {
 
     private record RangeId(Object sourceIdentity, int startRow, int endRow) {}
 
-    /** Returns the rows [startRow, endRow) of a source. Except at the two ends, every scan gets the same blocks. */
-    static List<RowBlock> splitRows(Object sourceIdentity, RowSource source, int startRow, int endRow) {
+    /**
+     * Returns the rows [startRow, endRow) of a source that has {@code rowCount}. Except near the two ends, every scan
+     * gets the same blocks. A large block is cut again near an end, so that scans with similar bounds share most of it.
+     */
+    static List<RowBlock> splitRows(Object sourceIdentity, RowSource source, int rowCount, int startRow, int endRow) {
         List<RowBlock> blocks = new ArrayList<>();
         for (int start = startRow, end; start < endRow; start = end) {
             end = (int) Math.min(endRow, (start / TARGET_ROW_COUNT + 1L) * TARGET_ROW_COUNT);
+            if (end - start > 4 * EDGE_ROW_COUNT && start % EDGE_ROW_COUNT != 0) {
+                end = start - start % EDGE_ROW_COUNT + EDGE_ROW_COUNT;
+            } else if (end - start > 4 * EDGE_ROW_COUNT && end < rowCount) {
+                end -= end % EDGE_ROW_COUNT;
+            }
             blocks.add(new RowBlock(new RangeId(sourceIdentity, start, end), source, start, end));
         }
         return blocks;

@@ -1,7 +1,5 @@
 package io.mergepool.engine;
 
-import java.util.function.IntConsumer;
-
 /**
  * Pages of consecutively numbered rows, as one scan of one snapshot reads them: those of a base file, of clustered rows
  * or of chunks. Rows never change, and a hidden row never becomes visible. A returned window has only matching rows.
@@ -21,9 +19,6 @@ interface RowSource {
     /** Selects among a few ascending rows, visible or not. It may change {@code rowsInPage}. */
     RowWindow selectRows(int pageIndex, int[] rowsInPage);
 
-    /**
-     * Passes on the rows in [startRow, endRow) that the sequences in [startSequence, endSequence) hid, in any order.
-     * Returns false if they are no longer known. The source must have existed throughout those sequences.
-     */
-    boolean readHiddenRows(long startSequence, long endSequence, int startRow, int endRow, IntConsumer consumer);
+    /** Returns the location under which the {@link HiddenRowLog} has row 0, for as long as the source exists. */
+    long getFirstLocation();
 }

@@ -5,7 +5,6 @@ import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -155,9 +154,7 @@ public final class ShardSnapshot implements AutoCloseable {
                 if (location > lastSequence ? BaseFile.isFileLocation(location) : location != Segment.NO_LOCATION) {
                     addToOverlay(location);
                     if (location < memoryRows.clusteredSequence) {
-                        MemoryChunk chunk = memoryRows.getChunk(location);
-                        addToOverlay(Objects.requireNonNull(chunk.clusteredRows).firstLocation
-                                + chunk.getClusteredRow(MemoryChunk.getRowIndex(location)));
+                        addToOverlay(memoryRows.getClusteredLocation(location));
                     }
                 }
             }

@@ -165,7 +165,7 @@ public final class ShardTable implements AutoCloseable {
             supersededRows[rowIndex] = row;
             hiddenLocations[rowIndex] = row == null ? Segment.NO_LOCATION : row.getLocation();
         }
-        hiddenRowLog.appendLocations(firstSequence, hiddenLocations);
+        hiddenRowLog.appendLocations(firstSequence, memoryRows.toClusteredLocations(hiddenLocations));
         ChangeLogEntry change = new ChangeLogEntry(batch.keys, hiddenLocations);
         current.lastChange().next = change;
         // A reader that sees a cleared bit must also see the entry that restores it.
@@ -178,6 +178,12 @@ public final class ShardTable implements AutoCloseable {
             }
         }
         state = new ShardState(current.fileSet(), memoryRows.sortNewRows(), change, liveRowCount);
+        synchronized (pins) {
+            if (!isClosed && !pins.hasChangeLogReaders()) {
+                // A dead entry in the old generation would otherwise keep all later ones alive in young collections.
+                current.lastChange().next = null;
+            }
+        }
     }
 
     /**
@@ -201,6 +207,7 @@ public final class ShardTable implements AutoCloseable {
             PreparedInstall install = new PreparedInstall(snapshot, inputs, outputFiles);
             PageLoader.preloadPages(install.inputFiles, outputFiles);
             install.applyChanges();
+            install.retainChangeLog(pins);
             return install;
         } catch (RuntimeException e) {
             outputFiles.forEach(BaseFile::close);

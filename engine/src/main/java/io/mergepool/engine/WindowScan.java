@@ -46,12 +46,11 @@ final class WindowScan {
         BlockAggregation aggregation = new BlockAggregation(total, schema, request);
         for (ShardSnapshot snapshot : snapshots) {
             for (KeyBounds bounds : KeyBounds.fromRequest(request)) {
-                long nextSequence = snapshot.memoryRows.lastSequence + 1;
                 long sortedRowCount = 0;
                 for (Iterator<RowBlock> blocks = readSortedBlocks(snapshot, bounds); blocks.hasNext(); ) {
                     RowBlock block = blocks.next();
                     sortedRowCount += block.getRowCount();
-                    aggregation.addBlock(block, nextSequence);
+                    aggregation.addBlock(block, snapshot);
                 }
                 // After that many rows, reading every chunk adds little, and searching the index could cost more.
                 if (sortedRowCount
@@ -60,7 +59,7 @@ final class WindowScan {
                     readIndexedRows(snapshot, bounds).forEachRemaining(window -> total.addRows(window, 0));
                 } else {
                     ChunkScanner.listBlocks(snapshot, bounds, context, buffers)
-                            .forEach(block -> aggregation.addBlock(block, nextSequence));
+                            .forEach(block -> aggregation.addBlock(block, snapshot));
                 }
             }
         }

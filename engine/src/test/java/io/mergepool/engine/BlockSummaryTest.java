@@ -2,6 +2,7 @@ package io.mergepool.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.RowBatch;
@@ -15,7 +16,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
-import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -110,12 +110,8 @@ final class BlockSummaryTest {
             }
 
             @Override
-            public boolean readHiddenRows(
-                    long startSequence, long endSequence, int startRow, int endRow, IntConsumer consumer) {
-                hiddenRows.subList((int) startSequence, (int) endSequence).stream()
-                        .filter(rowIndex -> rowIndex < endRow)
-                        .forEach(consumer::accept);
-                return isLogComplete;
+            public long getFirstLocation() {
+                return 0;
             }
         };
         return new RowBlock("block", source, 0, rowCount);
@@ -136,10 +132,15 @@ final class BlockSummaryTest {
     }
 
     private @Nullable BlockSummary applyChanges(@Nullable BlockSummary summary, int nextSequence, int rowCount) {
+        HiddenRowLog log = new HiddenRowLog();
+        if (isLogComplete) {
+            log.appendLocations(0, Longs.toArray(hiddenRows));
+        }
         return Objects.requireNonNull(summary)
                 .applyChanges(
                         createBlock(nextSequence, rowCount),
                         nextSequence,
+                        log,
                         BlockSummaryTest::createAggregator,
                         canRemoveRows);
     }

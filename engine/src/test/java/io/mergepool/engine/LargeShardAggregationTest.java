@@ -41,7 +41,16 @@ final class LargeShardAggregationTest {
     private static final int KEY_COUNT = 5 * RowBlock.TARGET_ROW_COUNT / 2;
     private static final int GROUP_COUNT = 3;
     private static final long DELETED = -1;
-    private static final List<Integer> FIRST_IDS = List.of(0, 1000, KEY_COUNT / 2, KEY_COUNT - 5000);
+
+    /** The ids in [startId, endId). */
+    private record IdRange(int startId, int endId) {}
+
+    private static final List<IdRange> RANGES = List.of(
+            new IdRange(0, KEY_COUNT),
+            new IdRange(1000, KEY_COUNT),
+            new IdRange(3000, KEY_COUNT - 9999),
+            new IdRange(KEY_COUNT / 2, KEY_COUNT / 2 + 50_001),
+            new IdRange(KEY_COUNT - 5000, KEY_COUNT));
     private static final TableSchema SCHEMA = new TableSchema(
             List.of(
                     new Column("id", ColumnType.BIGINT, false),
@@ -68,11 +77,15 @@ final class LargeShardAggregationTest {
                 tombstones);
     }
 
-    private static ScanRequest createRequest(int firstId) {
-        byte[] startKey = new KeyCodec(SCHEMA).encodePrefix(List.of(Values.createScalar(firstId)));
+    private static ByteString encodeKey(int id) {
+        return ByteString.copyFrom(new KeyCodec(SCHEMA).encodePrefix(List.of(Values.createScalar(id))));
+    }
+
+    private static ScanRequest createRequest(IdRange range) {
         return ScanRequest.newBuilder()
                 .setIsAggregation(true)
-                .addKeyRanges(KeyRange.newBuilder().setStart(ByteString.copyFrom(startKey)))
+                .addKeyRanges(
+                        KeyRange.newBuilder().setStart(encodeKey(range.startId)).setEnd(encodeKey(range.endId)))
                 .addColumnIndexes(1)
                 .addAggregates(Aggregate.newBuilder().setFunction(Aggregate.Function.COUNT_ROWS))
                 .addAggregates(Aggregate.newBuilder()
@@ -84,10 +97,10 @@ final class LargeShardAggregationTest {
                 .build();
     }
 
-    private List<List<Object>> computeExpectedGroups(int firstId) {
+    private List<List<Object>> computeExpectedGroups(IdRange range) {
         LongSummaryStatistics[] groups = new LongSummaryStatistics[GROUP_COUNT];
         Arrays.setAll(groups, _ -> new LongSummaryStatistics());
-        for (int id = firstId; id < KEY_COUNT; id++) {
+        for (int id = range.startId; id < range.endId; id++) {
             if (amounts[id] != DELETED) {
                 groups[(int) (amounts[id] % GROUP_COUNT)].accept(amounts[id]);
             }
@@ -136,10 +149,10 @@ final class LargeShardAggregationTest {
                 if (step % 7 == 0) {
                     table.clusterRows(policy, Long.MAX_VALUE, () -> {});
                 }
-                int firstId = FIRST_IDS.get(random.nextInt(FIRST_IDS.size()));
-                List<List<Object>> expectedGroups = computeExpectedGroups(firstId);
+                IdRange range = RANGES.get(random.nextInt(RANGES.size()));
+                List<List<Object>> expectedGroups = computeExpectedGroups(range);
                 ShardSnapshot snapshot = table.acquireSnapshot();
-                delayedScans.add(() -> verifyGroups(snapshot, createRequest(firstId), expectedGroups));
+                delayedScans.add(() -> verifyGroups(snapshot, createRequest(range), expectedGroups));
                 if (delayedScans.size() > 2) {
                     // Taking the newest one leaves snapshots that are older than the summaries.
                     scans.add(readers.submit(random.nextBoolean() ? delayedScans.remove() : delayedScans.removeLast()));

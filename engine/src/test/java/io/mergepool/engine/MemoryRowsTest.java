@@ -178,6 +178,18 @@ final class MemoryRowsTest {
     }
 
     @Test
+    void changeLogStaysLinkedOnlyForOpenReaders() {
+        ChangeLogEntry position;
+        try (ShardSnapshot snapshot = table.acquireSnapshot()) {
+            position = snapshot.getChangeLogPosition();
+            publishRows(KeyShape.EXTREME_INTEGERS, 10, 10, 1);
+        }
+        publishRows(KeyShape.EXTREME_INTEGERS, 10, 10, 11);
+
+        assertThat(Objects.requireNonNull(position.next).next).isNull();
+    }
+
+    @Test
     void writeHidesAFileRowThatIsNewerThanAnInMemoryTombstone() {
         try (ModelShard shard = new ModelShard(RandomTable.INTEGER_KEY, random, 1 << 30)) {
             shard.writeDeltaFile(IntStream.of(1), true);
