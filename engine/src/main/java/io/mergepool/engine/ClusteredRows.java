@@ -26,34 +26,30 @@ final class ClusteredRows extends Segment {
     /** Locations from here on are neither sequences nor those of files. No change log entry has one. */
     private static final AtomicLong NEXT_LOCATION = new AtomicLong(1L << 61);
 
-    /** One column page for each column. */
-    @SuppressWarnings("ArrayRecordComponent")
-    record Page(ColumnPage[] columns) implements IntFunction<ColumnPage> {
-        @Override
-        public ColumnPage apply(int columnIndex) {
-            return columns[columnIndex];
-        }
-    }
-
     final int rowCount;
     final long memoryBytes;
 
     /** An estimate of the decoded size of a row. */
     final int averageRowBytes;
 
-    private final List<Page> pages;
+    /** By column, then by page. */
+    private final ColumnPage[][] columnPages;
+
     private final List<Integer> keyColumnIndexes;
     private final KeyCodec keyCodec;
 
     /** The first key of each page; null if there is no row. */
     private final @Nullable KeyDirectory pageDirectory;
 
-    /** Every row is visible. */
-    ClusteredRows(TableSchema schema, List<Page> pages, int rowCount, long memoryBytes, int averageRowBytes) {
+    /** Every row is visible. Each element of {@code pages} has one page of every column. */
+    ClusteredRows(TableSchema schema, List<ColumnPage[]> pages, int rowCount, long memoryBytes, int averageRowBytes) {
         super(NEXT_LOCATION.getAndAdd(MAX_ROW_COUNT), rowCount);
         this.keyColumnIndexes = schema.keyColumnIndexes();
         this.keyCodec = new KeyCodec(schema);
-        this.pages = List.copyOf(pages);
+        this.columnPages = new ColumnPage[schema.columns().size()][];
+        Arrays.setAll(
+                columnPages,
+                columnIndex -> pages.stream().map(page -> page[columnIndex]).toArray(ColumnPage[]::new));
         this.rowCount = rowCount;
         this.memoryBytes = memoryBytes;
         this.averageRowBytes = averageRowBytes;
@@ -72,7 +68,7 @@ final class ClusteredRows extends Segment {
     BytesVector readKeys(int pageIndex, int[] rowsInPage, int count) {
         List<ColumnVector> columns = new ArrayList<>(keyColumnIndexes.size());
         for (int columnIndex : keyColumnIndexes) {
-            columns.add(pages.get(pageIndex).apply(columnIndex).gatherRows(rowsInPage, count, new ScanBuffers()));
+            columns.add(columnPages[columnIndex][pageIndex].gatherRows(rowsInPage, count, new ScanBuffers()));
         }
         return keyCodec.encodeKeyColumns(columns, count);
     }
@@ -110,7 +106,7 @@ final class ClusteredRows extends Segment {
         return bound.length == 0 ? rowCount : findLowerBound(bound);
     }
 
-    Page getPage(int pageIndex) {
-        return pages.get(pageIndex);
+    IntFunction<ColumnPage> getPage(int pageIndex) {
+        return columnIndex -> columnPages[columnIndex][pageIndex];
     }
 }

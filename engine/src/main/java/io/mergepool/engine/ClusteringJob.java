@@ -30,7 +30,7 @@ final class ClusteringJob {
     private final int[][] clusteredRowIndexes;
 
     private final ImmutableIntArray.Builder offsets = ImmutableIntArray.builder();
-    private final List<ClusteredRows.Page> pages = new ArrayList<>();
+    private final List<ColumnPage[]> pages = new ArrayList<>();
     private final @Nullable MemoryColumn[] previousColumns;
     private int rowCount;
     private long memoryBytes;
@@ -140,7 +140,7 @@ final class ClusteringJob {
             previousColumns[columnIndex] = column;
             pause.run();
         }
-        pages.add(new ClusteredRows.Page(columnPages));
+        pages.add(columnPages);
         return true;
     }
 

@@ -22,6 +22,7 @@ import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.ExecutorStatus;
 import io.mergepool.protocol.NodeStatus;
+import io.mergepool.protocol.PoolStatus;
 import io.mergepool.protocol.TableReference;
 import io.mergepool.protocol.TenantUpdate;
 import java.io.IOException;
@@ -176,9 +177,18 @@ final class Arm implements AutoCloseable {
         }
     }
 
+    /** Returns once an executor has registered, so that no process of the pool starts during the next window. */
     void restartPool() throws IOException, InterruptedException {
         signalPool(Signal.KILL);
         cluster.startProcess(cluster.listProcesses(Role.SCHEDULER).getFirst().name());
+        long startNanos = System.nanoTime();
+        while (benchCluster.fetchPoolStatus().map(PoolStatus::getExecutorsCount).orElse(0) == 0) {
+            Preconditions.checkState(
+                    System.nanoTime() - startNanos < STEP_TIMEOUT.toNanos(),
+                    "The pool has no executor after %s",
+                    STEP_TIMEOUT);
+            Thread.sleep(100);
+        }
     }
 
     /** Keeps every slot of the pool busy with full merges of another group's table, until it is closed. */

@@ -181,6 +181,8 @@ final class PairRun {
                 treatment.restartPool();
             }
         } while (Math.min(baselineSamples.countSamples(), treatmentSamples.countSamples()) < settings.minSampleCount());
+        // The next condition may continue this period.
+        treatment.setCompactionPaused(listMergedTables(), true);
         return new PairResult.Measurement(
                 condition, backlogFraction, baselineSamples.createResult(), treatmentSamples.createResult());
     }
