@@ -34,10 +34,6 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
 
     @Override
     public long getEpochNanos() {
-        return readEpochNanos();
-    }
-
-    public static long readEpochNanos() {
         return ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now());
     }
 

@@ -8,15 +8,14 @@ import org.junit.jupiter.api.Test;
 
 class AlignedIntervalTest {
     private final AtomicLong epochNanos = new AtomicLong(1_003);
-    private final AlignedInterval interval =
-            new AlignedInterval(epochNanos::get, Duration.ofNanos(10), Duration.ofNanos(2));
+    private final AlignedInterval interval = new AlignedInterval(epochNanos::get, Duration.ofNanos(10));
 
     @Test
     void delaysTheSecondEventOfAnIntervalUntilTheNextOne() {
         assertThat(interval.getDelay()).isZero();
         interval.recordEvent();
-        assertThat(interval.getDelay()).hasNanos(5);
-        epochNanos.set(1_008);
+        assertThat(interval.getDelay()).hasNanos(7);
+        epochNanos.set(1_010);
         assertThat(interval.getDelay()).isZero();
     }
 

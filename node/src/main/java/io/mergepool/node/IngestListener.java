@@ -14,8 +14,7 @@ final class IngestListener<Q> extends ServerCall.Listener<Q> {
     private final ServerCall.Listener<Q> delegate;
     private final Predicate<Flight.FlightData> isQuick;
     private final Executor blockingExecutor;
-    private Executor executor = Runnable::run;
-    private boolean isHandedOver;
+    private Executor executor = MoreExecutors.directExecutor();
 
     IngestListener(ServerCall.Listener<Q> delegate, Predicate<Flight.FlightData> isQuick, Executor blockingExecutor) {
         this.delegate = delegate;
@@ -25,8 +24,7 @@ final class IngestListener<Q> extends ServerCall.Listener<Q> {
 
     @Override
     public void onMessage(Q message) {
-        if (!isHandedOver && !isQuick.test((Flight.FlightData) message)) {
-            isHandedOver = true;
+        if (executor.equals(MoreExecutors.directExecutor()) && !isQuick.test((Flight.FlightData) message)) {
             executor = MoreExecutors.newSequentialExecutor(blockingExecutor);
         }
         executor.execute(() -> delegate.onMessage(message));

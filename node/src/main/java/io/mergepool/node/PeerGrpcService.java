@@ -21,8 +21,6 @@ import io.mergepool.protocol.ShardScan;
 import io.mergepool.protocol.ShardSelection;
 import io.mergepool.protocol.SnapshotReference;
 import io.mergepool.shard.ShardHost;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,17 +36,9 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
     private final Catalog catalog;
     private final Membership membership;
     private final Executor executor;
-    private final NetworkThreads networkThreads;
     private final Set<ResponseStream> openStreams = ConcurrentHashMap.newKeySet();
 
-    PeerGrpcService(
-            ShardOwner localOwner,
-            ShardHost host,
-            Catalog catalog,
-            Membership membership,
-            Executor executor,
-            NetworkThreads networkThreads) {
-        this.networkThreads = networkThreads;
+    PeerGrpcService(ShardOwner localOwner, ShardHost host, Catalog catalog, Membership membership, Executor executor) {
         this.localOwner = localOwner;
         this.host = host;
         this.catalog = catalog;
@@ -58,7 +48,7 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
 
     @Override
     public StreamObserver<RequestBatch> executeOperations(StreamObserver<ResponseBatch> observer) {
-        ResponseStream responses = new ResponseStream(observer, networkThreads.selectThread());
+        ResponseStream responses = new ResponseStream(observer);
         OperationHandler handler = new OperationHandler(responses);
         ((ServerCallStreamObserver<ResponseBatch>) observer).setOnCancelHandler(handler::onCompleted);
         openStreams.add(responses);
@@ -175,15 +165,13 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
 
         @Override
         public void onNext(RequestBatch batch) {
-            List<CompletableFuture<ShardResults>> calls = new ArrayList<>();
             for (ShardOperations request : batch.getRequestsList()) {
                 if (request.hasScan()) {
                     executor.execute(() -> responses.sendResponse(runSmallScan(request)));
                 } else {
-                    calls.add(localOwner.executeOperations(request));
+                    var _ = localOwner.executeOperations(request).thenAccept(responses::sendResponse);
                 }
             }
-            responses.sendResponses(calls);
         }
 
         @Override

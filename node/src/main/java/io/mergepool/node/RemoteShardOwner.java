@@ -34,13 +34,11 @@ final class RemoteShardOwner implements ShardOwner {
     private static final int MAX_SMALL_SCAN_ROW_COUNT = 1024;
 
     private final ManagedChannel channel;
-    private final Supplier<OperationStream> streamFactory;
     private OperationStream stream;
 
-    RemoteShardOwner(NettyChannelBuilder builder, EventLoop networkThread, Duration slotInterval) {
+    RemoteShardOwner(NettyChannelBuilder builder, EventLoop networkThread) {
         this.channel = NetworkThreads.bindChannel(builder, networkThread).build();
-        this.streamFactory = () -> new OperationStream(channel, networkThread, slotInterval);
-        this.stream = streamFactory.get();
+        this.stream = new OperationStream(channel);
     }
 
     PeerServiceGrpc.PeerServiceStub createStub(Duration timeout) {
@@ -54,7 +52,7 @@ final class RemoteShardOwner implements ShardOwner {
 
     private synchronized OperationStream getStream() {
         if (stream.hasEnded()) {
-            stream = streamFactory.get();
+            stream = new OperationStream(channel);
         }
         return stream;
     }

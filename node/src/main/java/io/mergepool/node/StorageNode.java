@@ -111,8 +111,7 @@ final class StorageNode implements AutoCloseable {
                 .getTenantsList()
                 .forEach(tenant -> jobQueue.updateTenantPolicy(tenant.getPolicy())));
         peers = new Peers(
-                peerAddress -> new RemoteShardOwner(
-                        channels.createBuilder(peerAddress), networkThreads.selectThread(), settings.slotInterval()),
+                peerAddress -> new RemoteShardOwner(channels.createBuilder(peerAddress), networkThreads.selectThread()),
                 catalog,
                 host);
         GroupMember self = GroupMember.newBuilder()
@@ -135,7 +134,7 @@ final class StorageNode implements AutoCloseable {
                 peers,
                 host,
                 settings.listener().isFaultInjectionEnabled());
-        peerService = new PeerGrpcService(localOwner, host, catalog, membership, requestThreads, networkThreads);
+        peerService = new PeerGrpcService(localOwner, host, catalog, membership, requestThreads);
         server = new CallExecutors(requestThreads, catalog::getSnapshot)
                 .configureBuilder(GrpcServers.configureBuilder(
                         networkThreads.createServerBuilder(bindAddress), settings.listener(), settings.tls()))

@@ -60,8 +60,8 @@ class NetworkThreadsTest {
     @Test
     void failsAWriteAsUnavailableAfterTheThreadsHaveEnded() {
         NetworkThreads threads = new NetworkThreads();
-        RemoteShardOwner owner = new RemoteShardOwner(
-                NettyChannelBuilder.forAddress("127.0.0.1", 1), threads.selectThread(), Duration.ofMillis(10));
+        RemoteShardOwner owner =
+                new RemoteShardOwner(NettyChannelBuilder.forAddress("127.0.0.1", 1), threads.selectThread());
         threads.closeSockets(Duration.ofSeconds(30));
 
         assertThatThrownBy(owner.executeOperations(ShardOperations.getDefaultInstance())::join)

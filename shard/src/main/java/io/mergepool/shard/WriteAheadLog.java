@@ -68,8 +68,7 @@ final class WriteAheadLog {
         this.configuration = context.configuration.log();
         this.lease = lease;
         this.prefix = BucketLayout.getLogPrefix(context.nodeId);
-        this.slotInterval =
-                new AlignedInterval(context.loop::getEpochNanos, configuration.slotInterval(), Duration.ZERO);
+        this.slotInterval = new AlignedInterval(context.loop::getEpochNanos, configuration.slotInterval());
     }
 
     /** @param listener runs before each slot is filled, so that the appends that it requests join that slot */

@@ -22,6 +22,7 @@ import io.mergepool.simulation.SimulatedBucket.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -74,6 +75,27 @@ class ShardHostTest {
         assertThat(script.queryRows()).isEmpty();
         bucket.releaseHeldRequests();
         writes.forEach(simulator::waitForResult);
+    }
+
+    @Test
+    void logsWriteInTheSlotThatStartsBeforeItsInboxTimer() {
+        Set<String> slotKeys = new HashSet<>();
+        bucket.setFaultScript(request -> {
+            if (request.key().matches(".*/wal/.*/\\p{XDigit}{16}")) {
+                slotKeys.add(request.key());
+            }
+            return Fault.NONE;
+        });
+        List<CompletableFuture<Void>> writes = new ArrayList<>();
+        Runnable write =
+                () -> writes.add(script.owner.host.write(SHARD, BatchCodec.encode(script.createUpserts(1, 1)), null));
+        write.run();
+        // Runs after the first write has left the inbox and before its slot starts.
+        simulator.loop.execute(write);
+        simulator.advanceTime(Duration.ofMillis(300));
+
+        assertThat(writes).hasSize(2).allMatch(CompletableFuture::isDone);
+        assertThat(slotKeys).hasSize(1);
     }
 
     @Test
