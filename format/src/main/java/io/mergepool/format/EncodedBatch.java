@@ -6,6 +6,7 @@ import io.mergepool.format.encoding.AsciiPacking;
 import io.mergepool.format.encoding.BitPacking;
 import io.mergepool.format.encoding.ByteInput;
 import io.mergepool.format.encoding.ByteOutput;
+import io.mergepool.format.encoding.Prefetcher;
 import io.mergepool.format.encoding.Presence;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +59,8 @@ public final class EncodedBatch {
     private final int rowCount;
     private final int tombstonesOffset;
     private final List<EncodedColumn> columns;
+    /** By column, and one more: its offset in data. */
+    private final int[] columnOffsets;
 
     public EncodedBatch(byte[] data, int offset, int length) {
         this.data = data;
@@ -67,8 +70,11 @@ public final class EncodedBatch {
         tombstonesOffset = header.tombstonesOffset;
         int columnCount = header.columnCount;
         columns = new ArrayList<>(columnCount);
+        columnOffsets = new int[columnCount + 1];
+        columnOffsets[0] = input.getPosition();
         for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
             columns.add(locateColumn(input));
+            columnOffsets[columnIndex + 1] = input.getPosition();
         }
         checkFormat(input.getRemaining() == 0, "trailing byte count", input.getRemaining());
     }
@@ -253,6 +259,12 @@ public final class EncodedBatch {
     private static int checkCode(long code, BytesVector entries) {
         checkFormat(code >= 0 && code < entries.offsets().length - 1, "dictionary code", code);
         return (int) code;
+    }
+
+    /** Loads what {@link #readColumnInto} reads first into the CPU's cache. */
+    public void prefetchColumn(int columnIndex, Prefetcher prefetcher) {
+        prefetcher.prefetchRange(data, columnOffsets[columnIndex], columnOffsets[columnIndex + 1]);
+        prefetcher.keepValue(columns.get(columnIndex).getRowValues().offset);
     }
 
     /** Appends every row of one column to {@code buffer}. Assumes that a checksum has verified the bytes. */

@@ -6,6 +6,7 @@ import io.mergepool.format.ColumnBuffer;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.DeltaFile;
 import io.mergepool.format.EncodedBatch;
+import io.mergepool.format.encoding.Prefetcher;
 import io.mergepool.protocol.FileMetadata;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -28,6 +29,13 @@ final class DeltaReader {
         @Override
         public boolean hasDictionary(int columnIndex) {
             return batch.hasDictionary(columnIndex);
+        }
+
+        @Override
+        public void prefetchColumn(int columnIndex, Prefetcher prefetcher) {
+            if (columnIndex < sequenceColumnIndex) {
+                batch.prefetchColumn(columnIndex, prefetcher);
+            }
         }
 
         @Override

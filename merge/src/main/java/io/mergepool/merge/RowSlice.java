@@ -1,6 +1,7 @@
 package io.mergepool.merge;
 
 import io.mergepool.format.ColumnBuffer;
+import io.mergepool.format.encoding.Prefetcher;
 
 /** Consecutive rows of one input, read one column at a time in any order. The columns are those of a base file. */
 interface RowSlice {
@@ -10,4 +11,7 @@ interface RowSlice {
     boolean hasDictionary(int columnIndex);
 
     void readColumnInto(int columnIndex, ColumnBuffer buffer);
+
+    /** May load what {@link #readColumnInto} reads first into the CPU's cache. */
+    default void prefetchColumn(int columnIndex, Prefetcher prefetcher) {}
 }

@@ -1,9 +1,11 @@
 package io.mergepool.merge;
 
+import com.google.common.collect.Lists;
 import io.mergepool.format.ColumnBuffer;
 import io.mergepool.format.ColumnVector;
 import io.mergepool.format.KeyCodec;
 import io.mergepool.format.encoding.BytesDictionary;
+import io.mergepool.format.encoding.Prefetcher;
 import io.mergepool.format.parquet.BaseFileLayout;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  * tombstone flags stay decoded. The other columns share one buffer, so that memory does not grow with their number.
  */
 final class Window {
+    /** A node writes delta blocks of a few dozen rows, and reading one column of each mostly waits for memory. */
+    private static final int PREFETCHED_SLICE_COUNT = 32;
+
+    private final Prefetcher prefetcher = new Prefetcher();
     private final BaseFileLayout layout;
     private final KeyCodec keyCodec;
     private final List<ColumnBuffer> keyColumns = new ArrayList<>();
@@ -130,8 +136,13 @@ final class Window {
 
     private void loadColumn(int columnIndex, ColumnBuffer buffer) {
         buffer.reset(selectDictionary(columnIndex));
-        for (RowSlice slice : slices) {
-            slice.readColumnInto(columnIndex, buffer);
+        for (List<? extends RowSlice> group : Lists.partition(slices, PREFETCHED_SLICE_COUNT)) {
+            for (RowSlice slice : group) {
+                slice.prefetchColumn(columnIndex, prefetcher);
+            }
+            for (RowSlice slice : group) {
+                slice.readColumnInto(columnIndex, buffer);
+            }
         }
     }
 
