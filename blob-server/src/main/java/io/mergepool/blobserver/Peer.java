@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +40,7 @@ final class Peer {
     private static final int MAX_MISSED_HEARTBEAT_COUNT = 6;
 
     private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(3);
+    private static final int AVERAGE_HEARTBEAT_COUNT = 16;
 
     private final Network network;
     private final HostAndPort address;
@@ -47,6 +49,7 @@ final class Peer {
     private final AtomicInteger missedHeartbeatCount = new AtomicInteger();
     private final AtomicBoolean isHeartbeatInFlight = new AtomicBoolean();
     private final AtomicBoolean isResponsive = new AtomicBoolean();
+    private final AtomicLong roundTripNanos = new AtomicLong();
     private volatile String lastFailure = "not connected yet";
     private volatile @Nullable RaftStatus firstStatus;
     private volatile Runnable failureListener = () -> {};
@@ -69,6 +72,11 @@ final class Peer {
     @Nullable
     RaftStatus getFirstStatus() {
         return firstStatus;
+    }
+
+    /** Returns the recent mean duration of a heartbeat. */
+    long getRoundTripNanos() {
+        return roundTripNanos.get();
     }
 
     String getLastFailure() {
@@ -127,12 +135,15 @@ final class Peer {
             return;
         }
         missedHeartbeatCount.set(0);
+        long startNanos = System.nanoTime();
         var _ = getConnection(TrafficClass.CONTROL)
                 .call(PeerRequest.newBuilder().setGetStatus(true), Unpooled.EMPTY_BUFFER, HEARTBEAT_TIMEOUT)
                 .whenComplete((reply, error) -> {
                     if (error != null) {
                         markUnresponsive(S3Error.convertError(error).getMessage());
                     } else {
+                        long sampleNanos = System.nanoTime() - startNanos;
+                        roundTripNanos.updateAndGet(mean -> mean + (sampleNanos - mean) / AVERAGE_HEARTBEAT_COUNT);
                         markResponsive(reply.response().getStatus());
                     }
                     isHeartbeatInFlight.set(false);

@@ -21,6 +21,8 @@ import java.util.concurrent.CompletableFuture;
 final class Replicas {
     static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(10);
     private static final int CRITICAL_CALLS_PER_RANK = 4;
+    /** A peer is slow if its heartbeats take this much more than twice those of the fastest. */
+    private static final long SLOW_PEER_MARGIN_NANOS = 2_000_000;
 
     private final BlobServerConfig config;
     private final BodyStore bodies;
@@ -42,15 +44,24 @@ final class Replicas {
     }
 
     /**
-     * Replicates to the responsive peers with the fewest calls in flight, which avoids a slow one. Among equals the next
+     * Replicates to the responsive peers with the fewest calls in flight, which avoids a slow one. A latency-critical body also avoids a peer with slow heartbeats.
+     * Among equals the next
      * server by name is preferred, so that simultaneous bodies share one system call and one sync.
      */
     ReplicatedWrite startWrite(BodyId id, long sizeBytes, boolean isLatencyCritical) {
         TrafficClass trafficClass = selectTrafficClass(isLatencyCritical);
         int callsPerRank = isLatencyCritical ? CRITICAL_CALLS_PER_RANK : 1;
         Map<Peer, Integer> ranks = new IdentityHashMap<>(successors.size());
+        long minRoundTripNanos = successors.stream()
+                .filter(Peer::isResponsive)
+                .mapToLong(Peer::getRoundTripNanos)
+                .min()
+                .orElse(0);
         for (Peer peer : successors) {
-            ranks.put(peer, peer.isResponsive() ? peer.getCallCount(trafficClass) / callsPerRank : Integer.MAX_VALUE);
+            boolean isSlow =
+                    isLatencyCritical && peer.getRoundTripNanos() > 2 * minRoundTripNanos + SLOW_PEER_MARGIN_NANOS;
+            int rank = isSlow ? Integer.MAX_VALUE - 1 : peer.getCallCount(trafficClass) / callsPerRank;
+            ranks.put(peer, peer.isResponsive() ? rank : Integer.MAX_VALUE);
         }
         List<Peer> ranked = new ArrayList<>(successors);
         ranked.sort(Comparator.comparing(ranks::get));

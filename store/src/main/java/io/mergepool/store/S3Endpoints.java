@@ -10,6 +10,7 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -39,6 +40,7 @@ final class S3Endpoints implements AutoCloseable {
 
     private final List<S3Endpoint> endpoints = new ArrayList<>();
     private final SdkHttpClient httpClient;
+    private final SlowServerDetector slowServers;
     private final ScheduledExecutorService healthChecker = Executors.newSingleThreadScheduledExecutor(PROBE_THREADS);
 
     /** @param maxRequestCount the most requests that the caller runs at once */
@@ -63,6 +65,7 @@ final class S3Endpoints implements AutoCloseable {
                     createBuilder(location, secrets).endpointOverride(uri).forcePathStyle(true);
             endpoints.add(new S3Endpoint(uri.toString(), location.getBucket(), builder, httpClient));
         }
+        slowServers = new SlowServerDetector(endpoints.size(), System::nanoTime);
         if (endpoints.size() > 1) {
             var _ = healthChecker.scheduleWithFixedDelay(
                     () -> endpoints.forEach(endpoint -> endpoint.checkHealth(PROBE_THREADS::newThread)),
@@ -75,17 +78,32 @@ final class S3Endpoints implements AutoCloseable {
     /**
      * Returns the healthiest server. Among equals, the first attempt for a key always selects the same one, which is
      * therefore the server that stored the body, and later attempts rotate.
+     *
+     * @param avoidsSlowServer whether a slow server comes after all others in that rotation
      */
-    S3Endpoint selectEndpoint(String key, int attemptIndex) {
-        int firstIndex = Hashing.murmur3_32_fixed().hashInt(key.hashCode()).asInt() + attemptIndex;
-        S3Endpoint selected = endpoints.get(Math.floorMod(firstIndex, endpoints.size()));
-        for (int offset = 1; offset < endpoints.size(); offset++) {
-            S3Endpoint candidate = endpoints.get(Math.floorMod(firstIndex + offset, endpoints.size()));
+    S3Endpoint selectEndpoint(String key, int attemptIndex, boolean avoidsSlowServer) {
+        List<S3Endpoint> rotation = new ArrayList<>(endpoints);
+        int hash = Hashing.murmur3_32_fixed().hashInt(key.hashCode()).asInt();
+        int slowIndex = avoidsSlowServer ? slowServers.getSlowIndex() : -1;
+        if (slowIndex >= 0) {
+            rotation.remove(slowIndex);
+        }
+        Collections.rotate(rotation, -Math.floorMod(hash, rotation.size()));
+        if (slowIndex >= 0) {
+            rotation.add(endpoints.get(slowIndex));
+        }
+        Collections.rotate(rotation, -attemptIndex);
+        S3Endpoint selected = rotation.getFirst();
+        for (S3Endpoint candidate : rotation) {
             if (candidate.getHealth().compareTo(selected.getHealth()) < 0) {
                 selected = candidate;
             }
         }
         return selected;
+    }
+
+    void recordConditionalWrite(S3Endpoint endpoint, long durationNanos) {
+        slowServers.recordWrite(endpoints.indexOf(endpoint), durationNanos);
     }
 
     int getEndpointCount() {

@@ -90,7 +90,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         return pool.submit(() -> {
             Map<String, String> headers = new HashMap<>(condition);
             headers.put(ObjectChecksums.HEADER_NAME, ObjectChecksums.formatHeader(ObjectChecksums.compute(content)));
-            return executeOnEndpoint("put", key, endpoint -> {
+            Function<S3Endpoint, Optional<String>> request = endpoint -> {
                 writtenBytes.increment(content.remaining());
                 try {
                     return Optional.of(endpoint.getObjectClient().putObject(key, content, headers));
@@ -102,7 +102,11 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                     }
                     throw error;
                 }
-            });
+            };
+            countRequest("put");
+            return condition.isEmpty()
+                    ? retries.execute("put", key, request)
+                    : retries.executeConditionalWrite(key, request);
         });
     }
 
@@ -227,10 +231,14 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     }
 
     private <T> T executeOnEndpoint(String operation, String key, Function<S3Endpoint, T> request) {
+        countRequest(operation);
+        return retries.execute(operation, key, request);
+    }
+
+    private void countRequest(String operation) {
         requestCounters
                 .computeIfAbsent(operation, _ -> registry.counter("mergepool.store.requests", "operation", operation))
                 .increment();
-        return retries.execute(operation, key, request);
     }
 
     private static MergepoolException createNotFoundError(String key) {

@@ -1,5 +1,7 @@
 package io.mergepool.store;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.micrometer.core.instrument.Counter;
@@ -8,6 +10,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Repeats a request, across servers, until it has a definite result or the retry timeout passes. Thread-safe. */
@@ -30,6 +33,7 @@ final class S3Retries {
     private final S3Endpoints endpoints;
     private final Duration retryTimeout;
     private final Counter retryCounter;
+    private final Multiset<String> writtenKeys = ConcurrentHashMultiset.create();
 
     S3Retries(S3Endpoints endpoints, Duration retryTimeout, MeterRegistry registry) {
         this.endpoints = endpoints;
@@ -39,10 +43,34 @@ final class S3Retries {
 
     /** Blocks until {@code request} returns. Throws only MergepoolException. */
     <T> T execute(String operation, String key, Function<S3Endpoint, T> request) {
+        return runAttempts(operation, key, attemptIndex -> endpoints.selectEndpoint(key, attemptIndex, false), request);
+    }
+
+    /** Like {@link #execute}, but avoids a slow server, and the server of a write of {@code key} that is in flight. */
+    <T> T executeConditionalWrite(String key, Function<S3Endpoint, T> request) {
+        int inFlightCount = writtenKeys.add(key, 1);
+        try {
+            return runAttempts(
+                    "put",
+                    key,
+                    attemptIndex -> endpoints.selectEndpoint(key, inFlightCount + attemptIndex, true),
+                    endpoint -> {
+                        long startNanos = System.nanoTime();
+                        T result = request.apply(endpoint);
+                        endpoints.recordConditionalWrite(endpoint, System.nanoTime() - startNanos);
+                        return result;
+                    });
+        } finally {
+            writtenKeys.remove(key);
+        }
+    }
+
+    private <T> T runAttempts(
+            String operation, String key, IntFunction<S3Endpoint> selectEndpoint, Function<S3Endpoint, T> request) {
         long startNanos = System.nanoTime();
         boolean mayBeApplied = false;
         for (int attemptIndex = 0; ; attemptIndex++) {
-            S3Endpoint endpoint = endpoints.selectEndpoint(key, attemptIndex);
+            S3Endpoint endpoint = selectEndpoint.apply(attemptIndex);
             try {
                 return endpoint.execute(request);
             } catch (MergepoolException error) {

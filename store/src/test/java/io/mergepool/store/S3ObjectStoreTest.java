@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -93,6 +94,26 @@ final class S3ObjectStoreTest {
 
     private void addError(int status, String code) {
         addResponse(status, "<Error><Code>" + code + "</Code><Message>scripted</Message></Error>");
+    }
+
+    @Test
+    void sendsSecondTransmissionOfConditionalWriteToAnotherServer() throws IOException {
+        List<Integer> ports = new CopyOnWriteArrayList<>();
+        CountDownLatch arrivals = new CountDownLatch(2);
+        HttpHandler handler = exchange -> {
+            if (exchange.getRequestMethod().equals("PUT")) {
+                ports.add(exchange.getLocalAddress().getPort());
+                arrivals.countDown();
+                Uninterruptibles.awaitUninterruptibly(arrivals);
+            }
+            sendResponse(exchange, 200, "");
+        };
+        try (S3ObjectStore replicated = createStore(List.of(startServer(handler), startServer(handler)))) {
+            CompletableFuture.allOf(replicated.putIfAbsent("key", BODY), replicated.putIfAbsent("key", BODY))
+                    .join();
+        }
+
+        assertThat(Set.copyOf(ports)).hasSize(2);
     }
 
     private static void assertFails(CompletableFuture<?> request, ErrorCode expectedCode) {
@@ -239,7 +260,10 @@ final class S3ObjectStoreTest {
                 .build();
         // No request is sent.
         try (S3Endpoints endpoints = new S3Endpoints(location, Secrets.generate(), TlsSettings.DISABLED, 1)) {
-            assertThat(endpoints.selectEndpoint("key", 0).getObjectClient().getBucketUri())
+            assertThat(endpoints
+                            .selectEndpoint("key", 0, false)
+                            .getObjectClient()
+                            .getBucketUri())
                     .hasToString("https://sales.s3.eu-west-1.amazonaws.com/");
         }
     }
