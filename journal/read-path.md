@@ -167,11 +167,92 @@ margin is small: five upper limits round to 1.09, and the aim of 1.05 is missed.
 
 What remains is about 0.12 ms on a range scan: half is one cache miss per in-memory row and column, and a quarter the binary
 searches of the sorted runs. Regrouping in-memory rows by key would remove both, and would let a first aggregation over a
-key range skip chunks. It is not built.
+key range skip chunks. The next section builds it.
+
+## The bound of 20M rows
+
+At 20M rows of backlog and 60M of data, query p99 was 2-3x that of a compacted node, and one run overloaded the node.
+
+### Measuring with 400M rows
+
+Twenty times the bound is 20 GB a copy of the flash sale's tables, and a pair holds four copies: two buckets and two caches.
+
+| Option | Problem |
+|---|---|
+| One machine for each arm | Machines differ by up to 2x, far more than the 10% to resolve |
+| Blob servers on other machines | The two caches alone exceed the disk, and the files exceed memory four times |
+| **Drop the columns that no query filters or aggregates** | 9 bytes a row, so everything fits. Lookups and range scans decode less, so the full tables are measured too, with 60M rows |
+
+The generator kept 8 bytes for each key and arm, or 7.5 GB; it now stores only the keys that were written. Filling the backlog
+takes five minutes, and the benchmark did that before every window of 45 s. The band allows writes of 9% of the bound between
+resets, which is one window at 1M rows and 900 s at 20M, so a reset now serves as many windows as fit. The first tenth of
+that period is not sampled, as before: 4.5 s at 1M rows and 90 s at 20M. This favors neither arm, but it leaves out the
+minute in which every summary is missing, which the first runs at 20M consisted of.
+
+### Causes
+
+From profiles under ZGC, of the released code and, for the summaries, of the code with clustered runs:
+
+| Suspect | Finding |
+|---|---|
+| Chunks in arrival order | Confirmed. With 60M rows the treatment spent 2.6x the baseline's CPU in aggregations, and 38% of that reading blocks in full. Each key range has summaries of its own for every chunk. A range scan took 0.7 ms more |
+| Checks of summaries | Confirmed with 400M rows, in both arms. A query copied and compared 1 MB of bitmaps, and a node allocated over 200 MB/s |
+| Summaries overflow their cache | Confirmed with 400M rows. A summary held 8 KiB of bitmap, so one query with 40 filter values on 64M rows needed 340 MB of a cache of 256 MiB, and blocks were read again all the time |
+| Long scans delay lookups | Only in overload. Lookups waited for the same 64 permits as aggregations |
+| The collector marks the backlog | A wrong guess. A major collection takes 0.7-0.9 s with 60M rows and 1.5-1.9 s with 400M, in either arm: it follows the 4M objects of file indexes and cached pages |
+
+The overload did not recur with 60M rows, but did with 400M: the treatment had 1,142 threads and had not finished its first condition when the run was stopped. Once
+aggregations needed more than its two CPUs, 64 ran at once and could read the same blocks side by side, the collector ran
+without a break, and every other query waited behind them until the node refused requests.
+
+### Changes
+
+One pair each, on different machines, so differences under 0.1 are noise. Cells are treatment / baseline p99 in ms under
+`pool_killed`, and their ratio. The first row is one cold window; the others follow 90 s of settling.
+
+| Version | Rows | Lookup | Range scan | Aggregate | Group-by |
+|---|---|---|---|---|---|
+| Released | 60M | 12.0 / 6.7, 1.80 | 18.8 / 8.8, 2.13 | 15.2 / 8.7, 1.74 | 22.1 / 9.0, 2.45 |
+| Clustered runs (a busy host) | 60M | 15.5 / 15.8, 0.98 | 19.4 / 17.0, 1.14 | 18.4 / 16.6, 1.11 | 19.5 / 16.4, 1.19 |
+| And the hidden row log, and search by key columns | 60M | 7.5 / 7.2, 1.04 | 9.3 / 8.4, 1.11 | 7.7 / 6.9, 1.13 | 8.1 / 7.1, 1.14 |
+| Released | 400M | Overloaded | | | |
+| Clustered runs | 400M | 13.4 / 11.3, 1.18 | 14.0 / 13.2, 1.06 | 67 / 59, 1.14 | 88 / 63, 1.40 |
+| And the hidden row log | 400M | 6.4 / 6.1, 1.04 | 6.8 / 6.6, 1.04 | 10.5 / 9.0, 1.16 | 10.7 / 9.5, 1.13 |
+| The same with `-XX:-ZProactive -XX:MaxTenuringThreshold=1`; not kept | 400M | 8.0 / 7.5, 1.07 | 9.2 / 8.1, 1.14 | 12.3 / 10.8, 1.14 | 13.9 / 11.7, 1.18 |
+
+**Clustered runs.** A row keeps its sequence as its location, and its key and visibility bit stay in its chunk, so the hash
+index, the change log and installs are unchanged. Only the values move, and the writer clears a second bit. Only the
+last of these options was built.
+
+| Who copies the rows | Problem |
+|---|---|
+| The writer, a whole run at once | Would stall a shard for up to a second |
+| The writer, a page for every few writes | Shards fill in step, so all would hold a second copy at once, and keep it when backpressure stops the writes |
+| A query, on first use | That query is the p99 |
+| **One background thread, for rows older than 10 s** | Publication takes a lock. Rows of a sale are merged before they are that old |
+
+Binary search through the chunks' keys cost about 0.1 ms a query, at three cache misses a step. A run now encodes keys from its
+own packed columns, 16 probes a step, which needs no memory; a copy of the keys would have broken the byte bound's estimate.
+
+**The hidden row log** replaces each summary's bitmap with a sequence number. The node's CPU at 400M rows fell from about
+1.0 to 0.5 cores, and a repeated aggregation in `ScanBenchmark` became 3 to 10 times faster. A summary of a whole shard would be
+cheaper still, but every install would invalidate it, and the merged tenants would then be the p99. Not built. Logging
+sequences and translating them to clustered rows in each query was half of the remaining difference between the arms, so the
+writer logs the clustered location.
+
+**Not timed by themselves:**
+
+- A large block is cut at a multiple of 8,192 rows near a key bound. A rare bound had read half of each clustered run.
+- Equal aggregations wait for each other's blocks, and aggregations have their own, bounded queue.
+- The writer unlinks the change log when it has no reader. Young collections during the fill took about a second, mostly
+  marking, even with a tenuring threshold of 1. The likely cause was a dead, promoted entry that kept all later ones alive.
+
+Seven rules of the new code were removed one at a time. Tests caught six; the seventh, the start row in the id of a block of
+chunks, got a test.
 
 ## Earlier isolation runs
 
-These precede the section above. The first evaluation, ten pairs with G1 and 2,000 samples, had p99 ratios of 1.06-1.09 for
+These precede the two sections above. The first evaluation, ten pairs with G1 and 2,000 samples, had p99 ratios of 1.06-1.09 for
 writes, 1.04-1.28 for lookups, 1.05-1.17 for range scans and 1.14-1.26 for aggregations, at p99s of 14-43 ms for queries. Its
 baseline control was inconclusive. Three other runs:
 

@@ -95,9 +95,9 @@ Pauses of 480-670 ms had been blamed on the backlog. With packed chunks and G1, 
 
 ## Latency at the bound of 20M rows
 
-[docs/node-memory.md](../docs/node-memory.md#latency) has the results. Two single pairs on earlier commits, with G1, gave p99 ratios of 1.08 and 1.13 for writes and 1.4-2.7 for queries. The medians of writes and lookups were within 3%; those of range scans were 0.6 ms higher, and those of aggregates 0.9-1.4 ms. In a profile of the treatment, a fifth of the CPU summarized blocks for the first time, and key search and publication did not stand out. The benchmark fills the backlog without queries, so all summaries are missing when a window starts. That is also the first suspect for the overload in the ZGC pair, whose node logs were not kept.
+[read-path.md](read-path.md#the-bound-of-20m-rows) has the later analysis and the fix. Two single pairs on earlier commits, with G1, gave p99 ratios of 1.08 and 1.13 for writes and 1.4-2.7 for queries. The medians of writes and lookups were within 3%; those of range scans were 0.6 ms higher, and those of aggregates 0.9-1.4 ms. In a profile of the treatment, a fifth of the CPU summarized blocks for the first time, and key search and publication did not stand out. The benchmark fills the backlog without queries, so all summaries are missing when a window starts. That is also the first suspect for the overload in the ZGC pair, whose node logs were not kept.
 
-Chunks that are sorted by key when they are packed would let such a query skip most of them. Not built: a row's location is its sequence, which the change log, the hash index and the install all rely on.
+Chunks that are sorted by key when they are packed would let such a query skip most of them. That was not built at first, because a row's location is its sequence, which the change log, the hash index and the install all rely on.
 
 100M rows of data did not fit: two nodes and their stores need about 240 bytes of disk a row, and the machines have 24 GB.
 
