@@ -23,6 +23,7 @@ final class DeltaSorter {
     /** The columns of a run this small stay in the CPU's cache while they are reordered. */
     private static final int MIN_RUN_ROW_COUNT = 60_000;
 
+    /** A job with no more delta rows than this has one run. */
     private static final int MAX_RUN_ROW_COUNT = 250_000;
     /** Every run adds a cost to every window of the merge, so a large job has larger runs. */
     private static final int TARGET_RUN_COUNT = 32;
@@ -43,10 +44,11 @@ final class DeltaSorter {
     private final ColumnDictionaries dictionaries;
     private final PageScratch scratch;
     private final List<DeltaReader.Block> blocks = new ArrayList<>();
-    private @Nullable BaseFileWriter writer;
+
     private final long targetPageBytes;
     private final int targetRowCount;
     private final ColumnBuffer versionCounts = new ColumnBuffer();
+    private @Nullable BaseFileWriter writer;
 
     DeltaSorter(
             DeltaReader reader,
@@ -62,9 +64,7 @@ final class DeltaSorter {
         this.window = new Window(layout, dictionaries);
         this.dictionaries = dictionaries;
         this.scratch = scratch;
-
         this.sorter = new KeySorter(layout);
-
         this.targetPageBytes = Math.clamp(targetFileBytes / 2, 1, MAX_PAGE_BYTES);
     }
 

@@ -44,6 +44,8 @@ public final class Merger {
 
     private static final long MAX_WINDOW_BYTES = 16 << 20;
     private static final long MAX_RUN_MEMORY_BYTES = 96 << 20;
+    /** Bounds the files that are written without a report of progress or an upload. */
+    private static final int MAX_WHOLE_JOB_RANGE_COUNT = 64;
 
     /** @param nextKey the least key of the inputs after the range, or null if there is none */
     @SuppressWarnings("ArrayRecordComponent")
@@ -157,8 +159,7 @@ public final class Merger {
             if (!reportProgress(rows.getRowCount())) {
                 return false;
             }
-            if (isWholeJob(rows)) {
-                writeWholeJob(rows, outputs);
+            if (isWholeJob(rows) && writeWholeJob(rows, outputs)) {
                 reader.releaseBlocks();
                 return false;
             }
@@ -171,14 +172,19 @@ public final class Merger {
         return true;
     }
 
+    /** Interleaved partitions could give each row a file, so they keep the usual size of a window. */
     private boolean isWholeJob(Window window) {
         return window.getRowCount() == totalRowCount
                 && checkpoint.getNextKey().isEmpty()
+                && (partitionKeyIndex <= 0 || totalRowCount <= WindowLoader.TARGET_ROW_COUNT)
                 && totalRowCount * window.getAverageRowBytes() <= targetFileBytes;
     }
 
-    /** Writes the files of all key ranges at once, so that each column is decoded once, and then publishes each range. */
-    private void writeWholeJob(Window window, OutputFiles outputs) {
+    /**
+     * Writes the files of all key ranges at once, so that each column is decoded once, and then publishes each range.
+     * Returns false, and changes nothing, if there are too many ranges.
+     */
+    private boolean writeWholeJob(Window window, OutputFiles outputs) {
         KeySorter sorter = new KeySorter(layout);
         int keyCount = sorter.selectNewestRows(window, false);
         int[] selection = sorter.getSelection();
@@ -186,6 +192,9 @@ public final class Merger {
         sorter.countVersions(window.getRowCount(), versionCounts);
         List<MergedRange> ranges = new ArrayList<>();
         for (int start = 0, end, outputStart = 0; start < keyCount; start = end) {
+            if (ranges.size() == MAX_WHOLE_JOB_RANGE_COUNT) {
+                return false;
+            }
             byte[] fileEndKey = findFileEndKey(window.getNormalizedKey(selection[start]));
             end = window.findFirstKeyNotBelow(fileEndKey, index -> selection[index], start, keyCount);
             long inputRowCount = sumSelectedValues(versionCounts, selection, start, end);
@@ -206,6 +215,7 @@ public final class Merger {
             addToCounters(range);
             publishCheckpoint(files, range.nextKey);
         }
+        return true;
     }
 
     private static long sumSelectedValues(long[] values, int[] selection, int start, int end) {

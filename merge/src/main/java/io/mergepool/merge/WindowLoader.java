@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WindowLoader {
     /** One decoded column of a window fits in half of a 1 MiB L2 cache. */
-    private static final int TARGET_ROW_COUNT = 60_000;
+    static final int TARGET_ROW_COUNT = 60_000;
 
     private static final int KEY_STEP_ROW_COUNT = 512;
 

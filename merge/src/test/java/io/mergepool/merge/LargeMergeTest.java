@@ -22,13 +22,17 @@ import io.mergepool.protocol.Checkpoint;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.MergeSpecification;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Sizes that reach several row groups, full dictionaries, read-ahead and several runs of sorted deltas. */
 class LargeMergeTest {
@@ -176,6 +180,29 @@ class LargeMergeTest {
 
         RandomAccessSource source = RandomAccessSource.wrap(environment.files.get(output.getName()));
         assertThat(BaseFileReader.open(source, SCHEMA).getPageCount()).isEqualTo(5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"64, 1", "65, 66"})
+    void smallJobIsOneWindowUnlessItHasManyKeyRanges(int rangeCount, int expectedReportCount) {
+        RowBatch rows = createRows(LongStream.range(0, rangeCount).toArray());
+        BytesVector keys = new KeyCodec(SCHEMA).encodeKeys(rows);
+        MergeSpecification.Builder specification = MergeSpecification.newBuilder()
+                .setSchema(SCHEMA.toMessage())
+                .addInputs(environment.addFile(DeltaFile.write("delta", SCHEMA, List.of(rows), 1)));
+        IntStream.range(0, rangeCount)
+                .forEach(index ->
+                        specification.addSplitKeys(Values.getScalar(keys, index).getBytesValue()));
+        List<Double> reportedFractions = new ArrayList<>();
+        environment.shouldContinue = reportedFractions::add;
+
+        Checkpoint result = new Merger(
+                        specification.build(), Checkpoint.getDefaultInstance(), "", spillDirectory, environment)
+                .run();
+
+        assertThat(reportedFractions).hasSize(expectedReportCount);
+        assertThat(environment.checkpoints).hasSize(rangeCount);
+        assertThat(result.getOutputsList()).hasSize(rangeCount).allMatch(output -> output.getRowCount() == 1);
     }
 
     @Test
