@@ -54,15 +54,27 @@ final class FileScanner implements RowSource {
 
     @Override
     public RowWindow selectRows(int pageIndex, long[] rowBits) {
-        return selectRows(pageIndex, rowBits, RowWindow.countBits(rowBits) <= MAX_SPARSE_ROW_COUNT, false);
+        // Rows at the edge of a key range are adjacent. A mostly hidden page is read like its neighbors, in one
+        // request.
+        int usedWordCount = 0;
+        for (long word : rowBits) {
+            usedWordCount += word == 0 ? 0 : 1;
+        }
+        return selectRows(
+                pageIndex, rowBits, usedWordCount <= Math.ceilDiv(MAX_SPARSE_ROW_COUNT, Long.SIZE) + 1, false);
     }
 
-    /** A few rows are not worth decoding a page that is not cached. */
+    /** A few rows are not worth decoding a page, unless each page would cost a round trip to the object store. */
     @Override
     public RowWindow selectRows(int pageIndex, int[] rowsInPage) {
         IntFunction<ColumnPage> columns = columnIndex -> {
             ColumnPage page = ColumnPageCache.findPage(file, columnIndex, pageIndex);
-            return page == null ? createSparsePage(columnIndex, getPageStartRow(pageIndex)) : page;
+            if (page != null) {
+                return page;
+            }
+            return file.prefetcher.isLocal()
+                    ? createSparsePage(columnIndex, getPageStartRow(pageIndex))
+                    : loader.getPage(columnIndex, pageIndex, /* shouldCache= */ true);
         };
         return new RowWindow(columns, rowsInPage, rowsInPage.length, buffers).applyPredicates(context.predicates);
     }
