@@ -20,7 +20,7 @@ import java.util.concurrent.locks.Lock;
  */
 final class BlockAggregation {
     /** A smaller block is cheaper to read than to summarize. */
-    private static final int MIN_SUMMARIZED_ROW_COUNT = 2048;
+    private static final int MIN_SUMMARIZED_ROW_COUNT = 256;
 
     /** With more groups, adding a summary costs about as much as reading its rows. */
     private static final int MAX_SUMMARIZED_GROUP_COUNT = 1024;

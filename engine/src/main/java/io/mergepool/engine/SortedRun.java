@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Base files with disjoint key ranges, in key order. Immutable. */
@@ -75,10 +76,24 @@ final class SortedRun {
 
     /** Returns the files whose key range overlaps {@code bounds}. */
     List<BaseFile> findFiles(KeyBounds bounds) {
-        return files.stream()
-                .filter(file -> Arrays.compareUnsigned(file.maxKey, bounds.start()) >= 0
-                        && Keys.isBelowBound(file.minKey, 0, file.minKey.length, bounds.end()))
-                .toList();
+        int start = countLeadingFiles(file -> Arrays.compareUnsigned(file.maxKey, bounds.start()) < 0);
+        int end = countLeadingFiles(file -> Keys.isBelowBound(file.minKey, 0, file.minKey.length, bounds.end()));
+        return files.subList(start, Math.max(start, end));
+    }
+
+    /** Returns the number of files that satisfy {@code condition}, which must precede all others. */
+    private int countLeadingFiles(Predicate<BaseFile> condition) {
+        int low = 0;
+        int high = files.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (condition.test(files.get(middle))) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 
     /** Returns the page of the run that could hold the key {@code key[start, end)}, or -1. */
