@@ -87,9 +87,71 @@ merge transfers, and blob servers on three machines instead of one, were not tri
 In three groups of these runs, some hundreds of requests failed with `UNAVAILABLE` ("does not respond") in the first 3 s of
 the warm-up phase. All were repeated successfully.
 
+## Where the time goes
+
+The next experiments used default TCP settings, one blob server to a machine, and a sale of 80 s. Each machine recorded
+its traffic and UDP round trips for each second, and afterwards each socket's retransmissions and duplicate
+acknowledgements, whose difference is the real loss.
+
+- **The slow seconds came every 10 s.** In them each blob server sent 100 MB/s, against 6 MB/s in between, and round trips
+  rose from 5 to 50 ms. All shards of all nodes had begun together, so they reached the WAL's limit of 1,000 slots together,
+  and their uploads, merges and downloads came as one burst.
+- **The tunnel dropped packets of file transfers.** Its own connections lost none. Of about 4,500 lost segments, 3,060 were in
+  the blob servers' responses and 660 in the executors' uploads. About 450 were the storage nodes' requests and 200 their
+  responses to clients, which met the same full queue.
+- **A write takes about six and a half round trips**: client to node, node to owner, owner to blob server, the body
+  to a peer, the key to the leader, half of the Raft entry in progress, and its own. Queueing delay counts each time.
+
+Timers in the blob servers, without any loss, on the two followers of a group with 2-core blob machines:
+
+| Part of a WAL PUT | Median, ms | p99, ms |
+|---|---|---|
+| Receiving the body, and the added 20 ms | 20 | 23 to 35 |
+| Two synced copies (the local sync alone) | 6 (1) | 34 to 36 (3 to 11) |
+| Commit through the leader | 14 | 62 to 64 |
+| The whole PUT, at the node | 44 | 111 |
+
+| Change, in this order | Write p99, ms | Lost segments |
+|---|---|---|
+| `1c7122a`, blob machines of 2 cores | 543 | Not counted |
+| A node spreads its flushes evenly over the period | 301 | About 4,500 |
+| Also `rto_min 20ms` on the routes. Not kept | 284 | About 5,000 |
+| File transfers get their own connections with 128 KiB socket buffers | 333, and 211 in a later run | About 120 to 200 |
+| Also at most 6 transfers at a time in a process. Not kept | 285 | About 30 |
+| Blob machines of 4 cores instead of 2 | 132 | Not counted |
+
+The rows are single runs on two sets of machines, and most of the 2-core blob machines' runs had one with 5 to 11% steal. So
+only the first change and the last are clearly above the noise in latency. The tunnel's threads and the server together kept
+2 cores 45 to 65% busy. Three alternating pairs on the 4-core layout then compared `1c7122a` with the two changes that were kept:
+
+| In 56 s of the sale | Before | After |
+|---|---|---|
+| Write p99 of the median second, ms | 125, 120, 168 | 120, 114, 116 |
+| Of the worst second | 319, 326, 471 | 160, 171, 160 |
+| Seconds above 250 ms | 6, 7, 15 | 0, 0, 0 |
+
+### One slow blob server
+
+Of five groups that shared a pool, three met every limit, with a write p99 of 156 to 208 ms. The others had 389 and 1,365 ms,
+and each had one blob machine from which the host took 17 and 24% of the CPU time. A third of the WAL slots went to that server,
+and a hedged write went to the same one. Now a node avoids a server that is clearly slower than the others, hedges to a
+different server, and a blob server replicates WAL objects to its faster peer. These were timed only together, on four groups at
+the same time, each with 5 to 55 ms added to what one follower sent:
+
+| | Write p99, ms |
+|---|---|
+| Before | 2,185 and 1,636 |
+| After | 319 and 198 |
+
+That does not help when the slow server is the leader, as it was in the group with 1,365 ms. A leader could compare its
+heartbeats' round trips with those between its followers and hand over. That was not built: on a saturated machine the leader
+is always the slowest, and the transport has no leadership transfer.
+
 ## Wrong guesses
 
 - The first scale-out blamed steal, which reached 36%. Steal explains slow queries, but the write stalls came without any.
 - The smaller send buffer looked like a gain in the second run. On new machines the blob servers' machine retransmitted
   35,000 segments with it, against 7,300 in the first run without it. The setting also applies to the tunnel's own
   connections, which in the second run had already grown their buffers. That explanation was not tested by itself.
+- Packet loss looked like the cause of the tail, because the two were correlated. Removing 97% of the loss did not move the p99.
+  Both came from the bursts, and the rest from blob machines that were short of CPU.
