@@ -44,9 +44,9 @@ final class Replicas {
     }
 
     /**
-     * Replicates to the responsive peers with the fewest calls in flight, which avoids a slow one. A latency-critical body also avoids a peer with slow heartbeats.
-     * Among equals the next
-     * server by name is preferred, so that simultaneous bodies share one system call and one sync.
+     * Replicates to the responsive peers with the fewest calls in flight, which avoids a slow one. A latency-critical
+     * body also avoids a peer with slow heartbeats. Among equals the next server by name is preferred, so that
+     * simultaneous bodies share one system call and one sync.
      */
     ReplicatedWrite startWrite(BodyId id, long sizeBytes, boolean isLatencyCritical) {
         TrafficClass trafficClass = selectTrafficClass(isLatencyCritical);

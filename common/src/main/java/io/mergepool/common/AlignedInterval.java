@@ -6,7 +6,8 @@ import java.util.function.LongSupplier;
 /**
  * Allows one event per interval of wall-clock time. The intervals start at the same instants on all machines whose
  * clocks agree, so a write to several nodes waits for one WAL slot instead of the latest of several. A clock that is
- * wrong or steps delays an event by at most one interval. One thread at a time records events; any thread may read the delay.
+ * wrong or steps delays an event by at most one interval. One thread at a time records events; any thread may read
+ * the delay.
  */
 public final class AlignedInterval {
     private final LongSupplier epochNanos;

@@ -54,8 +54,8 @@ final class FileScanner implements RowSource {
 
     @Override
     public RowWindow selectRows(int pageIndex, long[] rowBits) {
-        // Rows at the edge of a key range are adjacent. A mostly hidden page is read like its neighbors, in one
-        // request.
+        // Rows at the edge of a key range are adjacent. A mostly hidden page is not sparse, so that it shares a request
+        // with the adjacent pages.
         int usedWordCount = 0;
         for (long word : rowBits) {
             usedWordCount += word == 0 ? 0 : 1;

@@ -5,10 +5,10 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongConsumer;
 
 /**
- * For each of a shard's latest sequences, the location of the row that its write hid: that in the {@link
- * ClusteredRows} if the row was clustered then. Unlike the change log, it can be
- * read from a sequence that no snapshot holds, and its size is fixed. One thread writes; any thread reads the entries
- * that were written before a state that it has seen.
+ * For each of a shard's latest sequences, the location of the row that its write hid, or of the row's copy in
+ * {@link ClusteredRows} if it had one then. Unlike the change log, it can be read from a sequence that no snapshot
+ * holds, and its size is fixed. One thread writes; any thread reads the entries that were written before a state that
+ * it has seen.
  */
 final class HiddenRowLog {
     private static final int PAGE_BITS = 11;

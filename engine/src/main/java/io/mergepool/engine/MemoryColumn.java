@@ -9,8 +9,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One column of the {@link MemoryChunk}, or the page of {@link ClusteredRows}, that is being filled. One thread appends while others read the rows that were
- * published before.
+ * One column of the {@link MemoryChunk}, or the page of {@link ClusteredRows}, that is being filled. One thread
+ * appends while others read the rows that were published before.
  *
  * <p>Byte strings are dictionary-coded until a chunk has many distinct values; from then on each row adds an entry. The
  * next chunks are <em>plain</em>: they have no codes.

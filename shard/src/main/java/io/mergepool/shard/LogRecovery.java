@@ -53,8 +53,8 @@ final class LogRecovery {
         CompletableFuture<List<WalSection>> log = logsByNodeId.get(nodeId);
         if (log == null) {
             Reader reader = prefetchesByNodeId.remove(nodeId);
-            // The owner deletes slots only below a stored log_start_slot, so with an equal one the prefetch saw no
-            // hole.
+            // The owner deletes slots only below a stored log_start_slot, so an equal one means that the prefetch
+            // saw no deleted slot.
             if (reader == null || reader.startSlot != revokedLease.getNode().getLogStartSlot()) {
                 reader = startReader(revokedLease);
             }

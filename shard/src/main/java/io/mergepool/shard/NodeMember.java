@@ -5,5 +5,6 @@ package io.mergepool.shard;
  * listed under the same nodeName until that lease expires.
  *
  * @param nodeId what a manifest's owner_id refers to
+ * @param isOverdue whether the lease has missed a renewal
  */
 public record NodeMember(String nodeId, String nodeName, String address, boolean isDraining, boolean isOverdue) {}

@@ -82,11 +82,11 @@ final class ShardSet {
     }
 
     /** Thread-safe. */
-    /** Thread-safe. */
     List<ShardTable> listTables() {
         return shardsById.values().stream().map(OwnedShard::getTable).toList();
     }
 
+    /** Thread-safe. */
     Set<ShardId> getServingShardIds() {
         return shardsById.values().stream()
                 .filter(OwnedShard::isServing)

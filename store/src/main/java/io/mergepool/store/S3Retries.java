@@ -33,6 +33,7 @@ final class S3Retries {
     private final S3Endpoints endpoints;
     private final Duration retryTimeout;
     private final Counter retryCounter;
+    /** The keys of the conditional writes in flight. */
     private final Multiset<String> writtenKeys = ConcurrentHashMultiset.create();
 
     S3Retries(S3Endpoints endpoints, Duration retryTimeout, MeterRegistry registry) {

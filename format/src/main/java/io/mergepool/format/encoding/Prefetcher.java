@@ -1,7 +1,7 @@
 package io.mergepool.format.encoding;
 
 /**
- * Loads data into the CPU's cache before a long loop needs them. Java has no prefetch instruction, but the cache
+ * Loads data into the CPU's cache before a long loop needs it. Java has no prefetch instruction, but the cache
  * misses of a short loop overlap, while those of a long loop wait for one another.
  */
 public final class Prefetcher {

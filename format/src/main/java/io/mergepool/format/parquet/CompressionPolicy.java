@@ -50,7 +50,6 @@ final class CompressionPolicy {
             return false;
         }
         int start = stringsLength == 0 ? 0 : end - stringsLength;
-
         ByteOutput output = scratch.compressedValues;
         output.setSize(0);
         if (pageCount++ % TRIAL_INTERVAL_PAGES == 0 || hadStrings != (stringsLength > 0)) {
