@@ -42,6 +42,28 @@ probe every run, run out of CPU before the pool does. A ratio of 0.9 leaves no r
 
 On real processes, a shortened flash sale at twice its rate reported a write amplification of 1.57.
 
+## Hot spots in large ranges
+
+The [endurance run](endurance.md) updates the newest tenth of a shard of 18M rows. Its top range reaches the dead-row ratio only once
+an hour, although the files that queries read are almost wholly dead long before, and their rows are stored in up to ten runs.
+The `hot_spot` trigger merges a large range when a part of it is mostly dead. Simulated at full size for three hours:
+
+| Share of the rows in mostly dead files | Write amplification | Peak space amplification of the shard | Minutes between whole merges |
+|---|---|---|---|
+| No trigger | 2.95 | 1.13 | About 60 |
+| 0.25, 0.2 | 2.95, 3.20 | 1.13, 1.09 | 60, 40 |
+| **0.15: chosen** | 3.38 | 1.08 | 35 |
+| 0.125, 0.1 | 3.60, 3.55 | 1.07 | 30, 25 |
+
+An update of every row in key order also makes files wholly dead, and would rewrite a range after each 0.15 of it. So the
+trigger also waits for as many writes as uniform updates would need. That workload rises from 3.08 to 3.40, and the five
+above are unchanged. Merging only the hot files was not built: jobs consume whole files, so every small run would need a
+further split key, and so a further file.
+
+Runs under 256 KiB join any tier, because ranges that get a few rows per delta otherwise keep three tiers of tiny files. The mean
+run count of this workload fell from 8.4 to 7.8 at the same write amplification. A floor of 4,096 rows for the tier size
+gave 6.9, but took the Large workload to 4.13.
+
 ## Design notes
 
 - **Dead rows are capped by the rows of the smaller runs.** The bitmaps also count rows superseded by the backlog, which a

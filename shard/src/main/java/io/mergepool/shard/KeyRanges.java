@@ -36,6 +36,10 @@ final class KeyRanges {
         return files.stream().mapToLong(FileMetadata::getTombstoneCount).sum();
     }
 
+    static long findMaxSequence(Collection<FileMetadata> files) {
+        return files.stream().mapToLong(FileMetadata::getMaxSequence).max().orElseThrow();
+    }
+
     static List<FileMetadata> selectFiles(List<FileMetadata> files, FileKind kind) {
         return files.stream().filter(file -> file.getKind() == kind).toList();
     }

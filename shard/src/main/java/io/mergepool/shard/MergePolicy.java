@@ -19,6 +19,7 @@ final class MergePolicy {
         DELTA_COUNT,
         DELTA_AGE,
         DEAD_ROWS,
+        HOT_SPOT,
         SIZE_TIER,
         RUN_COUNT,
         IDLE
@@ -63,6 +64,10 @@ final class MergePolicy {
     private static final int TIER_SIZE_RATIO = 3;
     /** A run below this fraction of the target file size joins any tier: a file costs more than rewriting it does. */
     private static final double TINY_RUN_FRACTION = 1.0 / 128;
+    /** A hot spot is this fraction of a range's rows, in files whose rows are at least HOT_DEAD_FRACTION dead. */
+    private static final double HOT_ROW_FRACTION = 0.15;
+
+    private static final double HOT_DEAD_FRACTION = 2.0 / 3;
     /** An idle range is rewritten if that merges or reclaims at least this fraction of its rows. */
     private static final double IDLE_MIN_GAIN_FRACTION = 0.05;
 
@@ -155,11 +160,37 @@ final class MergePolicy {
         if (reclaimableRowCount >= configuration.maxDeadRowRatio() * (rowCount - reclaimableRowCount)) {
             return Optional.of(Trigger.DEAD_ROWS);
         }
+        if (hasHotSpot(state, range, reclaimableRowCount)) {
+            return Optional.of(Trigger.HOT_SPOT);
+        }
         if (state.isNearFileBound() && runs.size() > 1) {
             return Optional.of(Trigger.RUN_COUNT);
         }
         boolean isWorthRewriting = smallRunRowCount + reclaimableRowCount >= IDLE_MIN_GAIN_FRACTION * rowCount;
         return state.isIdle() && isWorthRewriting ? Optional.of(Trigger.IDLE) : Optional.empty();
+    }
+
+    /**
+     * Returns whether updates concentrate in a part of a large range. The range's dead-row ratio then rises slowly,
+     * while the rows that queries read most are stored several times and fill the file cache. The shard must also have
+     * taken as many writes as uniform updates need to reach that ratio, which limits the write amplification.
+     */
+    private boolean hasHotSpot(ShardState state, List<FileMetadata> range, long reclaimableRowCount) {
+        if (KeyRanges.sumBytes(range) < configuration.rangeBytes() / 2) {
+            return false;
+        }
+        long otherRowCount = KeyRanges.sumRows(range) - reclaimableRowCount;
+        long oldestRunSequence = KeyRanges.groupByRun(range).stream()
+                .mapToLong(KeyRanges::findMaxSequence)
+                .min()
+                .orElseThrow();
+        long writeCount = KeyRanges.findMaxSequence(state.files()) - oldestRunSequence;
+        long hotRowCount = KeyRanges.sumRows(range.stream()
+                .filter(file ->
+                        state.deadRowCounts().applyAsLong(file.getName()) >= HOT_DEAD_FRACTION * file.getRowCount())
+                .toList());
+        return writeCount >= configuration.maxDeadRowRatio() * otherRowCount
+                && Math.min(hotRowCount, reclaimableRowCount) >= HOT_ROW_FRACTION * otherRowCount;
     }
 
     private Optional<Plan> selectTier(List<List<FileMetadata>> runs) {
@@ -204,8 +235,7 @@ final class MergePolicy {
         long tombstoneLimit = KeyRanges.computeTombstoneLimit(manifest.getFilesList(), inputs);
         long minSequence =
                 inputs.stream().mapToLong(FileMetadata::getMinSequence).min().orElseThrow();
-        long maxSequence =
-                inputs.stream().mapToLong(FileMetadata::getMaxSequence).max().orElseThrow();
+        long maxSequence = KeyRanges.findMaxSequence(inputs);
         // Only the oldest run of a range is split by partition: splitting the small ones would multiply requests.
         boolean isOldestRun = minSequence < tombstoneLimit;
         return MergeSpecification.newBuilder()

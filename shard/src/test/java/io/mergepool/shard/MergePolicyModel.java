@@ -34,7 +34,11 @@ final class MergePolicyModel {
         UNIFORM_UPDATES(1_000_000, 20_000, 300, 0, 0),
         APPEND_ONLY(0, 20_000, 300, 1, 0),
         /** Ranges are scaled down so that the shard spans about twenty. */
-        LARGE_SHARD(2_000_000, 20_000, 300, 0.05, 0.05);
+        LARGE_SHARD(2_000_000, 20_000, 300, 0.05, 0.05),
+        /** A shard of workloads/endurance.json for three hours, scaled down in the same way. */
+        LARGE_SHARD_RECENT_UPDATES(562_500, 2_500, 270, 0, 0),
+        /** Updates every row in key order, twice, scaled down in the same way. */
+        LARGE_SHARD_SWEEP(562_500, 2_500, 450, 0, 0);
 
         final int initialRowCount;
         final int deltaRowCount;
@@ -74,7 +78,7 @@ final class MergePolicyModel {
     private long maxJobBytes;
 
     MergePolicyModel(Workload workload, MergePolicyConfiguration base) {
-        int scale = workload == Workload.LARGE_SHARD ? LARGE_SHARD_SCALE : 1;
+        int scale = workload.name().startsWith(Workload.LARGE_SHARD.name()) ? LARGE_SHARD_SCALE : 1;
         this.workload = workload;
         configuration = new MergePolicyConfiguration(
                 base.tierRunCount(),
@@ -151,6 +155,9 @@ final class MergePolicyModel {
                 (long)
                         switch (workload) {
                             case RECENT_UPDATES -> liveRowCount - 1 + Math.log(1 - fraction) * 0.1 * liveRowCount;
+                            case LARGE_SHARD_RECENT_UPDATES ->
+                                liveRowCount - 1 + Math.log(1 - fraction) * 0.03 * liveRowCount;
+                            case LARGE_SHARD_SWEEP -> lastSequence % liveRowCount;
                             case ZIPF_UPDATES ->
                                 isDelete
                                         ? fraction * liveRowCount

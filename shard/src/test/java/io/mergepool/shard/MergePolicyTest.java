@@ -9,9 +9,11 @@ import io.mergepool.protocol.Manifest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class MergePolicyTest {
@@ -105,6 +107,23 @@ class MergePolicyTest {
 
         assertThat(selectRunMerges(files, false, 0))
                 .containsExactly(new MergePolicy.Plan(MergePolicy.Trigger.SIZE_TIER, tinyRuns));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400000, 3000000, true", "300000, 3000000, false", "400000, 1000000, false"})
+    void mergesLargeRangeWithAMostlyDeadFileAfterEnoughWrites(long deadRowCount, long maxSequence, boolean isMerged) {
+        FileMetadata hotFile = createBaseFile(1, "x", "z", 500_000).build();
+        List<FileMetadata> files = List.of(
+                createBaseFile(1, "a", "w", 1_500_000).build(),
+                createBaseFile(2, "b", "z", deadRowCount)
+                        .setMaxSequence(maxSequence)
+                        .build(),
+                hotFile);
+        ToLongFunction<String> deadRowCounts = name -> name.equals(hotFile.getName()) ? deadRowCount : 0;
+
+        assertThat(policy.selectRunMerges(new MergePolicy.ShardState(
+                        files, Set.of(), deadRowCounts, _ -> false, false, false, false, 0, 0)))
+                .isEqualTo(isMerged ? List.of(new MergePolicy.Plan(MergePolicy.Trigger.HOT_SPOT, files)) : List.of());
     }
 
     @Test
