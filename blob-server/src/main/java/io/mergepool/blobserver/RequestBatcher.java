@@ -42,7 +42,7 @@ final class RequestBatcher implements AutoCloseable {
      * An entry costs milliseconds of CPU time, however many requests it holds, and delays the next entry. Storage nodes
      * append to their WALs at the same instants, so a creation of a key waits this long for the others of its burst.
      */
-    private static final long CREATE_DELAY_NANOS = 2_000_000;
+    private static final long CREATE_DELAY_NANOS = 1_000_000;
     /** Any other request waits at most this long for the next burst. */
     private static final long OTHER_DELAY_NANOS = 8_000_000;
     /** No request waits unless an entry within this time held several creations. */

@@ -17,7 +17,7 @@ public record LogConfiguration(
         long maxRetainedBytes,
         Duration maxRetainedAge) {
     public static final LogConfiguration DEFAULT =
-            new LogConfiguration(Duration.ofMillis(10), 12, 1000, 48L << 20, Duration.ofSeconds(30));
+            new LogConfiguration(Duration.ofMillis(7), 16, 1500, 48L << 20, Duration.ofSeconds(30));
 
     public LogConfiguration {
         checkArgument(!slotInterval.isNegative(), "Expected slotInterval >= 0: slotInterval=%s", slotInterval);
