@@ -116,7 +116,7 @@ Timers in the blob servers, without any loss, on the two followers of a group wi
 | `1c7122a`, blob machines of 2 cores | 543 | Not counted |
 | A node spreads its flushes evenly over the period | 301 | About 4,500 |
 | Also `rto_min 20ms` on the routes. Not kept | 284 | About 5,000 |
-| File transfers get their own connections with 128 KiB socket buffers | 333, and 211 in a later run | About 120 to 200 |
+| File transfers get their own connections with 128 KiB socket buffers | 333, and 211 in a later run | About 140, in the later run |
 | Also at most 6 transfers at a time in a process. Not kept | 285 | About 30 |
 | Blob machines of 4 cores instead of 2 | 132 | Not counted |
 
