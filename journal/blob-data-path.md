@@ -133,6 +133,8 @@ creating and unlinking files took 0.17 cores, with 1,100 discards a second on th
 | Huge pages for all memory | 2.15 against 2.25 cores, within the noise, and a setting of the machine |
 | Preallocating the Raft log in 64 KB instead of 4 MB, whose large folios each sync scans | About 1% of the profile, but a disk that another program fills would stop the server within seconds |
 
+The second row was later adopted: sessions had hidden the effect of priorities. See [write-latency.md](write-latency.md).
+
 What remains is mostly the kernel's socket and disk work, and two sequential rounds of syncs. Untried: sending the body and
 the log entry together, with a follower acknowledging the entry only once it has the body. That would hide the shorter round,
 but it ties each body's holders to the log's majority.

@@ -27,7 +27,7 @@ A new slot starts at most once per interval, with up to 12 in flight. One run ea
 
 An interval of 0 is slower than 2 ms: all 12 slots leave in a burst, and later batches wait for one to return. 7 ms costs 3 ms
 more than the best and needs 30% of its PUTs, so it was the first default. Runs on real processes then moved the default to
-10 ms; see [node-throughput.md](node-throughput.md).
+10 ms ([node-throughput.md](node-throughput.md)) and back to 7 ([write-latency.md](write-latency.md)).
 
 ## Waking the event loop once per slot
 

@@ -102,7 +102,9 @@ Flushing only once the backlog is at 45% of its bound, instead of whenever 20% i
 
 `e257eac` passes multiplier 3.4 on three seeds and fails at 3.78 and 4.2: 1.55x to 1.72x the baseline, against a target of 3x. Node CPU per million rows fell from 13.7 to about 9.7 s. [docs/performance.md](../docs/performance.md) has the runs.
 
-## What limits it now
+## What limited the second pass
+
+[write-latency.md](write-latency.md) continues from here, and found a race that had distorted the comparisons above.
 
 Write p99 of the 12-shard tables, and nothing else: at multiplier 4.2 lookups had a p99 of 11 ms. The 3x target is multiplier 6.6, or 1.58M rows/s.
 

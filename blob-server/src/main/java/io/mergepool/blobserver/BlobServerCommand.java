@@ -89,7 +89,7 @@ public final class BlobServerCommand implements Callable<Integer> {
 
     // Gains: about 7 ms per WAL append while the CPUs are busy. Off because other programs on the same CPUs could then
     // starve large transfers. Turn on if the server has its own machine, container or CPUs. See
-    // journal/blob-data-path.md.
+    // journal/write-latency.md.
     @Option(
             names = "--dedicated-cpus",
             description = "Run large transfers at idle priority, so that they never delay a WAL append. Linux only.")

@@ -1,0 +1,98 @@
+# Write latency in the flash sale
+
+## Problem
+
+Write p99 of the 12-shard tables limited the flash sale to multiplier 3.4, with a third of the nodes' cores idle
+([node-throughput.md](node-throughput.md)). Each writer has one batch outstanding, so p99 follows from the mean time of one
+write, S. A simulated writer with the workload's batch sizes and arrivals, and a standard deviation of 0.15 S, stays under
+250 ms up to:
+
+| Multiplier | 2.2 | 3.4 | 4.2 | 5.0 | 5.5 | 6.0 | 6.6 |
+|---|---|---|---|---|---|---|---|
+| Highest S, ms (simulated) | 68 | 55.5 | 50 | 45 | 42.7 | 40.5 | 38 |
+
+The store adds 20 ms. Near the limit, one millisecond is worth about 4% of ingest.
+
+## Method
+
+The host's speed drifts by more than any one change gains, and comparing variants in turn resolved only 5 ms. A temporary
+patch now gave each of up to eight changes a pseudorandom on or off state in every 500 ms of wall-clock time, the same in
+all processes, and timed each stage of a write. A regression over 140 to 200 windows of one shortened sale gives every
+change's own effect, with a standard error of 0.3 to 2 ms. It cannot see an effect that takes seconds to build up, such as a
+growing backlog; see the last wrong guess.
+
+## Two faults
+
+**A race between two timers cost a whole slot.** The stages did not add up: a PUT took 36 ms and a write 66 ms inside the
+receiving node, and 5 ms more slot interval cost 5.9 ms instead of 2.5. The inbox of writes and the WAL each set a timer for
+the next slot. If the WAL's expired first, the slot left almost empty, and the inbox's writes then set the WAL's timer for
+the next slot, which repeated the race. One of six nodes nearly always lost it. Every earlier comparison of forwarding
+designs had measured this race. The slot now drains the inbox itself. In consecutive runs at multiplier 3.4, S went from
+69.6 to 54.3 ms, with the fix on in three quarters of the second run's windows.
+
+**Thread priorities had no effect across processes.** The local cluster started each process with `setsid`, and Linux then
+schedules it as a group of its own. A loop under `SCHED_IDLE` took half of a core from a loop in another session, and none
+from one in the same session. That is why niceness had shown nothing in [blob-data-path.md](blob-data-path.md). A role that
+has its own CPUs now stays in the launcher's session, and the blob server's separate event loops for large transfers
+(`a15536c`) are back, at idle priority together with the compiler threads.
+
+## Each change by itself
+
+Effects on S in ms, one per run. The runs were at multipliers 3.4 to 6.6 after the first fix; runs in overload are left out.
+
+| Change | Effect on S | Other effect | Kept |
+|---|---|---|---|
+| Blob transfers and compilation at idle priority | -9.1 | Raft entry 2.2 ms faster | Yes, with `--dedicated-cpus` |
+| Forward each write at once, instead of 2 ms before the slot | -1.6, -3.2, -3.3, -3.0, -2.0 | Nodes +0.2 to 0.5 cores; 100 lines less | Yes |
+| Slots of 7 ms instead of 10 | -0.9, -1.9, -1.9, -2.1; +3.1 and -0.3 on a busy host | Nodes +0.3 cores, blob +0.1, 43% more WAL PUTs | Yes |
+| Slots of 5 ms instead of 7 | -0.6, -1.2 | Blob cores saturate | No |
+| A creation waits 0.5 ms for its burst instead of 2 | -0.3, -2.5, -1.4, +0.6 | More log entries | 1 ms |
+| No wait instead of 1 ms | -0.6, -0.2, +0.1 | | No |
+| Both followers get each entry at once (`0993a7c`) | -0.5, -0.5, -0.5 | More appends and syncs on the blob cores | No |
+| All WAL PUTs to one blob server | -3.3, +0.6, -1.0, -1.1, -0.5 | Blob -0.05 cores; uneven load | No |
+| Resolve keys 2 to 3 ms after the PUT starts | -0.4, -0.7, -0.4, -0.1, 0, +1.0 | | No |
+| Two or three worker threads instead of twelve | -0.7, +0.4, -0.7, -0.3 | Nodes -0.1 cores | No |
+| Forward 4 ms ahead; 1 ms ahead | +1.6; +0.8 | | No |
+| Scheduler slices of 0.1 ms for the blob server's other threads; for the node's network and log threads | -0.3; +1.0 | | No |
+| A node's compiler, collector, transfers and background work at idle priority | -1.7; +0.1 without the transfers | Aggregate p99 of 373 ms in that run | No |
+| No limit on concurrent large disk transfers | +0.9, +0.2, +0.9 | | No |
+| Large disk writes of 1 MiB instead of 256 KiB | +0.5, 0, +0.1, +0.5 | | No |
+
+Netty's leak detector took about 1% of a node's profile and is off. It was not timed by itself.
+
+## Wrong guesses
+
+- **The machine caps its total CPU.** Overloaded runs showed steal time and long run-queue waits beside idle cores. A
+  spinning loop on 24 cores lost under 1%. The waits come from bursts: all nodes act on the same slot at the same instant.
+- **Everything that lowers S raises ingest.** With 5 to 7 ms slots and both followers at once, S was 41 ms at multiplier 6.0, but
+  the WAL's work left too little CPU for transfers at idle priority. The backlog reached its bound early in the sale and
+  writes were refused. Idle priority is therefore off by default.
+
+## What limits it now
+
+Means in ms on an idle machine, in a shortened sale with the timing patch:
+
+| Stage of a 12-shard write | Multiplier 5.5, slots of 7 or 10 ms | 6.6, slots of 5 or 7 ms |
+|---|---|---|
+| The store's added latency and receiving the body | 20.3 | 20.4 |
+| Two synced copies of the body | 2.0 | 2.1 |
+| Metadata commit, of which one Raft entry is 2.3 to 2.5 | 3.7 | 4.1 |
+| The node's S3 client and two thread hand-offs | 1.9 | 2.1 |
+| Waiting for the slot, and publishing the rows | 5.3 | 4.7 |
+| Forwarding, and the slowest of six nodes | 5.0 | 8.0 |
+| The client and its connection | 1.8 | 2.5 |
+| **S** | **40.0** | **43.9** |
+| S allowed | 42.7 | 38 |
+| Node cores of 12 | 8.6 | 10.3 |
+| Blob cores of 3, without about 0.2 of interrupts | 2.4 | 2.5 |
+| Disk writes, MB/s | 728 | 723 |
+
+Three times the baseline's 2.2 is 6.6. There the nodes are 85% busy and the blob cores about 90%, so every hand-off waits for
+a core, and S is 6 ms too high. The two ways to trade CPU for latency, shorter slots and more log entries, are used up: both
+starve the merges' transfers. The stages that no CPU can shorten are the store's 20 ms, half a slot and two rounds of syncs
+of about 1 ms each, or 25.5 ms. The other 18 ms are some 35 thread hand-offs and the work between them, in profiles whose
+largest single entries are context switches and wake-ups (8% on nodes, 15% on blob servers).
+
+Not built, with the most that each could save: acknowledging before the rows are published, with readers waiting instead
+(2 ms); sending the log entry together with the body (2 ms); a protocol lighter than gRPC between nodes (about 1 node core).
+The first two change when a write becomes visible or durable, and together would still leave S at 40 ms.
