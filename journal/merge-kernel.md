@@ -94,6 +94,87 @@ What did not work:
   which left the one remote file 16 ms of data. Counting only remote inputs gave 66, 90 and 85%, alternately with the old code on a
   fully loaded machine. The other figures predate this change.
 
+## Third series of changes
+
+A review of `format` and `merge` came first and found no wrong result. Builds then ran as separate JVMs that take turns on one CPU,
+9 to 15 merges of a full case each. The table has the median of the paired ratios of process CPU time, so it includes the collector.
+Two identical builds differed by up to 0.04, and one build varied between 112 and 270 ns a row on `runs` within an hour.
+
+| Change, by itself | `runs` | `base` | `deltas` | `string-key` |
+|---|---|---|---|---|
+| Own Huffman encoder ([page-compression.md](page-compression.md)) | 0.92 | 0.98 | 0.98 | |
+| Pooled arrays for reads, page blocks, runs and finished files | 0.98 | 0.96 | 0.96 | 0.93 |
+| Eight Huffman codes for each store | 0.91 | 0.96 | 1.03 | |
+| Level -1 where it is as small; page blocks of up to 256 KiB; sequences gathered in a loop of their own (together) | 0.96 | 0.91 | 0.91 | 0.98 |
+| **All changes** | **0.86** | **0.86** | **0.86** | **0.89** |
+| All but the prefetching below, in a heap of 384 MiB | 0.78 | 0.84 | 0.77 | 0.79 |
+
+The product of the rows is lower than the total, so some rows were lucky. Three changes show only in profiles or on other tables:
+
+- Copying a page of strings under 64 bytes with one store each instead of two took that loop from 5.1 to 2.2 ns a row on `runs`.
+- Expanding 7-bit text with vectors gave 0.99 on `order-lines` with 50-row blocks.
+- There, reading one column of each block waited for a chain of cache misses. Touching 32 blocks before decoding them gave 0.97.
+
+The pool holds soft references, so an idle executor keeps no memory that the collector needs, and no second limit has to agree with the
+heap's. The merge tests overwrite every buffer on release, which turns a late read into a wrong result.
+
+What did not work:
+
+- **ZGC and Shenandoah**, on the guess that they would not copy read-ahead that dies in order: 0.99 to 1.05 and 1.04 to 1.09 of the
+  parallel collector's time.
+- **Windows of 30,000 and 15,000 rows**, a third time: 0.99 to 1.11 and 1.01 to 1.14.
+- **Runs of 125,000 instead of 250,000 rows** at ten times `deltas`: 1.17. Every window visits every column of every run.
+
+Two causes of the spread between rounds are outside the merge. The VM returns free pages to its host, so writing the output to the page cache took
+between 7 and 48 ns a row in profiles, most of the excess in first touches. The peers write to the page cache too; an executor does not. And the
+comparison with all 24 peer configurations ran Mergepool once, up to 20 minutes before the peer that it was compared with.
+`compare_with_peers.py` now repeats it before every sixth peer.
+
+**The 64% of `long-string` at 20 ms was mostly not waiting.** The benchmark pins the process to one CPU, and the threads that
+serve the delayed requests take that CPU for their copies. The merge thread's share fell further as it got faster, while the CPU
+stayed 83 to 95% busy. `bench merge` now reports both.
+
+## Small jobs in a flash sale
+
+An executor took 1.7 CPU-seconds per million ingested rows, where the kernel's rate would give 0.5. The profile below is of two nodes
+and one executor on 8 virtual CPUs, with about 150,000 rows/s for 100 s, in jobs of about 40,000 rows.
+
+| Threads | CPU-seconds since the JVM started |
+|---|---|
+| JIT compilers (C2, C1) | 8.5, 3.5 |
+| Merges | 8.9 |
+| S3 requests | 3.4 |
+| gRPC, the event loop and store probes | 2.9 |
+| Start-up and warm-up | 2.2 |
+| Garbage collection | 0.6 |
+
+So two fifths is compilation, which a process pays once, and under a third is merging. Most jobs are deltas alone, and
+they went through a temporary run although they fit one window. They now go straight to their output files. All key ranges are written
+at once, so each column is decoded once, and each range still gets its checkpoint: the first version had a single one and failed two
+simulation tests of resumption.
+
+The whole series gained little here. With 110,000 rows/s and the executor on one CPU, alternating the same commit with and without it:
+
+| VM | Executor CPU-seconds per million rows, without | With |
+|---|---|---|
+| First | 1.63, 1.62 | 1.58, 1.61 |
+| Second | 1.88, 1.92 | 1.84, 1.78 |
+
+That is 3%. In profiles the merge threads took about a tenth less relative to the gRPC threads, and the new vector loops added compilation.
+
+Compiling less moved the cost instead of removing it, because code waits in the slow profiling tier. One run each, against a run with
+the defaults on the same VM, where such runs differ by about 10%:
+
+| JVM options | C2 | Merges | Total per million rows |
+|---|---|---|---|
+| C2 only for the codec, cryptography and arrays (compiler directives) | 8.5 to 5.2 | 8.9 to 8.9 | 0.94 |
+| All thresholds times 5 | 8.7 to 5.3 | 8.0 to 10.6 | 1.10 |
+| All thresholds times 20 | 9.2 to 3.2 | 10.1 to 14.7 | 1.12 |
+| C2 thresholds times 20 | 8.6 to 3.8 | 8.9 to 10.9 | 0.95 |
+| The same, but times 2 for `format` and `merge` | 8.6 to 4.5 | 8.9 to 9.3 | 0.95 |
+
+None was kept. The gain is within the noise of a two-minute process, and an executor that runs for hours would only lose by it.
+
 ## Results by series
 
 Ratios to the fastest peer, each the median of three to five alternating rounds;

@@ -98,7 +98,26 @@ Zstandard, half of it on the `uuid`. Storing keys without Huffman coding is a tr
 alternately on one core, the best runs were 325 and 295 ns with Huffman coding and 260 without, so keys now go without it.
 Keys with long common parts, such as URLs, still get level 1. Commit `c0f426d` has the other design.
 
-## Rejected
+## Our own Huffman encoder
 
-- **Our own Huffman encoder**, reusing one table across pages. Not built: by instruction counts it would save about 10 ns
-  a row, for a second implementation of a compression format.
+This was first rejected as a second implementation of a compression format, for an estimated 10 ns a row. It was built once
+Zstandard was the largest item of every profile, 31 to 36 of 150 ns. `HuffmanEncoder` writes only the simplest frame that
+RFC 8878 has: one block of literals, with directly stored weights. That form limits it to ASCII; other text, and a JVM without
+512-bit vectors, go to the library. Decoding stays with the library, and the tests use two independent decoders.
+
+| Encoding `note` in a profile of `runs` | ns an input row |
+|---|---|
+| The library: counts symbols, builds a code and copies the literals for every frame | About 20 |
+| One code for many frames; vectors look up and join four codes, and a scalar loop appends them | 14 |
+| Vectors also join pairs of those if no pair in 2 KiB exceeds 56 bits | About 8 |
+
+Paired ratios of the whole process for the first step were 0.92 on `runs`, 0.98 on `base` and 0.98 on `deltas`, and for the second 0.91, 0.96
+and 1.03. Sizes grew by at most 0.1%. The guess that the scalar loop would take 3 cycles for four characters was wrong: it took about 6, which
+is why the second step exists. Keeping a code is safe because a character without a code, or a frame 3% larger than expected,
+makes a new one.
+
+## Matches without Huffman coding
+
+Level -1 compresses `_seq` of `base` as well as level 1 (321.6 against 321.5 MB in all) and builds no Huffman table for a
+page of 12 KB. The paired ratio was 0.94, in a series whose identical builds differed by 0.04. It cannot replace level 1 everywhere:
+JSON grows from 0.18 to 0.23. So the trial selects it if it is within a tenth.
