@@ -17,14 +17,46 @@ All used one 8-core virtual machine and a cache of 512 MiB.
 | ce22579 | 34 | Stopped to test newer code, so its answers were not checked. Files stayed between 649 and 689, and manifests between 110 and 115 KB |
 | 4b94da5 | 21 | Stopped likewise. Files rose from 652 to 732, and blob server memory from 810 to 832 MiB |
 | e257eac | About 24 | Meant to be the full hour. The virtual machine was lost with its samples. The cause is unknown: a machine that runs out of memory is reported in the same way as one that its host takes back |
-| e257eac | 34 | Two runs side by side, both with the same seed. [docs/endurance.md](../docs/endurance.md) has the first. The second's samples were alike up to minute 30, with up to 1,442 MiB on a node, but it was stopped before its answers were checked. Both outlasted the lost run |
+| e257eac | 34 | Two runs side by side, both with the same seed. The first passed, with 186,765 answers checked. The second's samples were alike up to minute 30, with up to 1,442 MiB on a node, but it was stopped before its answers were checked. Both outlasted the lost run |
 
 With ZGC, a node's heap is shared memory and is missing from `anonymous_mib`, which fell from 780 to 265 MiB. Compare
 `resident_mib`, which also includes the mapped cache files.
 
-## Open: lookup p99 rises
+## Why lookup p99 rose
 
 At `e257eac`, the lookup p99 of the median second was 27, 61, 96 and 195 ms in successive windows of 8 minutes, while write
-p99 stayed at 41 to 43 ms. At `e5bcf06`, with half the rows, it stayed between 13 and 21 ms. An untested guess is that the
-files which hold the frequently read keys outgrow the cache, so that more lookups wait for the store. The shortened runs
-missed it because the sampler records no latency.
+p99 stayed at 41 to 43 ms. A copy of the workload with three times the writes, and phases of 2 minutes, ages faster. It showed that
+only the large table was affected, and that its range scans were far worse than its lookups.
+
+There were two causes. Updates move the rows that queries read into small runs while the old files are still read for their other
+rows, so the files in use grow beyond the cache, and more than 1% of the requests miss. And a miss was slow: it read 13
+columns one after the other, for each run of a range scan, in blocks of 256 KiB. The p99 climbed from one store round trip
+towards twelve as the miss rate rose. Key pages, footers and page indexes were not the cause: they stay on the heap.
+
+Each row is one run of 17 minutes at three times the writes, with every answer right. Cells are the p99 of the large table in ms, in
+minutes 1 to 3, 7 to 9 and 15 to 17.
+
+| Version | Lookup | Range scan | GB read from the store, by all roles | GETs |
+|---|---|---|---|---|
+| `1c7122a` | 124, 253, 270 | 538, 602, 1,060 | 31.7 | 69,000 |
+| All pages requested at once, blocks of 32 KiB, eviction by reads per byte | 36, 42, 43 | 72, 88, 99 | 25.2 | 82,000 |
+| And one request for the pages of a file that are within 128 KiB of each other | 40, 40, 47 | 85, 82, 241 | 25.4 | 76,000 |
+
+The three changes of the second row were not timed separately; `PrefetchTest` counts the round trips of the first. The third
+row's change saved 7% of the requests and no latency. Its last window includes whole merges of the hot ranges.
+
+A cache of blocks on disk, instead of whole files, was not built. It would suit small runs, which are read mostly at one end,
+and scans of a few columns.
+
+## Why files and bytes grew
+
+It was the first rise of a sawtooth. `MergePolicyModel` with one shard of this workload showed that its hot range reaches the
+dead-row trigger after 62 minutes, at 1.13 stored rows per live row, and then starts again. A real run at five times the writes
+confirmed the bound. In 45 minutes, which hold the updates of 3.75 hours, live files stayed between 690 and 741, their bytes
+between 5,482 and 5,900 MiB and manifests between 115 and 123 KB, from the second minute on. Lookup p99 was 36 to 45 ms in each 5 minutes
+after the first, and 247,108 answers were right.
+
+In that run the median range scan rose from 7 to 32 ms after 25 minutes and stayed there: it reads every run of four shards, so most scans
+then missed somewhere. That led to the [`hot_spot` trigger](merge-policy.md#hot-spots-in-large-ranges). It gained less than the model
+predicted. In 13 minutes at five times the writes, bytes peaked at 5,760 MiB and then fell to 5,538, but the large table's median
+range scan still rose from 9 to 40 ms. The model starts from one run per range, and a loaded shard does not.
