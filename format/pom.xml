@@ -61,6 +61,10 @@
             </goals>
             <configuration>
               <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+              <excludes>
+                <!-- The encoder is not used without the Vector API. -->
+                <exclude>**/HuffmanEncoderTest.java</exclude>
+              </excludes>
               <reportNameSuffix>scalar</reportNameSuffix>
             </configuration>
           </execution>

@@ -40,11 +40,11 @@ public final class HuffmanEncoder {
 
     /**
      * Appends {@code input[start, end)}, at most {@link #MAX_TEXT_BYTES}, as one frame. Returns false and appends
-     * nothing if the text is short, not ASCII or incompressible, or without {@link VectorSupport}.
+     * nothing if the text is short, not ASCII or incompressible. Needs the Vector API, and is fast only with {@link VectorSupport}.
      */
     public boolean encodeFrame(byte[] input, int start, int end, ByteOutput output) {
         int length = end - start;
-        if (!VectorSupport.IS_ENABLED || length < MIN_TEXT_BYTES) {
+        if (length < MIN_TEXT_BYTES) {
             return false;
         }
         if (code != null && writeFrame(code, input, start, end, maxSizeRatio, output)) {

@@ -2,6 +2,7 @@ package io.mergepool.format.parquet;
 
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.encoding.HuffmanEncoder;
+import io.mergepool.format.encoding.VectorSupport;
 import io.mergepool.format.parquet.PageCompressor.Mode;
 
 /**
@@ -77,7 +78,9 @@ final class CompressionPolicy {
         byte[] input = scratch.encodedValues.getData();
         ByteOutput output = scratch.compressedValues;
         int frameStart = output.getSize();
-        if (frameMode != Mode.HUFFMAN || !textEncoder.encodeFrame(input, start, end, output)) {
+        if (frameMode != Mode.HUFFMAN
+                || !VectorSupport.IS_ENABLED
+                || !textEncoder.encodeFrame(input, start, end, output)) {
             scratch.compressor.compress(input, start, end, frameMode, output);
         }
         return output.getSize() - frameStart;

@@ -1,14 +1,12 @@
 package io.mergepool.format.encoding;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.github.luben.zstd.Zstd;
 import io.airlift.compress.v3.zstd.ZstdJavaDecompressor;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.function.IntSupplier;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class HuffmanEncoderTest {
@@ -16,11 +14,6 @@ class HuffmanEncoderTest {
 
     private final Random random = new Random(1);
     private final HuffmanEncoder encoder = new HuffmanEncoder();
-
-    @BeforeEach
-    void requireVectors() {
-        assumeTrue(VectorSupport.IS_ENABLED, "The encoder needs 512-bit vectors");
-    }
 
     @Test
     void twoDecodersRestoreTextOfChangingLengthsAndDistributions() {
