@@ -22,6 +22,7 @@ gather and encode loop, one column at a time, in one reused buffer.
 **Deltas become temporary runs** of 60,000 to 250,000 rows: uncompressed base files, spilled to disk beyond 96 MiB. This costs a
 second pass over every delta row, but leaves one kind of input and bounds memory. A hidden column counts the versions
 behind each row, so that checkpoint counters stay exact. Decoding all deltas in memory would need 6 GB at ten times `deltas`.
+A job of deltas alone that fits one run skips the second pass.
 
 ## First changes, one at a time
 
@@ -122,17 +123,18 @@ What did not work:
 
 - **ZGC and Shenandoah**, on the guess that they would not copy read-ahead that dies in order: 0.99 to 1.05 and 1.04 to 1.09 of the
   parallel collector's time.
-- **Windows of 30,000 and 15,000 rows**, a third time: 0.99 to 1.11 and 1.01 to 1.14.
-- **Runs of 125,000 instead of 250,000 rows** at ten times `deltas`: 1.17. Every window visits every column of every run.
+- **Windows of 30,000 and 15,000 rows**, a third time: 0.99 to 1.11, and 1.01 to 1.14.
+- **Runs of 125,000 instead of 250,000 rows** at ten times `deltas`: 1.17, in one series of five pairs. Every window visits every column of every run.
 
 Two causes of the spread between rounds are outside the merge. The VM returns free pages to its host, so writing the output to the page cache took
 between 7 and 48 ns a row in profiles, most of the excess in first touches. The peers write to the page cache too; an executor does not. And the
 comparison with all 24 peer configurations ran Mergepool once, up to 20 minutes before the peer that it was compared with.
 `compare_with_peers.py` now repeats it before every sixth peer.
 
-**The 64% of `long-string` at 20 ms was mostly not waiting.** The benchmark pins the process to one CPU, and the threads that
+**The 64% of `long-string` at 20 ms was mostly not an idle CPU.** The benchmark pins the process to one CPU, and the threads that
 serve the delayed requests take that CPU for their copies. The merge thread's share fell further as it got faster, while the CPU
-stayed 83 to 95% busy. `bench merge` now reports both.
+stayed 83 to 95% busy. `bench merge` now reports both. Nothing in the overlap changed, and with a second CPU the merge thread still waits for
+29 to 43% of the time: a job of 0.3 s has three round trips that nothing can overlap, and its copies take about as long as its merging.
 
 ## Small jobs in a flash sale
 
@@ -185,38 +187,41 @@ Ratios to the fastest peer, each the median of three to five alternating rounds;
 | Seed 47, key columns with Huffman coding | 3.08 | 3.92 | 3.05 | 2.49 | | |
 | Seed 59, without (the last two: one round) | 3.25 | 3.25 | 3.20 | 3.95 | 0.8 | 2.0 |
 | Seed 71, after the second series of changes | 3.36 | 4.26 | 3.08 | 3.05 | 4.31 | 3.22 |
+| Seeds 273 to 278, after the third series: the median of six machines (the last two: three) | 3.96 | 4.61 | 3.90 | 4.05 | 6.04 | 3.75 |
 
-The host moves these ratios as much as the code does. Between the last two series the paired measurements show 16 to 26% less
+The host moves these ratios as much as the code does. Between seeds 59 and 71 the paired measurements show 16 to 26% less
 time, yet two ratios fell: ClickHouse went from 1.46M to 1.75M on `base` and from 0.81M to 1.05M on `string-key`. Between two
 profiles of one build, one on a busier host, Huffman coding took 1.3 times as long and the loops that miss the cache up to
-3 times, so a busy host probably costs this kernel more than an engine that mostly computes. No series ran on an idle host. Three times holds by
-median but not in every round, and five times is reached only on `narrow` and `wide`.
+3 times, so a busy host probably costs this kernel more than an engine that mostly computes. No series ran on an idle host.
+The last series rose by 8 to 33% where the paired measurements explain 12 to 17%. Three times now holds in 106 of 108 single comparisons. Five
+times holds for 3 of the 24 medians by machine and case.
 
 ## Roofline
 
-Five times ClickHouse is 152 ns a row on `runs`, 114 on `base`, 190 on `string-key` and 193 on `deltas`. The medians are 179, 185,
-313 and 287. The profile of `runs` at 177 ns, taken before the last two steps above:
+Five times the fastest peer is about 154 ns a row on `runs`, 144 on `base`, 206 on `string-key` and 202 on `deltas`. The medians are 164, 181,
+255 and 260. The profile of `runs`, scaled to 130 ns and taken before eight Huffman codes shared a store:
 
 | Work | ns a row | Limit |
 |---|---|---|
-| Reading 42 and writing 33 bytes through the page cache | 30 | Kernel copies and page allocation |
-| Zstandard: 29 bytes decoded and 23 encoded | 26 | The library's Huffman speed. Without it the output is 1.4 times DuckDB's |
-| Garbage collection | 11 | Each collection copies the read-ahead and the open file |
-| Dictionaries of 3 columns | 20 | Cache misses on 50,000 `sku` entries |
-| Copying pages, assembling the file, and checksums | 18 | Memory bandwidth |
-| Gathering values, NULLs and strings | 16 | L2 bandwidth |
-| Unpacking, delta coding and packing | 13 | Stores to L2 |
-| Bloom filter | 6 | One cache miss a key |
-| Keys | 4 | |
-| Items under 1 ns each, and the profile's share of warm-up runs | 33 | |
+| Dictionaries of 4 columns | 18 | Cache misses on 50,000 `sku` entries |
+| Reading 42 and writing 33 bytes through the page cache | 17 | Kernel copies and page allocation |
+| Zstandard: 29 bytes decoded, and dictionary pages | 15 | The library's Huffman speed. Without it the output is 1.4 times DuckDB's |
+| Huffman coding of 23 bytes | 14, now about 8 | One dependent store for every eight characters |
+| Copying pages, assembling the file, and checksums | 13 | Memory bandwidth |
+| Gathering values, NULLs and strings | 13 | L2 bandwidth |
+| Unpacking, delta coding and packing | 10 | Stores to L2 |
+| Keys | 5 | |
+| Bloom filter | 4 | One cache miss a key |
+| Garbage collection | Under 1 | |
+| Smaller items | 20 | |
 
-The first three rows, 67 ns, are outside the kernel. `base` writes nearly every row that it reads and its peer is the fastest, so
-it has about 50 ns for work that takes 110: five times is out of reach with standard Parquet under the size limit. `runs` would
-reach it by saving 27 ns, and did in one round. `string-key` moves twice the bytes, about 100 ns in copies and collection alone, and sorts
-and hashes 36-byte keys for another 70. `deltas` passes over every row twice and reorders it at random once. No remaining item is
-more than a tenth of the total. What remains to try:
+Five times needs another 6% on `runs` and about 20% on the others, and no item is more than a seventh of the total. `base` writes nearly every
+row that it reads. `string-key` moves twice the bytes, about 50 ns in copies, and sorts and hashes 36-byte keys for another 45. `deltas` passes
+over every row twice and reorders it at random once, which takes 25 ns. What remains to try, with estimates from the profiles:
 
-- Uploading a file as a list of buffers, and reading into reused ones, which changes the store's interface: an estimated 18 ns
-  on `runs` and 40 on `string-key`.
-- Writing a job that fits one delta run straight to its output, without the second pass. None of the cases is that small.
+- Columns of 32 bits where the values fit, which would halve the cache footprint of every gather. It doubles the codec's loops.
+- Uploading a file as a list of buffers instead of assembling it: 2%.
+- Copying runs of consecutive rows instead of gathering them: 3% on `base`.
+- A limit on the idle arrays in the pool. In a heap of 384 MiB, a large `runs` job spends a fifth of its time outside the merge thread,
+  presumably in collections of a heap that idle arrays have filled. That is most of its 1.2 times the cost per row.
 - Copying pages that no other input overlaps. The four cases have none, and the merge policy leaves such files out of jobs.
