@@ -250,6 +250,44 @@ writer logs the clustered location.
 Seven rules of the new code were removed one at a time. Tests caught six; the seventh, the start row in the id of a block of
 chunks, got a test.
 
+### The evaluation at both bounds
+
+At `0b6740e`; [docs/latency.md](../docs/latency.md#results) has the tables. Fifty machines ran one pair each, at the same time,
+and nothing was repeated.
+
+| Run | Worst upper limit at 10 pairs | At 20 |
+|---|---|---|
+| Bound of 20M rows, 400M narrow rows | 1.074 | 1.058 |
+| Bound of 20M rows, 60M full rows | 1.118 | Not run |
+| Bound of 1M rows | 1.116 | 1.104 |
+
+**The standard run at 1M rows passed before these changes and is now inconclusive** in one comparison: group-bys under
+`pool_killed` have a ratio of 1.07, against 1.05 before, while under the other three conditions they fell from 1.04-1.05 to
+1.00-1.03. The cause is not isolated. Two suspects, neither tested:
+
+- A node redials a dead scheduler 1.3 times a second, which took 1-2% of a CPU in the profiles. But the lookups' ratio is 1.01.
+- `pool_killed` is a pair's first condition with a backlog in half of the pairs, and the warm-up merges too often for any row
+  to be clustered, so that code is compiled in a window. The ratio is 1.09 in those pairs and 1.06 in the others.
+
+`ScanBenchmark`, old and new side by side, three runs: time with a backlog / without, for a shard of 600,000 rows.
+
+| Query | Backlog | Before | After |
+|---|---|---|---|
+| First sum of a range of integer keys | 30,000 | 1.13-1.15 | 1.05-1.07 |
+| | 200,000 | 1.65-1.70 | 1.11-1.12 |
+| First sum of a range of string keys | 30,000 | 1.51-1.61 | 1.07-1.12 |
+| | 200,000 | 5.2-5.7 | 1.12 |
+| First group-by of the whole shard | 30,000 | 1.09-1.13 | 1.09-1.11 |
+| | 200,000 | 1.30-1.36 | 1.16-1.18 |
+| Range of 200 rows, integer keys | 30,000 | 1.66-1.73 | 1.31-1.34 |
+| | 200,000 | 2.7-3.1 | 1.44-1.50 |
+
+A first aggregation still reads the hidden rows of base files, so it is not independent of the backlog. Only a merge removes them.
+
+`WritePathBenchmark composite 40 4`, old and new alternately on the same cores, took 1,053, 1,098 and 913 ns a row before, and 1,062,
+1,095 and 930 after. Side by side on different cores, seven earlier rounds had the new code between 5% faster and 22% slower.
+The benchmark clusters nothing. In `pool-outage.json`, the heap after a collection at the bound fell from 2.7 GiB (under G1) to 1.3.
+
 ## Earlier isolation runs
 
 These precede the two sections above. The first evaluation, ten pairs with G1 and 2,000 samples, had p99 ratios of 1.06-1.09 for
