@@ -10,7 +10,6 @@ import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.ThreadFactory;
 import org.slf4j.Logger;
@@ -46,7 +45,7 @@ final class IdlePriority {
                     if (Files.readString(task.resolve("comm")).contains("CompilerThre")) {
                         lowerThread(Integer.parseInt(task.getFileName().toString()));
                     }
-                } catch (NoSuchFileException _) {
+                } catch (IOException _) {
                     // The thread has ended.
                 }
             }
