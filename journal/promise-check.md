@@ -32,13 +32,16 @@ changed.
 | 53ab87d | 20 minutes | 215,343 | 23,356,393 | 37,391 | 0 | Writes stalled by one blob server's clock |
 | dfdb4be | 16 minutes | 157,251 | 17,470,157 | 26,694 | 0 | A gap of 25.6 s while the group was split |
 | e257eac | 16 minutes | 162,944 | 18,516,361 | 28,122 | 0 | None |
+| Before b97886f, storage and blob faults only | 8 minutes | 71,850 | 8,021,292 | 11,728 | 0 | None |
+| 0b6740e | 37 minutes | 410,735 | 39,335,125 | 67,581 | 0 | None |
 
 The first run also replaced a blob server's machine and emptied a storage node's disk under load. The second replaced a
 scheduler's and an executor's machine but did not start the roles on them, and emptied the storage nodes' disks only after
 the load. The third replaced a blob server's and a storage node's machine, and its job burst did not start, through a wrong
 heap option. The fourth replaced a machine of every role. In it, the step that ends one blob server's partition reported a
 failure, so that partition may have lasted 26 s instead of 10, and all later faults began about 9 s late. The fault file
-has the actual times.
+has the actual times. The last run had the shorter lease and prefetching. Its load ran for 19 minutes without a fault between
+two groups of faults. The nodes' counters of rejected results were read only after the power loss of all machines had reset them.
 
 ## Findings
 
@@ -67,7 +70,8 @@ three nodes whose logs survived counted 2 such failures, against 55 in the third
 
 **An internal error on a rejoin (fixed).** In the third run, three nodes logged a failed SQL request with
 `RejectedExecutionException` when they rejoined. No client saw it, because all had timed out. Such requests now get
-`UNAVAILABLE`, and the fourth run, with longer timeouts, had no other error. gRPC still logs the exception.
+`UNAVAILABLE`, and the fourth run, with longer timeouts, had no other error. gRPC still logged the exception, until
+the node began to ignore the end of a call whose socket it has closed. Three rejoins in the last run logged none.
 
 ## Wrong guesses
 

@@ -147,6 +147,17 @@ That does not help when the slow server is the leader, as it was in the group wi
 heartbeats' round trips with those between its followers and hand over. That was not built: on a saturated machine the leader
 is always the slowest, and the transport has no leadership transfer.
 
+## The scale-out with those changes
+
+At `0b6740e`, with default TCP settings and three blob machines of 4 cores a group, the median of 17 groups had a write p99 of
+171 ms, against 883 ms before, and 20 of 22 groups met the write limit, against 2. The layout changed together with the code,
+from 28 to 36 cores a group, so the alternating pairs above are the evidence for the code alone. A group had at most 20 TCP timeouts,
+against 384 to 3,917. The rank correlation of write p99 was now 0.68 with the steal of the group's worst machine and 0.41 with its
+timeouts. Six groups had a blob machine with 10 to 15% steal, and their write p99 was 147 to 237 ms.
+
+In one group a storage node did not answer a client's probe for a second in the sale, and 482 requests were repeated. The cause is
+not known, and the group still met every limit.
+
 ## Wrong guesses
 
 - The first scale-out blamed steal, which reached 36%. Steal explains slow queries, but the write stalls came without any.
