@@ -35,6 +35,13 @@ One run each, on virtual machines with 8 to 10 drivers on other machines. The sc
 - **Collector.** Generational Shenandoah keeps compressed pointers and uses huge pages, and held 250 MiB where ZGC holds 550 MiB. We measured no clear difference in latency, and some JDK builds lack it, so ZGC stays. With C1 alone the scheduler's thread was 57% busy, against 34-42%.
 - **Two cores are too few** for the active scheduler: its event loop's p99 delay was 45-68 ms in run 4, against 4 ms on three cores in runs 5 and 6. The collector and the hypervisor both took CPU time from it.
 
+A seventh run, with the same scheduler code, 3 cores for each scheduler and ten drivers, had a dispatch p50 and p99 of 10 and
+60 ms, a failover of 3.9 s, 90% of the samples at share and 79% service, and fenced nothing. The p99 dispatch from the burst
+onwards was 8.4 s. So service through a failover varies from 79 to 93% between runs that do not collapse.
+
+A reading of the failover code found no defect, and one untested explanation of the collapses: an executor leaves after 3
+unanswered heartbeats, so once the event loop is over 3 s behind, executors may keep registering again and add to its load.
+
 ## Whose latency it is
 
 In run 6, the p99 wait was 4 ms for the active scheduler's thread, and 6 ms for a driver's thread. An empty round trip through the tunnel (a TCP connection to a closed port) took 2.4-3.6 ms at the median and 8-12 ms at the p99. A dispatch crosses the tunnel two to five times and waits for a driver's thread three times, so the tunnel accounts for about half of the median and the scheduler's thread for under a tenth of the p99.
