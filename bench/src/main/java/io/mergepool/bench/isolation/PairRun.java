@@ -131,7 +131,10 @@ final class PairRun {
         return new PairResult(pairIndex, measurements, checkedAnswerCount.get(), violations);
     }
 
-    /** Runs with frequent merges, so that the code for in-memory rows, base files and installs is all compiled. */
+    /**
+     * Runs with frequent merges and then for one unsampled window with a backlog, so that the code for in-memory rows,
+     * clustered rows, base files and installs is all compiled.
+     */
     private void warmUpArms() throws InterruptedException {
         try (TaskGroup mergeRequests = new TaskGroup()) {
             mergeRequests.startVirtualThread(() -> {
@@ -148,6 +151,9 @@ final class PairRun {
             // Throws the failure of a request.
             mergeRequests.awaitAll(Duration.ZERO);
         }
+        prepareBacklogs(Condition.POOL_KILLED, Collections.max(settings.backlogFractions()));
+        runUnmeasuredLoad(windowSeconds, 1, 1);
+        remainingWindowCount--;
     }
 
     private void runUnmeasuredLoad(double durationSeconds, double writeMultiplier, double queryMultiplier)
