@@ -96,3 +96,18 @@ largest single entries are context switches and wake-ups (8% on nodes, 15% on bl
 Not built, with the most that each could save: acknowledging before the rows are published, with readers waiting instead
 (2 ms); sending the log entry together with the body (2 ms); a protocol lighter than gRPC between nodes (about 1 node core).
 The first two change when a write becomes visible or durable, and together would still leave S at 40 ms.
+
+## Result
+
+`0b6740e` passes multiplier 5.2 on three seeds and fails 5.46, alternating with the baseline at 2.1: 2.5x, against a target of
+3x. [docs/performance.md](../docs/performance.md) has the runs. Shortened sales without events had passed 5.5.
+
+Two costs are open:
+
+- **Less slack on a slow host.** There, `bench search` passed 3.13 once and failed 4.2, 3.81, 3.46, 3.29, 3.13, 2.99 and 2.84.
+  At 3.46, 3.29 and 2.84 the backlog reached its bound 9 to 14 s into the sale. A run at 3.8 showed 2.4 to 2.65 blob cores
+  busy before the sale, and the compiler and transfer threads each waiting ten times as long as they ran. With 10 ms slots, at
+  3.4, that was 2.0 cores, and the backlog still peaked at 977,000 rows. Untried: leaving the compiler at normal priority,
+  and a slot interval that grows when the store slows down.
+- **The peak backlog rose** from 522,000 rows at 3.4 to 779,000, and the bucket's peak stayed at 2.1 to 2.35 times the live data
+  although the WAL limit was halved. We had expected 1.8.

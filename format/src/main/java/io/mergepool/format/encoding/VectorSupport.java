@@ -3,7 +3,7 @@ package io.mergepool.format.encoding;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 
-/** Decides whether this JVM uses {@link VectorKernels}. Each kernel has a scalar counterpart with the same result. */
+/** Decides whether this JVM uses {@link VectorKernels}. Without them, scalar loops and the Zstandard library do the same work. */
 public final class VectorSupport {
     /** Requires {@code --add-modules=jdk.incubator.vector}, 512-bit vectors and the optimizing compiler. */
     public static final boolean IS_ENABLED =
