@@ -269,6 +269,10 @@ and nothing was repeated.
 - `pool_killed` is a pair's first condition with a backlog in half of the pairs, and the warm-up merges too often for any row
   to be clustered, so that code is compiled in a window. The ratio is 1.09 in those pairs and 1.06 in the others.
 
+The warm-up then got one window with a backlog (`2e9b50f`), and the whole benchmark ran once more on 20 new pairs, with the
+product unchanged. It passed: 1.095 at ten pairs and 1.076 at twenty, where that ratio was 1.05. The two runs' intervals overlap
+widely, so this does not confirm the second suspect. A reviewer accepted the change for one evaluation only.
+
 `ScanBenchmark`, old and new side by side, three runs: time with a backlog / without, for a shard of 600,000 rows.
 
 | Query | Backlog | Before | After |
