@@ -60,3 +60,9 @@ In that run the median range scan rose from 7 to 32 ms after 25 minutes and stay
 then missed somewhere. That led to the [`hot_spot` trigger](merge-policy.md#hot-spots-in-large-ranges). It gained less than the model
 predicted. In 13 minutes at five times the writes, bytes peaked at 5,760 MiB and then fell to 5,538, but the large table's median
 range scan still rose from 9 to 40 ms. The model starts from one run per range, and a loaded shard does not.
+
+## Result
+
+Two full hours at `0b6740e` kept lookup p99 at or below 36 ms after the first five minutes; [docs/endurance.md](../docs/endurance.md)
+has them. The file count went from 687 to 756 and from 716 to 784, mostly in the first 20 minutes. Whether it stops with the
+`hot_spot` trigger needs a longer run.
