@@ -66,9 +66,3 @@ range scan still rose from 9 to 40 ms. The model starts from one run per range, 
 Two full hours at `0b6740e` kept lookup p99 at or below 36 ms after the first five minutes; [docs/endurance.md](../docs/endurance.md)
 has them. The file count went from 687 to 756 and from 716 to 784, mostly in the first 20 minutes. Whether it stops with the
 `hot_spot` trigger needs a longer run.
-
-## The full hour
-
-At `0b6740e`, two runs with different seeds completed; [docs/endurance.md](../docs/endurance.md) has both. At the workload's own rate the
-hot ranges were merged near minute 40, and the median range scan did not rise. No machine was lost. Three replicas and the caches take
-about 19 GiB of the 24 GiB of free disk, and processes about 10 of the 32 GiB of memory, so the earlier loss remains unexplained.
