@@ -18,9 +18,11 @@
     <module>format</module>
     <module>merge</module>
     <module>store</module>
-    <module>engine</module>
+    <module>storage</module>
     <module>shard</module>
+    <module>query</module>
     <module>sql</module>
+    <module>frontend</module>
     <module>pool-client</module>
     <module>node</module>
     <module>scheduler</module>
@@ -268,7 +270,7 @@
       </dependency>
       <dependency>
         <groupId>io.mergepool</groupId>
-        <artifactId>mergepool-engine</artifactId>
+        <artifactId>mergepool-storage</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -278,7 +280,17 @@
       </dependency>
       <dependency>
         <groupId>io.mergepool</groupId>
+        <artifactId>mergepool-query</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.mergepool</groupId>
         <artifactId>mergepool-sql</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.mergepool</groupId>
+        <artifactId>mergepool-frontend</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>io.mergepool</groupId>
-      <artifactId>mergepool-sql</artifactId>
+      <artifactId>mergepool-frontend</artifactId>
     </dependency>
     <dependency>
       <groupId>io.mergepool</groupId>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.mergepool</groupId>
-      <artifactId>mergepool-engine</artifactId>
+      <artifactId>mergepool-storage</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -7,16 +7,12 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>mergepool-sql</artifactId>
-  <description>Flight SQL service and query planning</description>
+  <description>SQL parsing and planning</description>
 
   <dependencies>
     <dependency>
       <groupId>io.mergepool</groupId>
-      <artifactId>mergepool-format</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.arrow</groupId>
-      <artifactId>flight-sql</artifactId>
+      <artifactId>mergepool-query</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.calcite</groupId>
@@ -25,15 +21,6 @@
     <dependency>
       <groupId>org.apache.calcite</groupId>
       <artifactId>calcite-babel</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.github.ben-manes.caffeine</groupId>
-      <artifactId>caffeine</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.arrow</groupId>
-      <artifactId>flight-sql-jdbc-driver</artifactId>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

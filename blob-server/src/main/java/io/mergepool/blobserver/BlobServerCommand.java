@@ -1,6 +1,7 @@
 package io.mergepool.blobserver;
 
 import com.google.common.net.HostAndPort;
+import io.mergepool.blobserver.network.TransferBudget;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ListenerOptions;
 import io.mergepool.common.MergepoolException;

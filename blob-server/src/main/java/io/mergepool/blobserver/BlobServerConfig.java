@@ -15,7 +15,7 @@ import java.util.Map;
  * @param hasDedicatedCpus whether large transfers run at idle priority
  * @param isRecoveryGateDisabled whether to vote without first asking the other servers what they know
  */
-record BlobServerConfig(
+public record BlobServerConfig(
         String name,
         Path dataDirectory,
         String bucket,
@@ -28,7 +28,7 @@ record BlobServerConfig(
         boolean hasDedicatedCpus,
         boolean isRecoveryGateDisabled) {
     /** @param minFreeBytes disk space that bodies leave for the Raft log, so that deletes work on a full disk */
-    record SpaceLimits(long maxStoredBytes, long minFreeBytes) {
+    public record SpaceLimits(long maxStoredBytes, long minFreeBytes) {
         static final SpaceLimits DEFAULT = new SpaceLimits(Long.MAX_VALUE, 256L << 20);
     }
 
@@ -38,7 +38,7 @@ record BlobServerConfig(
      * @param replicationDelay the age at which a body is copied to the holders beyond the write majority
      * @param snapshotEntryCount the number of log entries between snapshots
      */
-    record Timing(
+    public record Timing(
             Duration electionTimeout,
             Duration uploadTimeout,
             Duration replicationDelay,
@@ -59,7 +59,7 @@ record BlobServerConfig(
         }
     }
 
-    BlobServerConfig {
+    public BlobServerConfig {
         peerAddresses = Map.copyOf(peerAddresses);
         int serverCount = Math.max(1, peerAddresses.size());
         checkSetting(
@@ -82,17 +82,17 @@ record BlobServerConfig(
     }
 
     /** Returns the sorted names of all servers. */
-    List<String> getServerNames() {
+    public List<String> getServerNames() {
         return peerAddresses.isEmpty()
                 ? List.of(name)
                 : peerAddresses.keySet().stream().sorted().toList();
     }
 
-    static int computeMajority(int memberCount) {
+    public static int computeMajority(int memberCount) {
         return memberCount / 2 + 1;
     }
 
-    static void checkSetting(boolean isValid, String message) {
+    public static void checkSetting(boolean isValid, String message) {
         if (!isValid) {
             throw new MergepoolException(ErrorCode.INVALID_ARGUMENT, message);
         }

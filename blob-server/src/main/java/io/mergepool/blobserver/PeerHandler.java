@@ -4,7 +4,14 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.mergepool.blobserver.PeerConnection.Reply;
+import io.mergepool.blobserver.disk.BodyStore;
+import io.mergepool.blobserver.disk.BodyWriter;
+import io.mergepool.blobserver.network.FrameHandler;
+import io.mergepool.blobserver.network.Network;
+import io.mergepool.blobserver.network.PeerConnection.Reply;
+import io.mergepool.blobserver.raft.MetadataService;
+import io.mergepool.blobserver.raft.RaftMember;
+import io.mergepool.blobserver.replica.Replicas;
 import io.mergepool.common.BearerTokens;
 import io.mergepool.protocol.blob.Body;
 import io.mergepool.protocol.blob.BodyId;
@@ -71,12 +78,12 @@ final class PeerHandler extends FrameHandler<PeerRequest> {
     }
 
     @Override
-    int getMaxFrameBytes() {
+    public int getMaxFrameBytes() {
         return isAuthenticated ? MAX_MESSAGE_BYTES : MAX_HANDSHAKE_BYTES;
     }
 
     @Override
-    void handleFrame(ChannelHandlerContext context, PeerRequest request, ByteBuf payload) {
+    public void handleFrame(ChannelHandlerContext context, PeerRequest request, ByteBuf payload) {
         if (!isAuthenticated) {
             payload.release();
             authenticate(context, request.getHandshake());

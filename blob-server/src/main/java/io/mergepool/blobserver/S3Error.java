@@ -3,42 +3,42 @@ package io.mergepool.blobserver;
 import com.google.common.base.Throwables;
 
 /** An error with the HTTP status and the S3 error code that the client receives. */
-final class S3Error extends RuntimeException {
+public final class S3Error extends RuntimeException {
     private static final long serialVersionUID = 1;
-    static final int INSUFFICIENT_STORAGE = 507;
+    public static final int INSUFFICIENT_STORAGE = 507;
 
     private final int status;
     private final String code;
 
-    S3Error(int status, String code, String message) {
+    public S3Error(int status, String code, String message) {
         super(message, null, false, false);
         this.status = status;
         this.code = code;
     }
 
     /** The outcome is unknown, and the client should repeat the request, preferably on another server. */
-    static S3Error createUnavailable(String message) {
+    public static S3Error createUnavailable(String message) {
         return new S3Error(503, "ServiceUnavailable", message);
     }
 
-    static S3Error createStorageFull(String message) {
+    public static S3Error createStorageFull(String message) {
         return new S3Error(INSUFFICIENT_STORAGE, "InsufficientStorage", message);
     }
 
-    static S3Error createInvalidArgument(String message) {
+    public static S3Error createInvalidArgument(String message) {
         return new S3Error(400, "InvalidArgument", message);
     }
 
-    static S3Error createNotImplemented(String feature) {
+    public static S3Error createNotImplemented(String feature) {
         return new S3Error(501, "NotImplemented", "The blob service does not implement " + feature);
     }
 
-    static S3Error createNoSuchKey(String key) {
+    public static S3Error createNoSuchKey(String key) {
         return new S3Error(404, "NoSuchKey", "Object does not exist: key=" + key);
     }
 
     /** Returns the S3Error among the causes of {@code error}, or an InternalError that describes it. */
-    static S3Error convertError(Throwable error) {
+    public static S3Error convertError(Throwable error) {
         for (Throwable cause : Throwables.getCausalChain(error)) {
             if (cause instanceof S3Error s3Error) {
                 return s3Error;
@@ -47,11 +47,11 @@ final class S3Error extends RuntimeException {
         return new S3Error(500, "InternalError", Throwables.getRootCause(error).toString());
     }
 
-    int getStatus() {
+    public int getStatus() {
         return status;
     }
 
-    String getCode() {
+    public String getCode() {
         return code;
     }
 

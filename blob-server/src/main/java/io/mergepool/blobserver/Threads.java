@@ -12,17 +12,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Named daemon threads. */
-final class Threads {
+public final class Threads {
     private static final Logger LOG = LoggerFactory.getLogger(Threads.class);
 
     private Threads() {}
 
-    static ScheduledExecutorService createScheduler(String name) {
+    public static ScheduledExecutorService createScheduler(String name) {
         return Executors.newSingleThreadScheduledExecutor(createFactory(name));
     }
 
     /** Returns a pool whose threads are already running, and so have the caller's priority; see {@link IdlePriority}. */
-    static ExecutorService createStartedPool(String name, int threadCount, int maxQueuedTaskCount) {
+    public static ExecutorService createStartedPool(String name, int threadCount, int maxQueuedTaskCount) {
         ThreadPoolExecutor pool = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
@@ -34,12 +34,12 @@ final class Threads {
         return pool;
     }
 
-    static ThreadFactory createFactory(String name) {
+    public static ThreadFactory createFactory(String name) {
         return Thread.ofPlatform().name(name + "-", 0).daemon().factory();
     }
 
     /** Runs {@code task} now and then with {@code interval} between runs. A failed run is logged and stops nothing. */
-    static void scheduleRepeatedly(ScheduledExecutorService scheduler, Duration interval, Runnable task) {
+    public static void scheduleRepeatedly(ScheduledExecutorService scheduler, Duration interval, Runnable task) {
         Runnable loggingTask = () -> {
             try {
                 task.run();

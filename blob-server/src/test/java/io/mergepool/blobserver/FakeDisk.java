@@ -1,5 +1,6 @@
 package io.mergepool.blobserver;
 
+import io.mergepool.blobserver.disk.BodyFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.MappedByteBuffer;
@@ -17,12 +18,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /** Passes I/O to real files, and records which file contents and directory entries were synced. */
-final class FakeDisk implements BodyFiles.FileOpener {
+public final class FakeDisk implements BodyFiles.FileOpener {
     private final Map<Path, byte[]> syncedContents = new ConcurrentHashMap<>();
     private volatile List<Path> syncedEntries = List.of();
-    volatile boolean isFull;
+    public volatile boolean isFull;
     /** Runs before each sync. */
-    volatile Runnable syncListener = () -> {};
+    public volatile Runnable syncListener = () -> {};
 
     @Override
     public FileChannel openChannel(Path path, Set<OpenOption> options) throws IOException {
@@ -30,7 +31,7 @@ final class FakeDisk implements BodyFiles.FileOpener {
     }
 
     /** Writes the files as a power loss would leave them. */
-    void writeSyncedFiles(Path imageDirectory) throws IOException {
+    public void writeSyncedFiles(Path imageDirectory) throws IOException {
         for (Path file : syncedEntries) {
             Files.write(imageDirectory.resolve(file.getFileName()), syncedContents.getOrDefault(file, new byte[0]));
         }

@@ -1,7 +1,7 @@
 package io.mergepool.blobserver;
 
-import static io.mergepool.blobserver.LeaderFailover.shouldStartElection;
 import static io.mergepool.blobserver.ObjectStoreContract.encodeText;
+import static io.mergepool.blobserver.raft.LeaderFailover.shouldStartElection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.protocol.blob.RaftStatus;

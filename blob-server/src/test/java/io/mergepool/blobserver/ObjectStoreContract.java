@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What every {@link ObjectStore} must do. Each test uses its own key prefix. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(120)
-abstract class ObjectStoreContract {
+public abstract class ObjectStoreContract {
     private static final int RACING_WRITER_COUNT = 8;
 
     private int writeCount;
@@ -49,7 +49,7 @@ abstract class ObjectStoreContract {
         return ByteBuffer.wrap(text.getBytes(StandardCharsets.UTF_8));
     }
 
-    static byte[] createBytes(int length) {
+    public static byte[] createBytes(int length) {
         byte[] bytes = new byte[length];
         new Random(length).nextBytes(bytes);
         return bytes;

@@ -6,6 +6,9 @@ import static io.mergepool.blobserver.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.mergepool.blobserver.disk.BodyFiles;
+import io.mergepool.blobserver.disk.BodyStore;
+import io.mergepool.blobserver.disk.BodyStoreTest;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.store.ObjectStore;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;

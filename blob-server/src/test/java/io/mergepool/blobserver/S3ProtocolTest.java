@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
+import io.mergepool.blobserver.disk.DataDirectory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;

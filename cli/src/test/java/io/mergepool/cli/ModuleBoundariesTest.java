@@ -20,12 +20,12 @@ class ModuleBoundariesTest {
     /** Roles never import each other, and the benchmark's reference copy shares no storage or merge code. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            node shard engine sql | scheduler executor blobserver merge
-            scheduler             | node shard engine sql executor blobserver format merge
-            executor merge        | node shard engine sql scheduler blobserver
-            blobserver            | node shard engine sql scheduler executor format merge
-            client cluster        | node shard engine sql scheduler executor blobserver format merge
-            bench.run bench.check bench.load bench.workload | node shard engine sql executor format merge
+            node shard storage query sql frontend | scheduler executor blobserver merge
+            scheduler             | node shard storage query sql frontend executor blobserver format merge
+            executor merge        | node shard storage query sql frontend scheduler blobserver
+            blobserver            | node shard storage query sql frontend scheduler executor format merge
+            client cluster        | node shard storage query sql frontend scheduler executor blobserver format merge
+            bench.run bench.check bench.load bench.workload | node shard storage query sql frontend executor format merge
             """)
     void importsNoForbiddenModule(String modules, String forbiddenModules) {
         noClasses()

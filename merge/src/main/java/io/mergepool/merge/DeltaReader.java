@@ -2,11 +2,11 @@ package io.mergepool.merge;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.format.ColumnBuffer;
 import io.mergepool.format.ColumnType;
-import io.mergepool.format.DeltaFile;
-import io.mergepool.format.EncodedBatch;
+import io.mergepool.format.batch.DeltaFile;
+import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.format.encoding.Prefetcher;
+import io.mergepool.format.vector.ColumnBuffer;
 import io.mergepool.protocol.FileMetadata;
 import java.util.ArrayDeque;
 import java.util.Deque;

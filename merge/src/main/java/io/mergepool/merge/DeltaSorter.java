@@ -1,13 +1,13 @@
 package io.mergepool.merge;
 
 import io.mergepool.format.Column;
-import io.mergepool.format.ColumnBuffer;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.EncodedFile;
 import io.mergepool.format.encoding.BytesDictionary;
 import io.mergepool.format.parquet.BaseFileLayout;
 import io.mergepool.format.parquet.BaseFileWriter;
 import io.mergepool.format.parquet.PageScratch;
+import io.mergepool.format.vector.ColumnBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.mergepool.merge;
 
-import io.mergepool.format.ColumnBuffer;
 import io.mergepool.format.encoding.BitPacking;
+import io.mergepool.format.vector.ColumnBuffer;
 import java.util.Arrays;
 import java.util.List;
 

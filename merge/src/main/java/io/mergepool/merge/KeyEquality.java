@@ -1,7 +1,7 @@
 package io.mergepool.merge;
 
-import io.mergepool.format.ColumnBuffer;
 import io.mergepool.format.encoding.Prefetcher;
+import io.mergepool.format.vector.ColumnBuffer;
 
 /** Compares the keys of many pairs of rows, in short loops whose cache misses overlap. */
 final class KeyEquality {

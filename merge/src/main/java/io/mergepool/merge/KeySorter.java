@@ -1,10 +1,10 @@
 package io.mergepool.merge;
 
-import io.mergepool.format.ColumnBuffer;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.encoding.BitPacking;
 import io.mergepool.format.encoding.Bytes;
 import io.mergepool.format.parquet.BaseFileLayout;
+import io.mergepool.format.vector.ColumnBuffer;
 import java.util.Arrays;
 import java.util.List;
 

@@ -1,13 +1,13 @@
 package io.mergepool.merge;
 
 import com.google.common.collect.Lists;
-import io.mergepool.format.ColumnBuffer;
-import io.mergepool.format.ColumnVector;
 import io.mergepool.format.EncodedFile;
-import io.mergepool.format.Values;
 import io.mergepool.format.parquet.BaseFileLayout;
 import io.mergepool.format.parquet.BaseFileWriter;
 import io.mergepool.format.parquet.PageScratch;
+import io.mergepool.format.vector.ColumnBuffer;
+import io.mergepool.format.vector.ColumnVector;
+import io.mergepool.format.vector.Values;
 import io.mergepool.protocol.ScalarValue;
 import java.util.ArrayList;
 import java.util.Arrays;

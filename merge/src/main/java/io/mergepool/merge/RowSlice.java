@@ -1,7 +1,7 @@
 package io.mergepool.merge;
 
-import io.mergepool.format.ColumnBuffer;
 import io.mergepool.format.encoding.Prefetcher;
+import io.mergepool.format.vector.ColumnBuffer;
 
 /** Consecutive rows of one input, read one column at a time in any order. The columns are those of a base file. */
 interface RowSlice {

@@ -2,14 +2,14 @@ package io.mergepool.merge;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.format.BytesVector;
-import io.mergepool.format.ColumnBuffer;
-import io.mergepool.format.KeyCodec;
 import io.mergepool.format.RandomAccessSource;
 import io.mergepool.format.encoding.BytesDictionary;
+import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.parquet.BaseFileLayout;
 import io.mergepool.format.parquet.BaseFileReader;
 import io.mergepool.format.parquet.ColumnCursor;
+import io.mergepool.format.vector.BytesVector;
+import io.mergepool.format.vector.ColumnBuffer;
 import io.mergepool.protocol.FileMetadata;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,12 +1,12 @@
 package io.mergepool.merge;
 
 import com.google.common.collect.Lists;
-import io.mergepool.format.ColumnBuffer;
-import io.mergepool.format.ColumnVector;
-import io.mergepool.format.KeyCodec;
 import io.mergepool.format.encoding.BytesDictionary;
 import io.mergepool.format.encoding.Prefetcher;
+import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.parquet.BaseFileLayout;
+import io.mergepool.format.vector.ColumnBuffer;
+import io.mergepool.format.vector.ColumnVector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;

@@ -1,6 +1,6 @@
 package io.mergepool.merge;
 
-import io.mergepool.format.ColumnBuffer;
+import io.mergepool.format.vector.ColumnBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

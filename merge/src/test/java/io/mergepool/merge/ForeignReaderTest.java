@@ -3,11 +3,11 @@ package io.mergepool.merge;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.mergepool.format.BytesVector;
 import io.mergepool.format.ColumnType;
-import io.mergepool.format.ColumnVector;
-import io.mergepool.format.LongVector;
 import io.mergepool.format.encoding.Bytes;
+import io.mergepool.format.vector.BytesVector;
+import io.mergepool.format.vector.ColumnVector;
+import io.mergepool.format.vector.LongVector;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigInteger;

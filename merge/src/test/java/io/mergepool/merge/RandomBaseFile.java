@@ -1,11 +1,11 @@
 package io.mergepool.merge;
 
 import io.mergepool.format.ColumnType;
-import io.mergepool.format.ColumnVector;
 import io.mergepool.format.EncodedFile;
-import io.mergepool.format.LongVector;
-import io.mergepool.format.RowBatch;
+import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.parquet.BaseFiles;
+import io.mergepool.format.vector.ColumnVector;
+import io.mergepool.format.vector.LongVector;
 import io.mergepool.merge.RandomTable.Row;
 import java.util.ArrayList;
 import java.util.List;

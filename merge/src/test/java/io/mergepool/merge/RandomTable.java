@@ -2,10 +2,10 @@ package io.mergepool.merge;
 
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
-import io.mergepool.format.RowBatch;
-import io.mergepool.format.RowBatchBuilder;
 import io.mergepool.format.TableSchema;
-import io.mergepool.format.Values;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatchBuilder;
+import io.mergepool.format.vector.Values;
 import io.mergepool.protocol.TypeKind;
 import java.math.BigDecimal;
 import java.math.BigInteger;

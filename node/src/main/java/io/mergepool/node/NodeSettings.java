@@ -5,8 +5,8 @@ import io.mergepool.common.Names;
 import io.mergepool.common.Secrets;
 import io.mergepool.common.TlsSettings;
 import io.mergepool.protocol.StoreLocation;
-import io.mergepool.shard.BacklogBound;
-import io.mergepool.sql.SqlLimits;
+import io.mergepool.query.SqlLimits;
+import io.mergepool.shard.write.BacklogBound;
 import java.time.Duration;
 import java.util.List;
 

@@ -4,6 +4,9 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.EventLoop;
 import io.mergepool.common.GrpcChannels;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.scheduler.autoscale.ExecutorProvider;
+import io.mergepool.scheduler.relay.RelayLink;
+import io.mergepool.scheduler.session.PeerConnector;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Holds the current term's {@link Scheduler} or, on a standby, the link to the active scheduler. Thread-safe. */
-final class SchedulerHost {
+public final class SchedulerHost {
     private static final Logger LOGGER = LoggerFactory.getLogger(SchedulerHost.class);
 
     private final String name;
@@ -37,11 +40,11 @@ final class SchedulerHost {
         this.provider = provider;
     }
 
-    String getName() {
+    public String getName() {
         return name;
     }
 
-    EventLoop getLoop() {
+    public EventLoop getLoop() {
         return loop;
     }
 
@@ -50,7 +53,7 @@ final class SchedulerHost {
         readinessListener = listener;
     }
 
-    boolean isActive() {
+    public boolean isActive() {
         return scheduler != null;
     }
 
@@ -99,12 +102,12 @@ final class SchedulerHost {
     }
 
     /** Runs {@code action} on the event loop. The future fails with UNAVAILABLE on the standby. */
-    <T> CompletableFuture<T> callScheduler(Function<Scheduler, T> action) {
+    public <T> CompletableFuture<T> callScheduler(Function<Scheduler, T> action) {
         return CompletableFuture.supplyAsync(() -> action.apply(getScheduler()), loop);
     }
 
     /** @throws MergepoolException UNAVAILABLE on the standby */
-    Scheduler getScheduler() {
+    public Scheduler getScheduler() {
         Scheduler current = scheduler;
         if (current == null) {
             throw createStandbyError(ErrorCode.UNAVAILABLE);

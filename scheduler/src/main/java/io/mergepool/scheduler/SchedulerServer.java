@@ -8,6 +8,9 @@ import io.mergepool.common.GrpcServers;
 import io.mergepool.common.Secrets;
 import io.mergepool.common.StatusServer;
 import io.mergepool.common.TlsSettings;
+import io.mergepool.scheduler.autoscale.ExecutorProvider;
+import io.mergepool.scheduler.dashboard.DashboardHandler;
+import io.mergepool.scheduler.dashboard.PoolMonitor;
 import java.io.IOException;
 
 /** A scheduler's gRPC listener. It starts as the standby. Thread-safe. */

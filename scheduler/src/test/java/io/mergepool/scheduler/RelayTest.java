@@ -6,6 +6,7 @@ import io.grpc.stub.StreamObserver;
 import io.mergepool.protocol.RelayBatch;
 import io.mergepool.scheduler.SchedulerFixture.FakeExecutor;
 import io.mergepool.scheduler.SchedulerFixture.FakeNode;
+import io.mergepool.scheduler.relay.Relay;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

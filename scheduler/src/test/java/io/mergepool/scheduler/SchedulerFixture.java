@@ -12,6 +12,8 @@ import io.mergepool.protocol.NodeDirective;
 import io.mergepool.protocol.NodeUpdate;
 import io.mergepool.protocol.TenantPolicy;
 import io.mergepool.protocol.TenantStatus;
+import io.mergepool.scheduler.autoscale.ExecutorProvider;
+import io.mergepool.scheduler.session.PeerConnector;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +21,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /** A scheduler in virtual time, with scripted nodes and executors that speak the wire protocol. */
-final class SchedulerFixture {
+public final class SchedulerFixture {
     final VirtualEventLoop loop = new VirtualEventLoop();
     final Scheduler scheduler =
             new Scheduler(loop, SchedulerConfig.createDefault(0, 100, 2), ExecutorProvider.EXTERNAL);
@@ -27,11 +29,11 @@ final class SchedulerFixture {
     /** Accepts the peers that are created next. */
     PeerConnector connector = scheduler;
 
-    SchedulerFixture() {
+    public SchedulerFixture() {
         scheduler.start();
     }
 
-    static JobDescriptor createJob(String tenantName, String jobId, double urgency) {
+    public static JobDescriptor createJob(String tenantName, String jobId, double urgency) {
         return JobDescriptor.newBuilder()
                 .setTenantName(tenantName)
                 .setJobId(jobId)
@@ -47,7 +49,7 @@ final class SchedulerFixture {
                 .setWeight(1);
     }
 
-    void advanceSeconds(double seconds) {
+    public void advanceSeconds(double seconds) {
         loop.advanceTime(Duration.ofMillis(Math.round(seconds * 1000)));
     }
 
@@ -58,15 +60,15 @@ final class SchedulerFixture {
                 .orElseThrow();
     }
 
-    final class FakeNode {
+    public final class FakeNode {
         final RecordingObserver<NodeDirective> directives = new RecordingObserver<>();
         final StreamObserver<NodeUpdate> updates = connector.connectNode(directives);
 
-        FakeNode() {
+        public FakeNode() {
             sendHeartbeat();
         }
 
-        void sendUpdate(NodeUpdate.Builder update) {
+        public void sendUpdate(NodeUpdate.Builder update) {
             updates.onNext(update.build());
             advanceSeconds(0);
         }
@@ -101,15 +103,15 @@ final class SchedulerFixture {
     }
 
     /** Holds each job until it is preempted or the test ends it. */
-    final class FakeExecutor implements StreamObserver<ExecutorDirective> {
+    public final class FakeExecutor implements StreamObserver<ExecutorDirective> {
         final Map<Long, Assignment> assignments = new LinkedHashMap<>();
         final StreamObserver<ExecutorUpdate> updates = connector.connectExecutor(this);
-        boolean isPaused;
+        public boolean isPaused;
         boolean ignoresPreemption;
-        boolean isClosed;
+        public boolean isClosed;
         boolean isDrainRequested;
 
-        FakeExecutor(String name, int slotCount, JobDescriptor... runningJobs) {
+        public FakeExecutor(String name, int slotCount, JobDescriptor... runningJobs) {
             for (JobDescriptor job : runningJobs) {
                 long assignmentId = assignments.size() + 1L;
                 assignments.put(
@@ -130,7 +132,7 @@ final class SchedulerFixture {
             advanceSeconds(0);
         }
 
-        List<String> listJobIds() {
+        public List<String> listJobIds() {
             return assignments.values().stream()
                     .map(assignment -> assignment.getJob().getJobId())
                     .toList();

@@ -25,6 +25,7 @@ import io.mergepool.protocol.NodeUpdate;
 import io.mergepool.protocol.PoolAdminServiceGrpc;
 import io.mergepool.protocol.PoolCap;
 import io.mergepool.protocol.PoolServiceGrpc;
+import io.mergepool.scheduler.autoscale.ExecutorProvider;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

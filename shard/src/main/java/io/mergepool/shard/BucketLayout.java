@@ -21,7 +21,7 @@ public final class BucketLayout {
         return shard.getTableId() + "-" + shard.getShardIndex();
     }
 
-    static ShardId parseShard(String text) {
+    public static ShardId parseShard(String text) {
         int separatorIndex = text.lastIndexOf('-');
         return ShardId.newBuilder()
                 .setTableId(Long.parseLong(text.substring(0, separatorIndex)))
@@ -44,7 +44,7 @@ public final class BucketLayout {
     }
 
     /** Keys of one log sort by slot. */
-    static String getSlotKey(String logPrefix, long slot) {
+    public static String getSlotKey(String logPrefix, long slot) {
         return logPrefix + HexFormat.of().toHexDigits(slot);
     }
 
@@ -56,12 +56,12 @@ public final class BucketLayout {
         return getShardPrefix(shard) + "files/";
     }
 
-    static String getEpochPrefix(ShardId shard, long epoch) {
+    public static String getEpochPrefix(ShardId shard, long epoch) {
         return getFilePrefix(shard) + epoch + "/";
     }
 
     /** Returns the epoch in a file's {@code key}, or Long.MAX_VALUE for a key that no owner would write. */
-    static long parseEpoch(String filePrefix, String key) {
+    public static long parseEpoch(String filePrefix, String key) {
         int separatorIndex = key.indexOf('/', filePrefix.length());
         Long epoch = separatorIndex < 0 ? null : Longs.tryParse(key.substring(filePrefix.length(), separatorIndex));
         return epoch == null ? Long.MAX_VALUE : epoch;

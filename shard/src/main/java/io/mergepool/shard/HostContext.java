@@ -14,15 +14,15 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** What all state machines of one host share. Unless stated otherwise, they and this class run on the event loop. */
-final class HostContext {
-    final ShardHostConfiguration configuration;
-    final ShardHostEnvironment environment;
-    final EventLoop loop;
-    final RetryingStore store;
-    final HostMetrics metrics;
-    final String nodeId;
+public final class HostContext {
+    public final ShardHostConfiguration configuration;
+    public final ShardHostEnvironment environment;
+    public final EventLoop loop;
+    public final RetryingStore store;
+    public final HostMetrics metrics;
+    public final String nodeId;
     /** Completes with true if another node has fenced this one. No callback or timer runs afterwards. */
-    final CompletableFuture<Boolean> termination = new CompletableFuture<>();
+    public final CompletableFuture<Boolean> termination = new CompletableFuture<>();
 
     private long lastUniqueNumber;
 
@@ -37,20 +37,20 @@ final class HostContext {
     }
 
     /** Returns a name that no process has used or will use. */
-    String createUniqueName() {
+    public String createUniqueName() {
         return nodeId + "-" + ++lastUniqueNumber;
     }
 
-    boolean hasElapsed(long startNanos, Duration duration) {
+    public boolean hasElapsed(long startNanos, Duration duration) {
         return loop.getNanoTime() - startNanos >= duration.toNanos();
     }
 
     /** Thread-safe. */
-    void executeOnLoop(Runnable task) {
+    public void executeOnLoop(Runnable task) {
         loop.execute(() -> runIfActive(task));
     }
 
-    EventLoop.Timer scheduleTask(Duration delay, Runnable task) {
+    public EventLoop.Timer scheduleTask(Duration delay, Runnable task) {
         return loop.schedule(delay, () -> runIfActive(task));
     }
 
@@ -60,12 +60,13 @@ final class HostContext {
         }
     }
 
-    <T> CompletableFuture<T> computeInBackground(Supplier<T> task) {
+    public <T> CompletableFuture<T> computeInBackground(Supplier<T> task) {
         return CompletableFuture.supplyAsync(task, environment.background());
     }
 
     /** Calls one of the handlers on the event loop when {@code future} completes. */
-    <T> void handleResult(CompletableFuture<T> future, Consumer<T> successHandler, Consumer<Throwable> errorHandler) {
+    public <T> void handleResult(
+            CompletableFuture<T> future, Consumer<T> successHandler, Consumer<Throwable> errorHandler) {
         var _ = future.whenComplete((value, error) -> executeOnLoop(() -> {
             if (error == null) {
                 successHandler.accept(value);
@@ -76,21 +77,21 @@ final class HostContext {
     }
 
     /** For a {@code future} that can fail only after termination: any other failure is a broken invariant. */
-    <T> void handleResult(CompletableFuture<T> future, Consumer<T> successHandler) {
+    public <T> void handleResult(CompletableFuture<T> future, Consumer<T> successHandler) {
         handleResult(future, successHandler, error -> {
             throw new IllegalStateException("Unexpected failure on node " + nodeId, error);
         });
     }
 
     /** Returns a future with the same outcome whose dependent stages run on the event loop. */
-    <T> CompletableFuture<T> continueOnLoop(CompletableFuture<T> future) {
+    public <T> CompletableFuture<T> continueOnLoop(CompletableFuture<T> future) {
         CompletableFuture<T> result = new CompletableFuture<>();
         handleResult(future, result::complete, result::completeExceptionally);
         return result;
     }
 
     /** Completes {@code target} as {@code source} completes, on the same thread. */
-    static <T> void forwardOutcome(CompletableFuture<T> source, CompletableFuture<T> target) {
+    public static <T> void forwardOutcome(CompletableFuture<T> source, CompletableFuture<T> target) {
         var _ = source.whenComplete((value, error) -> {
             if (error == null) {
                 target.complete(value);
@@ -100,16 +101,16 @@ final class HostContext {
         });
     }
 
-    static Throwable unwrapError(Throwable error) {
+    public static Throwable unwrapError(Throwable error) {
         return error instanceof CompletionException && error.getCause() != null ? error.getCause() : error;
     }
 
-    static CompletableFuture<Void> combineFutures(Collection<? extends CompletableFuture<?>> futures) {
+    public static CompletableFuture<Void> combineFutures(Collection<? extends CompletableFuture<?>> futures) {
         return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
     }
 
     /** Throws UNAVAILABLE after termination. */
-    void checkActive() {
+    public void checkActive() {
         if (termination.isDone()) {
             throw createEndedError();
         }
@@ -119,7 +120,7 @@ final class HostContext {
         return new MergepoolException(ErrorCode.UNAVAILABLE, "Node " + nodeId + " has stopped or lost its lease");
     }
 
-    MergepoolException createNotOwnerError(ShardId shard) {
+    public MergepoolException createNotOwnerError(ShardId shard) {
         return new MergepoolException(
                 ErrorCode.NOT_OWNER,
                 "Node %s does not serve shard %s".formatted(configuration.nodeName(), BucketLayout.formatShard(shard)));

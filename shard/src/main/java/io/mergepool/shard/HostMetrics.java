@@ -14,22 +14,22 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /** The meters of one host. Thread-safe. */
-final class HostMetrics {
-    final Counter acknowledgedRows;
-    final Counter refusedWrites;
-    final Counter duplicateWrites;
-    final Counter mutationConflicts;
-    final Counter logBytes;
-    final Counter flushedFiles;
-    final Counter installedJobs;
-    final Counter failedAttempts;
-    final Counter rejectedResults;
-    final Counter mergeInputRows;
-    final Counter mergeOutputRows;
-    final Counter deletedFiles;
-    final Counter takeovers;
-    final Timer logAppendDuration;
-    final Timer installDuration;
+public final class HostMetrics {
+    public final Counter acknowledgedRows;
+    public final Counter refusedWrites;
+    public final Counter duplicateWrites;
+    public final Counter mutationConflicts;
+    public final Counter logBytes;
+    public final Counter flushedFiles;
+    public final Counter installedJobs;
+    public final Counter failedAttempts;
+    public final Counter rejectedResults;
+    public final Counter mergeInputRows;
+    public final Counter mergeOutputRows;
+    public final Counter deletedFiles;
+    public final Counter takeovers;
+    public final Timer logAppendDuration;
+    public final Timer installDuration;
 
     private final MeterRegistry registry;
     private final List<Gauge> gauges = new ArrayList<>();

@@ -1,8 +1,7 @@
 package io.mergepool.shard;
 
-import io.mergepool.engine.ShardSnapshot;
-import io.mergepool.format.RowMutation;
 import io.mergepool.format.TableSchema;
+import io.mergepool.format.batch.RowMutation;
 import io.mergepool.protocol.AttemptGrant;
 import io.mergepool.protocol.BeginAttemptRequest;
 import io.mergepool.protocol.JobDelay;
@@ -15,6 +14,9 @@ import io.mergepool.protocol.ReportAttemptResponse;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.SyntheticJobs;
+import io.mergepool.shard.compaction.ShardCompaction;
+import io.mergepool.shard.ownership.NodeMember;
+import io.mergepool.storage.ShardSnapshot;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;

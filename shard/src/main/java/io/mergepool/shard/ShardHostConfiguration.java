@@ -4,6 +4,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.mergepool.common.Names;
 import io.mergepool.protocol.StoreLocation;
+import io.mergepool.shard.compaction.JobConfiguration;
+import io.mergepool.shard.compaction.MergePolicyConfiguration;
+import io.mergepool.shard.wal.LogConfiguration;
+import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.store.LeaseConfiguration;
 import java.time.Duration;
 

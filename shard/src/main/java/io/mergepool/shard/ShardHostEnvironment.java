@@ -2,7 +2,7 @@ package io.mergepool.shard;
 
 import io.mergepool.common.EventLoop;
 import io.mergepool.common.JobQueue;
-import io.mergepool.engine.FileCache;
+import io.mergepool.storage.cache.FileCache;
 import io.mergepool.store.ObjectStore;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executor;

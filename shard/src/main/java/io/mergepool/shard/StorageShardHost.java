@@ -2,11 +2,9 @@ package io.mergepool.shard;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.engine.ShardSnapshot;
-import io.mergepool.engine.ShardTable;
-import io.mergepool.format.EncodedBatch;
-import io.mergepool.format.RowMutation;
 import io.mergepool.format.TableSchema;
+import io.mergepool.format.batch.EncodedBatch;
+import io.mergepool.format.batch.RowMutation;
 import io.mergepool.protocol.AttemptGrant;
 import io.mergepool.protocol.BeginAttemptRequest;
 import io.mergepool.protocol.JobDelay;
@@ -20,6 +18,16 @@ import io.mergepool.protocol.ReportAttemptResponse;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.SyntheticJobs;
+import io.mergepool.shard.compaction.ShardCompaction;
+import io.mergepool.shard.ownership.NodeMember;
+import io.mergepool.shard.ownership.OwnedShard;
+import io.mergepool.shard.ownership.ShardSet;
+import io.mergepool.shard.ownership.StoredManifest;
+import io.mergepool.shard.write.ProducerTable;
+import io.mergepool.shard.write.ShardWriter;
+import io.mergepool.shard.write.WriteQueue;
+import io.mergepool.storage.ShardSnapshot;
+import io.mergepool.storage.ShardTable;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,7 +47,7 @@ public final class StorageShardHost implements ShardHost {
 
     private final HostContext context;
     private final ShardSet shards;
-    private final WriteInbox writeInbox;
+    private final WriteQueue writeQueue;
     private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
     /** Calls other than writes, which fail if the host ends first. */
     private final Map<Long, CompletableFuture<?>> pendingCalls = new LinkedHashMap<>();
@@ -51,7 +59,7 @@ public final class StorageShardHost implements ShardHost {
     public StorageShardHost(ShardHostConfiguration configuration, ShardHostEnvironment environment) {
         context = new HostContext(configuration, environment);
         shards = new ShardSet(context);
-        writeInbox = new WriteInbox(context, shards);
+        writeQueue = new WriteQueue(context, shards);
         status = createStatus();
         context.metrics.registerGauges(this::getStatus, this::isLeaseValid);
         var _ = context.termination.thenAccept(isFenced -> {
@@ -234,7 +242,7 @@ public final class StorageShardHost implements ShardHost {
         int rowCount = new EncodedBatch(encodedRows, 0, encodedRows.length).getRowCount();
         ProducerState producer = ProducerTable.createState(requestId);
         CompletableFuture<Long> completion = new CompletableFuture<>();
-        writeInbox.addWrite(shard, new ShardWriter.Write(rowCount, encodedRows, producer, completion));
+        writeQueue.addWrite(shard, new ShardWriter.Write(rowCount, encodedRows, producer, completion));
         return completion.thenAccept(_ -> {});
     }
 

@@ -1,8 +1,7 @@
 package io.mergepool.simulation;
 
 import com.google.common.collect.Maps;
-import io.mergepool.engine.ShardTable;
-import io.mergepool.format.DeltaFile;
+import io.mergepool.format.batch.DeltaFile;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.LeaseRecord;
@@ -10,6 +9,7 @@ import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.simulation.InvariantViolation.Invariant;
+import io.mergepool.storage.ShardTable;
 import io.mergepool.store.ObjectStore.ObjectSummary;
 import io.mergepool.store.StoredMessages;
 import java.util.ArrayList;

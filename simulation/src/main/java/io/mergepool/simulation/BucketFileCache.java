@@ -2,9 +2,9 @@ package io.mergepool.simulation;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.engine.FileCache;
 import io.mergepool.format.RandomAccessSource;
 import io.mergepool.protocol.FileMetadata;
+import io.mergepool.storage.cache.FileCache;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

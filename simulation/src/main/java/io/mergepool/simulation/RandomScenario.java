@@ -1,18 +1,18 @@
 package io.mergepool.simulation;
 
 import com.google.common.collect.Maps;
-import io.mergepool.format.BatchCodec;
-import io.mergepool.format.RowBatch;
+import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StoreLocation;
-import io.mergepool.shard.BacklogBound;
-import io.mergepool.shard.JobConfiguration;
-import io.mergepool.shard.LogConfiguration;
-import io.mergepool.shard.MergePolicyConfiguration;
-import io.mergepool.shard.ShardCompaction;
 import io.mergepool.shard.ShardHostConfiguration;
+import io.mergepool.shard.compaction.JobConfiguration;
+import io.mergepool.shard.compaction.MergePolicyConfiguration;
+import io.mergepool.shard.compaction.ShardCompaction;
+import io.mergepool.shard.wal.LogConfiguration;
+import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.InvariantViolation.Invariant;
 import io.mergepool.store.LeaseConfiguration;
 import java.time.Duration;

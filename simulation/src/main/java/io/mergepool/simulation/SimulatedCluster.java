@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.grpc.stub.StreamObserver;
 import io.mergepool.protocol.ShardId;
-import io.mergepool.scheduler.ExecutorProvider;
 import io.mergepool.scheduler.Scheduler;
 import io.mergepool.scheduler.SchedulerConfig;
+import io.mergepool.scheduler.autoscale.ExecutorProvider;
 import io.mergepool.shard.ShardHostConfiguration;
 import java.time.Duration;
 import java.util.Collection;

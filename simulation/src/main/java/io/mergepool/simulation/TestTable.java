@@ -1,17 +1,17 @@
 package io.mergepool.simulation;
 
-import io.mergepool.engine.Scans;
-import io.mergepool.engine.ShardSnapshot;
-import io.mergepool.format.BatchIterator;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
-import io.mergepool.format.LongVector;
-import io.mergepool.format.RowBatch;
-import io.mergepool.format.RowBatchBuilder;
-import io.mergepool.format.RowMutation;
 import io.mergepool.format.TableSchema;
+import io.mergepool.format.batch.BatchIterator;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatchBuilder;
+import io.mergepool.format.batch.RowMutation;
+import io.mergepool.format.vector.LongVector;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.simulation.InvariantViolation.Invariant;
+import io.mergepool.storage.ShardSnapshot;
+import io.mergepool.storage.scan.Scans;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

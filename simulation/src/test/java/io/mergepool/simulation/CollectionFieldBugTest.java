@@ -5,14 +5,14 @@ import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.mergepool.engine.ShardSnapshot;
-import io.mergepool.format.BatchCodec;
+import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.protocol.Checkpoint;
 import io.mergepool.protocol.ReportAttemptRequest.Outcome;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.simulation.ScriptedCluster.Attempt;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
+import io.mergepool.storage.ShardSnapshot;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

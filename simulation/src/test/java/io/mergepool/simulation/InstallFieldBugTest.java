@@ -8,7 +8,7 @@ import io.mergepool.protocol.Checkpoint;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.JobStatus;
 import io.mergepool.protocol.ReportAttemptRequest.Outcome;
-import io.mergepool.shard.JobConfiguration;
+import io.mergepool.shard.compaction.JobConfiguration;
 import io.mergepool.simulation.ScriptedCluster.Attempt;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import java.time.Duration;

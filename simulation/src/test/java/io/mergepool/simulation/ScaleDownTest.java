@@ -2,8 +2,8 @@ package io.mergepool.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergepool.format.BatchCodec;
-import io.mergepool.format.RowBatch;
+import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.ShardId;
 import java.time.Duration;
 import java.util.List;

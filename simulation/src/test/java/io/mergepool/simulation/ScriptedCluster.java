@@ -2,8 +2,8 @@ package io.mergepool.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergepool.format.BatchCodec;
-import io.mergepool.format.RowBatch;
+import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.AttemptGrant;
 import io.mergepool.protocol.BeginAttemptRequest;
 import io.mergepool.protocol.Checkpoint;
@@ -16,12 +16,12 @@ import io.mergepool.protocol.ReportAttemptResponse;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StoreLocation;
-import io.mergepool.shard.BacklogBound;
 import io.mergepool.shard.BucketLayout;
-import io.mergepool.shard.JobConfiguration;
-import io.mergepool.shard.LogConfiguration;
-import io.mergepool.shard.MergePolicyConfiguration;
 import io.mergepool.shard.ShardHostConfiguration;
+import io.mergepool.shard.compaction.JobConfiguration;
+import io.mergepool.shard.compaction.MergePolicyConfiguration;
+import io.mergepool.shard.wal.LogConfiguration;
+import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.store.LeaseConfiguration;
 import java.nio.ByteBuffer;
 import java.time.Duration;

@@ -16,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One tenure of a lease object: acquiring, then held, then ended. To contend again, create another Lease. A held lease
+ * One term of a lease object: acquiring, then held, then ended. To contend again, create another Lease. A held lease
  * is invalid while its renewals are late, and valid again once one succeeds.
  *
  * <p>{@link #isValid} is thread-safe. Call the other methods on the event loop; futures complete there.
@@ -74,7 +74,7 @@ public final class Lease {
         return acquisition.isDone() ? "" : observedAddress;
     }
 
-    /** Completes when this tenure has ended, for any reason. */
+    /** Completes when this term has ended, for any reason. */
     public CompletableFuture<Void> getTermination() {
         return termination;
     }

@@ -3,9 +3,9 @@ package io.mergepool.bench.pool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.common.VirtualEventLoop;
-import io.mergepool.scheduler.ExecutorProvider;
 import io.mergepool.scheduler.Scheduler;
 import io.mergepool.scheduler.SchedulerConfig;
+import io.mergepool.scheduler.autoscale.ExecutorProvider;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;

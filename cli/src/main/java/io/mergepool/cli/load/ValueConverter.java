@@ -3,7 +3,7 @@ package io.mergepool.cli.load;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import io.mergepool.cli.load.JsonSource.NumberLiteral;
-import io.mergepool.sql.SqlLimits;
+import io.mergepool.query.SqlLimits;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;

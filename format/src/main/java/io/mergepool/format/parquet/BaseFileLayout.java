@@ -2,8 +2,8 @@ package io.mergepool.format.parquet;
 
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
-import io.mergepool.format.KeyCodec;
 import io.mergepool.format.TableSchema;
+import io.mergepool.format.key.KeyCodec;
 import io.mergepool.protocol.TypeKind;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,14 +1,14 @@
 package io.mergepool.format.parquet;
 
-import io.mergepool.format.ColumnBuffer;
-import io.mergepool.format.ColumnVector;
 import io.mergepool.format.EncodedFile;
-import io.mergepool.format.LongVector;
 import io.mergepool.format.RandomAccessSource;
-import io.mergepool.format.RowBatch;
-import io.mergepool.format.RowBatches;
 import io.mergepool.format.TableSchema;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.encoding.BufferPool;
+import io.mergepool.format.vector.ColumnBuffer;
+import io.mergepool.format.vector.ColumnVector;
+import io.mergepool.format.vector.LongVector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

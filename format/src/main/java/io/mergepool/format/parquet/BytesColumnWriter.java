@@ -1,17 +1,17 @@
 package io.mergepool.format.parquet;
 
-import static io.mergepool.format.ColumnBuffer.getSliceEnd;
-import static io.mergepool.format.ColumnBuffer.getSliceLength;
-import static io.mergepool.format.ColumnBuffer.getSliceStart;
+import static io.mergepool.format.vector.ColumnBuffer.getSliceEnd;
+import static io.mergepool.format.vector.ColumnBuffer.getSliceLength;
+import static io.mergepool.format.vector.ColumnBuffer.getSliceStart;
 
 import io.mergepool.format.Column;
-import io.mergepool.format.ColumnBuffer;
-import io.mergepool.format.Values;
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.encoding.Bytes;
 import io.mergepool.format.encoding.BytesDictionary;
 import io.mergepool.format.encoding.VectorKernels;
 import io.mergepool.format.encoding.VectorSupport;
+import io.mergepool.format.vector.ColumnBuffer;
+import io.mergepool.format.vector.Values;
 import io.mergepool.protocol.ScalarValue;
 import java.util.Arrays;
 import java.util.Objects;

@@ -1,12 +1,12 @@
 package io.mergepool.format.parquet;
 
 import com.google.common.base.Preconditions;
-import io.mergepool.format.BytesVector;
-import io.mergepool.format.ColumnBuffer;
-import io.mergepool.format.ColumnBuilder;
 import io.mergepool.format.ColumnType;
-import io.mergepool.format.ColumnVector;
-import io.mergepool.format.LongVector;
+import io.mergepool.format.vector.BytesVector;
+import io.mergepool.format.vector.ColumnBuffer;
+import io.mergepool.format.vector.ColumnBuilder;
+import io.mergepool.format.vector.ColumnVector;
+import io.mergepool.format.vector.LongVector;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -2,8 +2,8 @@ package io.mergepool.format.parquet;
 
 import com.google.protobuf.ByteString;
 import io.mergepool.format.ColumnType;
-import io.mergepool.format.Values;
 import io.mergepool.format.encoding.Bytes;
+import io.mergepool.format.vector.Values;
 import io.mergepool.protocol.ScalarValue;
 import io.mergepool.protocol.TypeKind;
 import java.nio.ByteBuffer;

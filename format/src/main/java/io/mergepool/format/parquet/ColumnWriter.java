@@ -2,10 +2,10 @@ package io.mergepool.format.parquet;
 
 import com.google.common.base.Preconditions;
 import io.mergepool.format.Column;
-import io.mergepool.format.ColumnBuffer;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.encoding.BitPacking;
 import io.mergepool.format.encoding.ByteOutput;
+import io.mergepool.format.vector.ColumnBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.apache.parquet.format.Encoding;

@@ -2,14 +2,14 @@ package io.mergepool.format.parquet;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.format.BytesVector;
-import io.mergepool.format.ColumnBuilder;
 import io.mergepool.format.RandomAccessSource;
 import io.mergepool.format.encoding.ByteInput;
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.encoding.Bytes;
 import io.mergepool.format.parquet.BaseFileWriter.PageRows;
 import io.mergepool.format.parquet.BaseFileWriter.RowGroup;
+import io.mergepool.format.vector.BytesVector;
+import io.mergepool.format.vector.ColumnBuilder;
 import java.util.Arrays;
 import java.util.List;
 

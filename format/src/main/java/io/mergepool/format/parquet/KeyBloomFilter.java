@@ -1,13 +1,13 @@
 package io.mergepool.format.parquet;
 
 import io.airlift.compress.v3.xxhash.XxHash64JavaHasher;
-import io.mergepool.format.ColumnBuffer;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.encoding.Bytes;
 import io.mergepool.format.encoding.FastHash;
 import io.mergepool.format.encoding.Prefetcher;
 import io.mergepool.format.encoding.VectorKernels;
 import io.mergepool.format.encoding.VectorSupport;
+import io.mergepool.format.vector.ColumnBuffer;
 import io.mergepool.protocol.ScalarValue;
 import io.mergepool.protocol.TypeKind;
 import java.util.Arrays;

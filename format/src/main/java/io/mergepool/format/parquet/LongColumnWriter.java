@@ -1,11 +1,11 @@
 package io.mergepool.format.parquet;
 
 import io.mergepool.format.Column;
-import io.mergepool.format.ColumnBuffer;
-import io.mergepool.format.Values;
 import io.mergepool.format.encoding.BitPacking;
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.encoding.Bytes;
+import io.mergepool.format.vector.ColumnBuffer;
+import io.mergepool.format.vector.Values;
 import io.mergepool.protocol.TypeKind;
 import org.apache.parquet.format.Encoding;
 import org.jspecify.annotations.Nullable;

@@ -1,13 +1,13 @@
 package io.mergepool.format.parquet;
 
 import com.google.common.base.Preconditions;
-import io.mergepool.format.ColumnBuffer;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.encoding.BitPacking;
 import io.mergepool.format.encoding.ByteInput;
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.encoding.Bytes;
 import io.mergepool.format.encoding.Presence;
+import io.mergepool.format.vector.ColumnBuffer;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.LinkedBlockingDeque;
 import org.apache.parquet.format.Encoding;

@@ -1,7 +1,7 @@
 package io.mergepool.format.parquet;
 
-import io.mergepool.format.ColumnBuffer;
 import io.mergepool.format.encoding.ByteOutput;
+import io.mergepool.format.vector.ColumnBuffer;
 import java.util.Arrays;
 
 /**

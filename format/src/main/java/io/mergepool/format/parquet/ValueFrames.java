@@ -1,11 +1,11 @@
 package io.mergepool.format.parquet;
 
-import static io.mergepool.format.ColumnBuffer.getSliceLength;
-import static io.mergepool.format.ColumnBuffer.getSliceStart;
+import static io.mergepool.format.vector.ColumnBuffer.getSliceLength;
+import static io.mergepool.format.vector.ColumnBuffer.getSliceStart;
 
-import io.mergepool.format.ColumnBuffer;
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.parquet.PageCompressor.Mode;
+import io.mergepool.format.vector.ColumnBuffer;
 
 /**
  * Gives each long string of one column a Zstandard frame of its own. Later merges copy such a frame without

@@ -2,9 +2,9 @@ package io.mergepool.sql.plan;
 
 import io.mergepool.format.ColumnType;
 import io.mergepool.protocol.TypeKind;
-import io.mergepool.sql.execution.Comparison;
-import io.mergepool.sql.execution.Condition;
-import io.mergepool.sql.value.Casts;
+import io.mergepool.query.expression.Comparison;
+import io.mergepool.query.operator.Condition;
+import io.mergepool.query.value.Casts;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.calcite.plan.RelOptUtil;

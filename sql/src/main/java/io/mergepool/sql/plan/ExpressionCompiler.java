@@ -1,18 +1,18 @@
 package io.mergepool.sql.plan;
 
-import static io.mergepool.sql.value.SqlErrors.createInvalidArgument;
-import static io.mergepool.sql.value.SqlErrors.createUnsupported;
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+import static io.mergepool.query.value.SqlErrors.createUnsupported;
 import static java.util.Objects.requireNonNull;
 
 import io.mergepool.format.ColumnType;
 import io.mergepool.protocol.TypeKind;
-import io.mergepool.sql.execution.Comparison;
-import io.mergepool.sql.execution.Expression;
-import io.mergepool.sql.execution.Operator;
-import io.mergepool.sql.execution.ProjectOperator;
-import io.mergepool.sql.execution.Subquery;
-import io.mergepool.sql.value.Casts;
-import io.mergepool.sql.value.SqlValues;
+import io.mergepool.query.expression.Comparison;
+import io.mergepool.query.expression.Expression;
+import io.mergepool.query.operator.Operator;
+import io.mergepool.query.operator.ProjectOperator;
+import io.mergepool.query.operator.Subquery;
+import io.mergepool.query.value.Casts;
+import io.mergepool.query.value.SqlValues;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -1,20 +1,20 @@
 package io.mergepool.sql.plan;
 
-import static io.mergepool.sql.value.SqlErrors.createInvalidArgument;
-import static io.mergepool.sql.value.SqlErrors.createUnsupported;
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+import static io.mergepool.query.value.SqlErrors.createUnsupported;
 
 import io.mergepool.format.ColumnType;
 import io.mergepool.protocol.TypeKind;
-import io.mergepool.sql.execution.Comparison;
-import io.mergepool.sql.execution.Expression;
-import io.mergepool.sql.execution.NumericFunctions;
-import io.mergepool.sql.execution.NumericFunctions.Arithmetic;
-import io.mergepool.sql.execution.QueryContext;
-import io.mergepool.sql.execution.TextFunctions;
-import io.mergepool.sql.execution.TimeFunctions;
-import io.mergepool.sql.value.Casts;
-import io.mergepool.sql.value.SqlErrors;
-import io.mergepool.sql.value.SqlValues;
+import io.mergepool.query.expression.Comparison;
+import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.NumericFunctions;
+import io.mergepool.query.expression.NumericFunctions.Arithmetic;
+import io.mergepool.query.expression.TextFunctions;
+import io.mergepool.query.expression.TimeFunctions;
+import io.mergepool.query.operator.QueryContext;
+import io.mergepool.query.value.Casts;
+import io.mergepool.query.value.SqlErrors;
+import io.mergepool.query.value.SqlValues;
 import java.math.RoundingMode;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoUnit;

@@ -3,8 +3,8 @@ package io.mergepool.sql.plan;
 import static java.util.Objects.requireNonNull;
 
 import io.mergepool.format.ColumnType;
-import io.mergepool.sql.execution.Expression;
-import io.mergepool.sql.value.Casts;
+import io.mergepool.query.expression.Expression;
+import io.mergepool.query.value.Casts;
 import java.math.BigDecimal;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.sql.SqlCharStringLiteral;

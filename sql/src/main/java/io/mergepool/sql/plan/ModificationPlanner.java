@@ -1,20 +1,20 @@
 package io.mergepool.sql.plan;
 
-import static io.mergepool.sql.value.SqlErrors.createInvalidArgument;
-import static io.mergepool.sql.value.SqlErrors.createUnsupported;
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+import static io.mergepool.query.value.SqlErrors.createUnsupported;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.mergepool.format.ColumnType;
-import io.mergepool.sql.TableDefinition;
-import io.mergepool.sql.execution.Expression;
-import io.mergepool.sql.execution.Operator;
-import io.mergepool.sql.execution.RowCursor;
-import io.mergepool.sql.execution.ScanPredicate;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.query.expression.Expression;
+import io.mergepool.query.operator.Operator;
+import io.mergepool.query.operator.RowCursor;
+import io.mergepool.query.operator.ScanPredicate;
+import io.mergepool.query.value.ColumnNames;
 import io.mergepool.sql.statement.InsertStatement;
 import io.mergepool.sql.statement.MutationStatement;
 import io.mergepool.sql.statement.SqlStatement;
-import io.mergepool.sql.value.ColumnNames;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;

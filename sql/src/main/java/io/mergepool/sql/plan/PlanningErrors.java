@@ -1,11 +1,12 @@
 package io.mergepool.sql.plan;
 
-import static io.mergepool.sql.value.SqlErrors.createInvalidArgument;
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import com.google.common.base.Throwables;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.sql.value.SqlErrors;
+import io.mergepool.query.value.SqlErrors;
+import io.mergepool.sql.parse.SyntaxLimits;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.calcite.runtime.CalciteContextException;

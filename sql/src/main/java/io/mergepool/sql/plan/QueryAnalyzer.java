@@ -1,8 +1,9 @@
 package io.mergepool.sql.plan;
 
-import static io.mergepool.sql.value.SqlErrors.createInvalidArgument;
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import io.mergepool.format.ColumnType;
+import io.mergepool.sql.parse.SyntaxLimits;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;

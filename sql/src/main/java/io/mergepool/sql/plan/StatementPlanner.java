@@ -1,15 +1,18 @@
 package io.mergepool.sql.plan;
 
-import static io.mergepool.sql.value.SqlErrors.createInvalidArgument;
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import com.google.common.base.CharMatcher;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
-import io.mergepool.sql.SqlLimits;
-import io.mergepool.sql.TableDefinition;
-import io.mergepool.sql.execution.Expression;
-import io.mergepool.sql.execution.Operator;
-import io.mergepool.sql.execution.ProjectOperator;
+import io.mergepool.query.SqlLimits;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.query.expression.Expression;
+import io.mergepool.query.operator.Operator;
+import io.mergepool.query.operator.ProjectOperator;
+import io.mergepool.sql.parse.DdlParser;
+import io.mergepool.sql.parse.LiteralRowParser;
+import io.mergepool.sql.parse.SqlTokenizer;
 import io.mergepool.sql.statement.PreparedPlan;
 import io.mergepool.sql.statement.SqlStatement;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package io.mergepool.sql.plan;
 
-import static io.mergepool.sql.value.SqlErrors.createInvalidArgument;
-import static io.mergepool.sql.value.SqlErrors.createUnsupported;
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+import static io.mergepool.query.value.SqlErrors.createUnsupported;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Enums;
-import io.mergepool.sql.value.SqlErrors;
+import io.mergepool.query.value.SqlErrors;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * Rewrites row comparisons, IN lists and BETWEEN into plain comparisons before validation. Each parameter then takes its
  * type from one column, no operand is cast to a common type, and key ranges have a single form to be recognized in.
  */
-final class SyntaxRewriter extends SqlShuttle {
+public final class SyntaxRewriter extends SqlShuttle {
     /** Calcite would truncate it. */
     private static final Pattern SUBMILLISECOND_FRACTION = Pattern.compile("\\.\\d{3}0*[1-9]");
 
@@ -69,7 +69,7 @@ final class SyntaxRewriter extends SqlShuttle {
             "RTRIM");
 
     /** Returns the operands of {@code call}; for a chain of AND or of OR, all its terms, without recursion. */
-    static List<SqlNode> flattenOperands(SqlCall call) {
+    public static List<SqlNode> flattenOperands(SqlCall call) {
         if (!isConnective(call)) {
             return call.getOperandList();
         }

@@ -1,11 +1,11 @@
 package io.mergepool.sql.plan;
 
-import static io.mergepool.sql.value.SqlErrors.createUnsupported;
+import static io.mergepool.query.value.SqlErrors.createUnsupported;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.mergepool.format.ColumnType;
-import io.mergepool.sql.SqlLimits;
+import io.mergepool.query.SqlLimits;
 import java.math.RoundingMode;
 import java.nio.charset.Charset;
 import java.util.List;

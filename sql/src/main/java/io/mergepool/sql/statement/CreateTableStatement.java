@@ -4,7 +4,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
 import io.mergepool.protocol.RequestId;
-import io.mergepool.sql.execution.Session;
+import io.mergepool.query.operator.Session;
 import java.util.List;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,7 @@ package io.mergepool.sql.statement;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.RequestId;
-import io.mergepool.sql.execution.Session;
+import io.mergepool.query.operator.Session;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

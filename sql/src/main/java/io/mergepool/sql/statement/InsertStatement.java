@@ -1,17 +1,17 @@
 package io.mergepool.sql.statement;
 
 import io.mergepool.common.MergepoolException;
-import io.mergepool.format.BatchIterator;
 import io.mergepool.format.Column;
-import io.mergepool.format.RowBatch;
+import io.mergepool.format.batch.BatchIterator;
+import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.RequestId;
-import io.mergepool.sql.TableDefinition;
-import io.mergepool.sql.execution.Batches;
-import io.mergepool.sql.execution.Operator;
-import io.mergepool.sql.execution.QueryContext;
-import io.mergepool.sql.execution.RowCursor;
-import io.mergepool.sql.execution.Session;
-import io.mergepool.sql.value.SqlErrors;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.query.operator.Batches;
+import io.mergepool.query.operator.Operator;
+import io.mergepool.query.operator.QueryContext;
+import io.mergepool.query.operator.RowCursor;
+import io.mergepool.query.operator.Session;
+import io.mergepool.query.value.SqlErrors;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;

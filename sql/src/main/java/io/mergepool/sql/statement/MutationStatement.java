@@ -1,20 +1,20 @@
 package io.mergepool.sql.statement;
 
-import static io.mergepool.sql.value.SqlErrors.createInvalidArgument;
-import static io.mergepool.sql.value.SqlErrors.createUnsupported;
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+import static io.mergepool.query.value.SqlErrors.createUnsupported;
 
 import io.mergepool.format.ColumnType;
-import io.mergepool.format.Values;
+import io.mergepool.format.vector.Values;
 import io.mergepool.protocol.MutationMessage;
 import io.mergepool.protocol.RequestId;
-import io.mergepool.sql.SqlLimits;
-import io.mergepool.sql.TableDefinition;
-import io.mergepool.sql.execution.Expression;
-import io.mergepool.sql.execution.QueryContext;
-import io.mergepool.sql.execution.ScanPredicate;
-import io.mergepool.sql.execution.Session;
-import io.mergepool.sql.execution.Subquery;
-import io.mergepool.sql.value.SqlValues;
+import io.mergepool.query.SqlLimits;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.query.expression.Expression;
+import io.mergepool.query.operator.QueryContext;
+import io.mergepool.query.operator.ScanPredicate;
+import io.mergepool.query.operator.Session;
+import io.mergepool.query.operator.Subquery;
+import io.mergepool.query.value.SqlValues;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

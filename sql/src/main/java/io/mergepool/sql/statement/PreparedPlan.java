@@ -1,12 +1,12 @@
 package io.mergepool.sql.statement;
 
-import static io.mergepool.sql.value.SqlErrors.createInvalidArgument;
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.ColumnType;
-import io.mergepool.sql.TableDefinition;
-import io.mergepool.sql.value.Casts;
-import io.mergepool.sql.value.SqlErrors;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.query.value.Casts;
+import io.mergepool.query.value.SqlErrors;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,16 +1,16 @@
 package io.mergepool.sql.statement;
 
-import static io.mergepool.sql.value.SqlErrors.createInvalidArgument;
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import io.mergepool.common.MergepoolException;
-import io.mergepool.format.BytesVector;
 import io.mergepool.format.Column;
-import io.mergepool.format.ColumnVector;
-import io.mergepool.format.RowBatch;
 import io.mergepool.format.TableSchema;
-import io.mergepool.sql.SqlLimits;
-import io.mergepool.sql.value.Casts;
-import io.mergepool.sql.value.SqlErrors;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.vector.BytesVector;
+import io.mergepool.format.vector.ColumnVector;
+import io.mergepool.query.SqlLimits;
+import io.mergepool.query.value.Casts;
+import io.mergepool.query.value.SqlErrors;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 

@@ -1,12 +1,12 @@
 package io.mergepool.sql.statement;
 
-import io.mergepool.format.BatchIterator;
 import io.mergepool.format.Column;
+import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.protocol.RequestId;
-import io.mergepool.sql.execution.Batches;
-import io.mergepool.sql.execution.Operator;
-import io.mergepool.sql.execution.QueryContext;
-import io.mergepool.sql.execution.Session;
+import io.mergepool.query.operator.Batches;
+import io.mergepool.query.operator.Operator;
+import io.mergepool.query.operator.QueryContext;
+import io.mergepool.query.operator.Session;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

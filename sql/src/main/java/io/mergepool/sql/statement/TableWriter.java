@@ -1,17 +1,17 @@
 package io.mergepool.sql.statement;
 
-import static io.mergepool.sql.value.SqlErrors.createInvalidArgument;
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.format.RowBatch;
-import io.mergepool.format.RowBatches;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatches;
 import io.mergepool.protocol.RequestId;
-import io.mergepool.sql.SqlLimits;
-import io.mergepool.sql.TableDefinition;
-import io.mergepool.sql.execution.MemoryAccount;
-import io.mergepool.sql.execution.Session;
-import io.mergepool.sql.value.SqlErrors;
+import io.mergepool.query.SqlLimits;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.query.operator.MemoryAccount;
+import io.mergepool.query.operator.Session;
+import io.mergepool.query.value.SqlErrors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

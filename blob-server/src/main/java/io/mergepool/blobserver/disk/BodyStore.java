@@ -1,0 +1,281 @@
+package io.mergepool.blobserver.disk;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.mergepool.blobserver.S3Error;
+import io.mergepool.blobserver.Threads;
+import io.mergepool.blobserver.disk.BodyFiles.BodyFile;
+import io.mergepool.blobserver.disk.ReplicaMap.Replica;
+import io.mergepool.blobserver.disk.ReplicaMap.SharedFile;
+import io.mergepool.blobserver.raft.ObjectIndex;
+import io.mergepool.protocol.blob.BodyId;
+import io.mergepool.store.LifoExecutor;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.buffer.ByteBuf;
+import io.netty.util.ReferenceCountUtil;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This server's replicas. Every read verifies checksums, and a replica that fails is marked for repair. It stays until
+ * then, because its other blocks may be the only intact ones. Latency-critical bodies of one chunk share segments, and
+ * the others have a file each. Latency-critical I/O has its own threads and bypasses the
+ * {@link BulkIoLimiter}. Thread-safe.
+ */
+public final class BodyStore implements Closeable {
+    /** Bodies up to this size are always latency-critical. */
+    public static final int MAX_SMALL_BODY_BYTES = 256 * 1024;
+
+    private static final Logger LOG = LoggerFactory.getLogger(BodyStore.class);
+    private static final int CRITICAL_THREAD_COUNT = 16;
+    private static final int BULK_THREAD_COUNT = 3;
+    private static final int MAX_QUEUED_TASK_COUNT = 1_000_000;
+    private static final int MAX_SHARED_RECORD_BYTES = BodyHeader.LENGTH + Chunks.MAX_CHUNK_BYTES;
+    private static final Duration CLEANUP_INTERVAL = Duration.ofMillis(200);
+    /** The bodies of a segment that has lost none for this long are likely to stay, so moving them is not wasted. */
+    private static final Duration COMPACTION_DELAY = Duration.ofSeconds(10);
+
+    private final BodyFiles files;
+    private final ReplicaMap replicas;
+    private final SegmentWriter segmentWriter;
+    private final BulkIoLimiter limiter = new BulkIoLimiter();
+    private final ExecutorService criticalExecutor =
+            Threads.createStartedPool("blob-disk", CRITICAL_THREAD_COUNT, MAX_QUEUED_TASK_COUNT);
+    private final LifoExecutor bulkWriteExecutor;
+    private final LifoExecutor bulkReadExecutor;
+    private final ScheduledExecutorService cleanupScheduler = Threads.createScheduler("blob-cleanup");
+    private final Counter corruptReplicaCounter;
+
+    /** @param bulkPriority wraps the factories of the threads of large transfers */
+    public BodyStore(BodyFiles files, UnaryOperator<ThreadFactory> bulkPriority, MeterRegistry registry)
+            throws IOException {
+        this.bulkWriteExecutor = new LifoExecutor(
+                bulkPriority.apply(Threads.createFactory("blob-bulk-write")), BULK_THREAD_COUNT, MAX_QUEUED_TASK_COUNT);
+        this.bulkReadExecutor = new LifoExecutor(
+                bulkPriority.apply(Threads.createFactory("blob-bulk-read")), BULK_THREAD_COUNT, MAX_QUEUED_TASK_COUNT);
+        this.files = files;
+        this.replicas = new ReplicaMap(files);
+        this.segmentWriter = new SegmentWriter(files, replicas);
+        this.corruptReplicaCounter = registry.counter("mergepool.blob.corrupt.replicas");
+        Gauge.builder("mergepool.blob.disk.bytes", files::getDiskBytes).register(registry);
+        Gauge.builder("mergepool.blob.replicas", replicas::getReplicaCount).register(registry);
+        for (BodyFile file : files.loadFiles()) {
+            loadReplicas(file);
+        }
+        Threads.scheduleRepeatedly(cleanupScheduler, CLEANUP_INTERVAL, () -> {
+            files.deleteExpiredFiles();
+            compactSegments(COMPACTION_DELAY);
+        });
+    }
+
+    /**
+     * Follows the records from the start of {@code file}. That also finds released bodies and those of the file's
+     * earlier uses, which {@link ReplicaRepairer} frees as it does those of failed uploads.
+     */
+    private void loadReplicas(BodyFile file) throws IOException {
+        SharedFile sharedFile = new SharedFile(file);
+        long offset = 0;
+        while (offset < file.lengthBytes()) {
+            Replica replica = findRecord(sharedFile, offset, BodyHeader.LENGTH);
+            if (replica == null) {
+                // A damaged header must not hide the records after it.
+                replica = findRecord(sharedFile, offset + BodyHeader.LENGTH, MAX_SHARED_RECORD_BYTES);
+            }
+            if (replica == null) {
+                break;
+            }
+            addLoadedReplica(replica);
+            offset = replica.fileOffset()
+                    + BodyHeader.computeRecordBytes(replica.header().getSizeBytes());
+        }
+        replicas.sealFile(sharedFile, offset == 0);
+    }
+
+    /** Returns the first record that starts within {@code length} bytes from {@code offset} and ends in the file. */
+    private @Nullable Replica findRecord(SharedFile sharedFile, long offset, int length) throws IOException {
+        ByteBuf pages = Chunks.allocateChunk(length);
+        try {
+            files.readPages(sharedFile.getFile(), offset, pages);
+            for (int position = 0; position + BodyHeader.LENGTH <= pages.writerIndex(); position += BodyHeader.LENGTH) {
+                long bodyOffset = offset + position + BodyHeader.LENGTH;
+                Optional<BodyHeader> header = BodyHeader.decode(pages.slice(position, BodyHeader.LENGTH))
+                        .filter(decoded -> bodyOffset + decoded.getSizeBytes()
+                                <= sharedFile.getFile().lengthBytes());
+                if (header.isPresent()) {
+                    return new Replica(sharedFile, offset + position, header.get());
+                }
+            }
+            return null;
+        } finally {
+            pages.release();
+        }
+    }
+
+    /** Of two records of one body, either may be incomplete, partly overwritten or not yet synced. */
+    private void addLoadedReplica(Replica replica) throws IOException {
+        if (replicas.getReplica(replica.header().getId()) == null) {
+            replicas.addReplica(replica);
+        } else if (isIntact(replica)) {
+            files.syncPath(files.getPath(replica.getFile()));
+            replicas.addReplica(replica);
+        }
+    }
+
+    private boolean isIntact(Replica replica) {
+        long sizeBytes = replica.header().getSizeBytes();
+        for (long offset = 0; offset < sizeBytes; offset += Chunks.MAX_CHUNK_BYTES) {
+            ByteBuf chunk = readVerifiedRange(replica, offset, Chunks.computeChunkLength(offset, sizeBytes));
+            if (chunk == null) {
+                return false;
+            }
+            chunk.release();
+        }
+        return true;
+    }
+
+    public BodyWriter createWriter(BodyId id, long sizeBytes, boolean isLatencyCritical) {
+        return isLatencyCritical && sizeBytes <= Chunks.MAX_CHUNK_BYTES
+                ? segmentWriter.createWriter(id, sizeBytes)
+                : new FileBodyWriter(
+                        id,
+                        sizeBytes,
+                        files,
+                        isLatencyCritical ? criticalExecutor : bulkWriteExecutor,
+                        replicas,
+                        limiter,
+                        isLatencyCritical);
+    }
+
+    /** Moves the bodies of the segments that are less than half full and unchanged for {@code minAge} to the open one. */
+    void compactSegments(Duration minAge) {
+        int movedCount = 1;
+        while (movedCount > 0 && !cleanupScheduler.isShutdown()) {
+            List<CompletableFuture<Void>> moves = new ArrayList<>();
+            for (Replica replica : replicas.pollSparseFile(minAge)) {
+                long sizeBytes = replica.header().getSizeBytes();
+                ByteBuf body =
+                        sizeBytes <= Chunks.MAX_CHUNK_BYTES ? readVerifiedRange(replica, 0, (int) sizeBytes) : null;
+                if (body != null) {
+                    moves.add(segmentWriter.moveReplica(replica, Chunks.alignChunk(body)));
+                }
+            }
+            moves.forEach(CompletableFuture::join);
+            movedCount = moves.size();
+        }
+    }
+
+    /** Returns verified bytes, which the caller releases. Fails if this server has no intact replica. */
+    public CompletableFuture<ByteBuf> readChunk(BodyId id, long offset, int length) {
+        Replica replica = replicas.getReplica(id);
+        if (replica == null) {
+            return failedFuture(createMissingError(id));
+        }
+        boolean isSmall = length <= MAX_SMALL_BODY_BYTES;
+        return CompletableFuture.supplyAsync(
+                () -> readCurrentReplica(id, offset, length), isSmall ? criticalExecutor : bulkReadExecutor);
+    }
+
+    /** Repeats the read if a compaction or a repair has replaced the replica meanwhile. */
+    private ByteBuf readCurrentReplica(BodyId id, long offset, int length) {
+        for (Replica replica = replicas.getReplica(id); replica != null; replica = replicas.getReplica(id)) {
+            ByteBuf bytes = readVerifiedRange(replica, offset, length);
+            if (replicas.isCurrent(replica)) {
+                if (bytes == null) {
+                    break;
+                }
+                return bytes;
+            }
+            ReferenceCountUtil.release(bytes);
+        }
+        throw createMissingError(id);
+    }
+
+    /** Returns null, and marks the replica as corrupt, if the bytes are damaged or missing. */
+    private @Nullable ByteBuf readVerifiedRange(Replica replica, long offset, int length) {
+        BodyHeader header = replica.header();
+        Objects.checkFromIndexSize(offset, length, header.getSizeBytes());
+        int blockBytes = BodyHeader.computeBlockBytes(header.getSizeBytes());
+        long startOffset = offset - offset % blockBytes;
+        long endOffset = Math.min(header.getSizeBytes(), Math.ceilDiv(offset + length, blockBytes) * blockBytes);
+        int blocksLength = (int) (endOffset - startOffset);
+        ByteBuf blocks = Chunks.allocateChunk(blocksLength);
+        try {
+            limiter.runTask(
+                    length <= MAX_SMALL_BODY_BYTES,
+                    () -> files.readPages(
+                            replica.getFile(), replica.fileOffset() + BodyHeader.LENGTH + startOffset, blocks));
+            if (blocks.readableBytes() < blocksLength
+                    || !header.verifyBlocks(blocks.writerIndex(blocksLength), startOffset)) {
+                markCorrupt(replica, "checksum mismatch at offset=" + startOffset);
+            } else {
+                return blocks.retainedSlice((int) (offset - startOffset), length);
+            }
+        } catch (IOException error) {
+            // Other errors, such as the limit of open files, say nothing about the replica.
+            if (!(error instanceof NoSuchFileException)
+                    && !String.valueOf(error.getMessage()).contains("Input/output error")) {
+                throw new UncheckedIOException(error);
+            }
+            markCorrupt(replica, error.toString());
+        } finally {
+            blocks.release();
+        }
+        return null;
+    }
+
+    private void markCorrupt(Replica replica, String cause) {
+        if (replicas.markCorrupt(replica)) {
+            LOG.warn(
+                    "Found a corrupt replica: file={}, fileOffset={}, cause={}",
+                    files.getPath(replica.getFile()),
+                    replica.fileOffset(),
+                    cause);
+            corruptReplicaCounter.increment();
+        }
+    }
+
+    /** Frees the replica, if there is one. Performs no I/O unless its file is damaged. */
+    public void releaseBody(BodyId id) {
+        replicas.removeReplica(id);
+    }
+
+    /** Returns whether there is a replica that is not known to be corrupt. */
+    public boolean containsBody(BodyId id) {
+        return replicas.containsBody(id);
+    }
+
+    public List<BodyId> listBodyIds() {
+        return replicas.listBodyIds();
+    }
+
+    private static S3Error createMissingError(BodyId id) {
+        return S3Error.createUnavailable("No intact replica: etag=" + ObjectIndex.formatEtag(id));
+    }
+
+    @Override
+    public void close() {
+        cleanupScheduler.close();
+        segmentWriter.close();
+        criticalExecutor.close();
+        bulkWriteExecutor.close();
+        bulkReadExecutor.close();
+        files.deleteReleasedFiles(Duration.ZERO);
+    }
+}

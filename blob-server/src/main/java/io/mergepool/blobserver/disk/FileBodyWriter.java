@@ -1,0 +1,138 @@
+package io.mergepool.blobserver.disk;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.mergepool.blobserver.S3Error;
+import io.mergepool.blobserver.disk.BodyFiles.BodyFile;
+import io.mergepool.protocol.blob.BodyId;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a replica into a file of its own. The writes run in order on the executor. */
+final class FileBodyWriter implements BodyWriter {
+    private final long sizeBytes;
+    private final BodyFiles files;
+    private final Executor executor;
+    private final ReplicaMap replicas;
+    private final BulkIoLimiter limiter;
+    private final boolean isLatencyCritical;
+    private final BodyHeader.Builder headerBuilder;
+    private CompletableFuture<Void> lastWrite = completedFuture(null);
+    private long appendedBytes;
+    private @Nullable BodyFile file;
+    private @Nullable FileChannel channel;
+
+    FileBodyWriter(
+            BodyId id,
+            long sizeBytes,
+            BodyFiles files,
+            Executor executor,
+            ReplicaMap replicas,
+            BulkIoLimiter limiter,
+            boolean isLatencyCritical) {
+        this.limiter = limiter;
+        this.isLatencyCritical = isLatencyCritical;
+        this.sizeBytes = sizeBytes;
+        this.files = files;
+        this.executor = executor;
+        this.replicas = replicas;
+        this.headerBuilder = new BodyHeader.Builder(id, sizeBytes);
+    }
+
+    @Override
+    public CompletableFuture<Void> appendChunk(ByteBuf chunk, int expectedChecksum) {
+        long offset = appendedBytes;
+        appendedBytes += chunk.readableBytes();
+        lastWrite = lastWrite
+                .thenRunAsync(() -> writeChunk(chunk, offset, expectedChecksum), executor)
+                .whenComplete((_, error) -> {
+                    chunk.release();
+                    if (error != null) {
+                        discardFile();
+                    }
+                });
+        return lastWrite;
+    }
+
+    @Override
+    public long getAppendedBytes() {
+        return appendedBytes;
+    }
+
+    @Override
+    public void abort() {
+        lastWrite = lastWrite.thenRunAsync(
+                () -> {
+                    discardFile();
+                    throw S3Error.createUnavailable("The write was aborted");
+                },
+                executor);
+    }
+
+    private void writeChunk(ByteBuf chunk, long offset, int expectedChecksum) {
+        headerBuilder.addChunk(chunk);
+        try {
+            if (offset == 0) {
+                file = files.allocateFile(BodyHeader.computeRecordBytes(sizeBytes), false);
+                channel = files.openForWriting(file);
+            }
+            limiter.runTask(isLatencyCritical, () -> {
+                writePages(Chunks.getPages(chunk), BodyHeader.LENGTH + offset);
+                if (offset + chunk.readableBytes() == sizeBytes) {
+                    completeFile(expectedChecksum);
+                }
+            });
+        } catch (IOException error) {
+            throw BodyFiles.convertWriteError(error);
+        }
+    }
+
+    private void completeFile(int expectedChecksum) throws IOException {
+        BodyHeader header = headerBuilder.build(expectedChecksum);
+        BodyFile completedFile = requireNonNull(file);
+        ByteBuf headerPage = header.encode();
+        try (FileChannel output = requireNonNull(channel)) {
+            writePages(Chunks.getPages(headerPage), 0);
+            output.force(false);
+        } finally {
+            headerPage.release();
+        }
+        if (!completedFile.isDurable()) {
+            files.syncDirectory();
+        }
+        file = null;
+        channel = null;
+        ReplicaMap.SharedFile sharedFile = new ReplicaMap.SharedFile(completedFile);
+        replicas.addReplica(new ReplicaMap.Replica(sharedFile, 0, header));
+        replicas.sealFile(sharedFile, false);
+    }
+
+    private void writePages(ByteBuffer pages, long position) throws IOException {
+        int length = pages.remaining();
+        int maxWriteBytes = isLatencyCritical ? Chunks.MAX_CHUNK_BYTES : BulkIoLimiter.MAX_WRITE_BYTES;
+        while (pages.position() < length) {
+            pages.limit(Math.min(length, pages.position() + maxWriteBytes));
+            requireNonNull(channel).write(pages, position + pages.position());
+        }
+    }
+
+    private void discardFile() {
+        try (FileChannel _ = channel) {
+            if (file != null) {
+                files.deleteFile(file);
+            }
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        } finally {
+            file = null;
+            channel = null;
+        }
+    }
+}

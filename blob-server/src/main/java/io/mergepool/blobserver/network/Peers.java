@@ -1,0 +1,49 @@
+package io.mergepool.blobserver.network;
+
+import static java.util.Objects.requireNonNull;
+
+import io.mergepool.blobserver.BlobServerConfig;
+import io.mergepool.blobserver.Threads;
+import io.mergepool.protocol.blob.PeerHandshake;
+import java.io.Closeable;
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ScheduledExecutorService;
+
+/** The other servers and their heartbeat timer. */
+public final class Peers implements Closeable {
+    private final Map<String, Peer> peersByName = new TreeMap<>();
+    private final ScheduledExecutorService scheduler = Threads.createScheduler("blob-heartbeat");
+
+    public Peers(BlobServerConfig config, String clusterSecret, Network network) {
+        config.peerAddresses().forEach((name, address) -> {
+            if (!name.equals(config.name())) {
+                Peer peer = new Peer(network, address, createHandshake(config, clusterSecret, name));
+                peersByName.put(name, peer);
+                Threads.scheduleRepeatedly(scheduler, Peer.HEARTBEAT_INTERVAL, peer::sendHeartbeat);
+            }
+        });
+    }
+
+    public static PeerHandshake createHandshake(BlobServerConfig config, String clusterSecret, String targetName) {
+        return PeerHandshake.newBuilder()
+                .setClusterSecret(clusterSecret)
+                .setTargetName(targetName)
+                .addAllServerNames(config.getServerNames())
+                .build();
+    }
+
+    public Peer getPeer(String name) {
+        return requireNonNull(peersByName.get(name), name);
+    }
+
+    public Collection<Peer> getPeers() {
+        return peersByName.values();
+    }
+
+    @Override
+    public void close() {
+        scheduler.close();
+    }
+}

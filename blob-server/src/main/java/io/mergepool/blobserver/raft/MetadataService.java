@@ -1,0 +1,162 @@
+package io.mergepool.blobserver.raft;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.mergepool.blobserver.BlobServerConfig;
+import io.mergepool.blobserver.S3Error;
+import io.mergepool.blobserver.Threads;
+import io.mergepool.blobserver.network.Peer;
+import io.mergepool.blobserver.network.Peers;
+import io.mergepool.protocol.blob.MetadataRequest;
+import io.mergepool.protocol.blob.MetadataResponse;
+import io.mergepool.protocol.blob.MetadataResponse.Outcome;
+import io.mergepool.protocol.blob.PeerRequest;
+import io.mergepool.protocol.blob.PeerResponse;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.Closeable;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs linearizable metadata requests on the leader, wherever it is, and tracks this server's catch-up. Thread-safe. */
+public final class MetadataService implements Closeable {
+    public static final MetadataRequest BARRIER =
+            MetadataRequest.newBuilder().setBarrier(true).build();
+
+    private static final Logger LOG = LoggerFactory.getLogger(MetadataService.class);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(20);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+    private static final int ATTEMPTS_PER_LOG_MESSAGE = 250;
+    private static final MetadataResponse NOT_LEADER =
+            MetadataResponse.newBuilder().setOutcome(Outcome.NOT_LEADER).build();
+
+    private final String name;
+    private final RaftMember raft;
+    private final Peers peers;
+    private final RequestBatcher batcher;
+    private final Duration leaderTimeout;
+    private final ScheduledExecutorService scheduler = Threads.createScheduler("blob-metadata");
+    private volatile long catchUpIndex = Long.MAX_VALUE;
+
+    public MetadataService(
+            BlobServerConfig config, RaftMember raft, ObjectIndex index, Peers peers, MeterRegistry registry) {
+        this.name = config.name();
+        this.raft = raft;
+        this.peers = peers;
+        this.batcher = new RequestBatcher(raft, index, config.timing().uploadTimeout(), registry);
+        this.leaderTimeout = config.timing().electionTimeout().multipliedBy(2);
+        Gauge.builder("mergepool.blob.objects", index::getObjectCount).register(registry);
+        Gauge.builder("mergepool.blob.stored.bytes", index::getStoredBytes).register(registry);
+        Gauge.builder("mergepool.blob.is.leader", () -> raft.isLeader() ? 1 : 0).register(registry);
+        scheduler.execute(() -> requestCatchUpIndex(1));
+    }
+
+    /** This server has caught up once it has applied an entry that it proposed itself after starting. */
+    private void requestCatchUpIndex(int attemptNumber) {
+        var _ = sendToLeader(BARRIER).whenComplete((response, error) -> {
+            if (error == null && response.getOutcome() == Outcome.SUCCEEDED) {
+                catchUpIndex = response.getLogIndex();
+                return;
+            }
+            if (attemptNumber % ATTEMPTS_PER_LOG_MESSAGE == 0) {
+                LOG.warn("Waiting for the other servers and a leader: {}", describePeers());
+            }
+            scheduleRetry(() -> requestCatchUpIndex(attemptNumber + 1));
+        });
+    }
+
+    private List<String> describePeers() {
+        return peers.getPeers().stream()
+                .map(peer -> peer.isResponsive() ? "server=" + peer.getName() + ": responsive" : peer.getLastFailure())
+                .toList();
+    }
+
+    /** Fails with a 503 S3Error if there is no leader or the outcome is unknown. A write is submitted at most once. */
+    public CompletableFuture<MetadataResponse> execute(MetadataRequest request) {
+        return execute(request, () -> {});
+    }
+
+    /** @param rejectionListener runs before the failure if {@code request} is certain never to be applied */
+    public CompletableFuture<MetadataResponse> execute(MetadataRequest request, Runnable rejectionListener) {
+        CompletableFuture<MetadataResponse> result = new CompletableFuture<>();
+        executeUntil(System.nanoTime() + leaderTimeout.toNanos(), request, result);
+        return result.thenApply(response -> switch (response.getOutcome()) {
+            case NOT_LEADER -> {
+                rejectionListener.run();
+                throw S3Error.createUnavailable("server=%s reaches no leader: %s".formatted(name, describePeers()));
+            }
+            case QUEUE_FULL -> {
+                rejectionListener.run();
+                throw new S3Error(503, "SlowDown", "The leader's request queue is full");
+            }
+            default -> response;
+        });
+    }
+
+    private void executeUntil(long deadlineNanos, MetadataRequest request, CompletableFuture<MetadataResponse> result) {
+        var _ = sendToLeader(request).whenComplete((response, error) -> {
+            if (error == null && response.getOutcome() != Outcome.NOT_LEADER) {
+                result.complete(response);
+            } else if (error != null && !RequestBatcher.isRead(request)) {
+                result.completeExceptionally(error);
+            } else if (System.nanoTime() - deadlineNanos > 0) {
+                result.complete(NOT_LEADER);
+            } else {
+                scheduleRetry(() -> executeUntil(deadlineNanos, request, result));
+            }
+        });
+    }
+
+    private void scheduleRetry(Runnable task) {
+        var _ = scheduler.schedule(task, RETRY_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    private CompletableFuture<MetadataResponse> sendToLeader(MetadataRequest request) {
+        return findRemoteLeader()
+                .map(leader -> leader.call(
+                                Peer.TrafficClass.CONTROL,
+                                PeerRequest.newBuilder().setMetadata(request),
+                                CALL_TIMEOUT)
+                        .thenApply(PeerResponse::getMetadata))
+                .orElseGet(() -> executeAsLeader(request));
+    }
+
+    private Optional<Peer> findRemoteLeader() {
+        return raft.getLeaderName()
+                .filter(leader -> !leader.equals(name))
+                .map(peers::getPeer)
+                .filter(Peer::isResponsive);
+    }
+
+    public CompletableFuture<MetadataResponse> executeAsLeader(MetadataRequest request) {
+        return raft.isLeader() ? batcher.submitRequest(request) : completedFuture(NOT_LEADER);
+    }
+
+    public boolean isCaughtUp() {
+        return raft.getAppliedIndex() >= catchUpIndex;
+    }
+
+    public boolean isServing() {
+        return isCaughtUp() && (raft.isLeader() || findRemoteLeader().isPresent());
+    }
+
+    public boolean isLeader() {
+        return raft.isLeader();
+    }
+
+    public CompletableFuture<String> getFailure() {
+        return raft.getFailure();
+    }
+
+    @Override
+    public void close() {
+        scheduler.shutdownNow();
+        batcher.close();
+    }
+}

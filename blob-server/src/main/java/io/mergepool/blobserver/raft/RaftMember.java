@@ -1,0 +1,237 @@
+package io.mergepool.blobserver.raft;
+
+import com.google.common.base.Throwables;
+import com.google.protobuf.ByteString;
+import io.mergepool.blobserver.BlobServerConfig;
+import io.mergepool.blobserver.Threads;
+import io.mergepool.blobserver.network.Peer;
+import io.mergepool.blobserver.network.Peers;
+import io.mergepool.protocol.blob.CommandBatch;
+import io.mergepool.protocol.blob.CommandBatchResult;
+import io.mergepool.protocol.blob.PeerRequest;
+import io.mergepool.protocol.blob.RaftStatus;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** This server's Ratis instance. The group's membership is fixed. Thread-safe. */
+public final class RaftMember implements Closeable {
+    /** A command batch must fit in one append request. */
+    static final int MAX_ENTRY_BYTES = 4 << 20;
+
+    private static final long COMMIT_TIMEOUT_SECONDS = 10;
+    private static final RaftGroupId GROUP_ID =
+            RaftGroupId.valueOf(UUID.nameUUIDFromBytes("mergepool-blob".getBytes(StandardCharsets.UTF_8)));
+
+    private final Peers peers;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final RaftTransport transport;
+    private final RaftDirectory raftDirectory;
+    private final IndexStateMachine stateMachine;
+    private final ExecutorService requestExecutor = Executors.newCachedThreadPool(Threads.createFactory("blob-raft"));
+    private final ClientId clientId = ClientId.randomId();
+    private final AtomicLong lastCallId = new AtomicLong();
+
+    public RaftMember(BlobServerConfig config, ObjectIndex index, Peers peers) throws IOException {
+        this.peers = peers;
+        List<String> names = config.getServerNames();
+        RecoveryGate gate = new RecoveryGate(
+                names.size(),
+                config.isRecoveryGateDisabled(),
+                () -> peers.getPeers().stream()
+                        .map(Peer::getFirstStatus)
+                        .filter(Objects::nonNull)
+                        .toList());
+        stateMachine = new IndexStateMachine(index);
+        Path directory = config.dataDirectory().resolve("raft");
+        raftDirectory = new RaftDirectory(directory.resolve(GROUP_ID.getUuid().toString()));
+        transport = new RaftTransport(peers, gate, raftDirectory);
+        RaftProperties properties = createProperties(directory, config.timing());
+        // A power loss can tear the last entry, and by default Ratis then refuses to start. A truncated log is an old
+        // disk, which the gate makes safe; a single server cannot tell a torn entry from lost ones.
+        if (names.size() > 1 || config.isRecoveryGateDisabled()) {
+            RaftServerConfigKeys.Log.setCorruptionPolicy(
+                    properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
+        }
+        Parameters parameters = new Parameters();
+        transport.register(properties, parameters);
+        server = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(config.name()))
+                .setGroup(RaftGroup.valueOf(
+                        GROUP_ID,
+                        names.stream()
+                                .map(name -> RaftPeer.newBuilder().setId(name).build())
+                                .toList()))
+                .setProperties(properties)
+                .setParameters(parameters)
+                .setStateMachine(stateMachine)
+                // RECOVER formats an empty directory. The gate, not this option, makes that safe.
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .build();
+        try {
+            server.start();
+            division = server.getDivision(GROUP_ID);
+            raftDirectory.syncAll();
+        } catch (IOException | RuntimeException error) {
+            server.close();
+            throw new IOException(
+                    "Cannot load the Raft state in %s: %s. If it is damaged and the other servers are intact, delete it"
+                            .formatted(directory, Throwables.getRootCause(error).getMessage()),
+                    error);
+        }
+    }
+
+    private static RaftProperties createProperties(Path directory, BlobServerConfig.Timing timing) {
+        RaftProperties properties = new RaftProperties();
+        long electionMillis = timing.electionTimeout().toMillis();
+        RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, convertMillis(electionMillis));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, convertMillis(electionMillis * 8 / 5));
+        // By default a leader that lost its majority is no candidate for 10 s, although it may have the only full log.
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, convertMillis(electionMillis));
+        // By default Ratis shuts down after a pause of 60 s.
+        RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(10_000, TimeUnit.DAYS));
+        // No request is submitted twice, so the retry cache only costs memory.
+        RaftServerConfigKeys.RetryCache.setExpiryTime(properties, convertMillis(5_000));
+
+        // Commit-index entries would double the number of fsyncs.
+        RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+        // The leader has one append in flight per follower, so the thread that orders appends only adds a wake-up.
+        RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
+        RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
+        RaftServerConfigKeys.Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("32MB"));
+        RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(MAX_ENTRY_BYTES));
+        RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("1MB"));
+        // By default a follower that is down keeps the log from being purged.
+        RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
+        RaftServerConfigKeys.Log.setPurgePreservationLogNum(properties, timing.snapshotEntryCount() / 4);
+        RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
+        RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
+        RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, timing.snapshotEntryCount());
+        // A snapshot needs a later entry to be published.
+        RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
+        RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
+        return properties;
+    }
+
+    private static TimeDuration convertMillis(long millis) {
+        return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+    }
+
+    /** Blocks until {@code batch} is applied. After a failure, the batch may or may not be committed. */
+    CommandBatchResult commitBatch(CommandBatch batch)
+            throws IOException, InterruptedException, ExecutionException, TimeoutException {
+        RaftClientRequest request = RaftClientRequest.newBuilder()
+                .setClientId(clientId)
+                .setServerId(server.getId())
+                .setGroupId(GROUP_ID)
+                .setCallId(lastCallId.incrementAndGet())
+                .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(batch.toByteArray())))
+                .setType(RaftClientRequest.writeRequestType())
+                .build();
+        // The division runs the submission on this thread, whereas the server would hand it to another and wait.
+        RaftClientReply reply = ((RaftClientAsynchronousProtocol) division)
+                .submitClientRequestAsync(request)
+                .get(COMMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        if (!reply.isSuccess()) {
+            throw new IOException("The entry was not confirmed", reply.getException());
+        }
+        raftDirectory.syncLogDirectory();
+        return CommandBatchResult.parseFrom(reply.getMessage().getContent().toByteArray());
+    }
+
+    /** Returns the serialized reply to another server's request. Does not block. */
+    public CompletableFuture<ByteString> handleRequest(PeerRequest request) {
+        return transport.handleRequest(division, request, requestExecutor);
+    }
+
+    /** Starts an election at once, unless this server has stopped following {@code leaderName} in {@code term}. */
+    void startElection(String leaderName, long term) throws IOException {
+        // Ratis offers this only as the last step of a leadership transfer, which compares logs with the leader's.
+        TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
+        if (lastEntry != null && lastEntry.getTerm() == term) {
+            server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
+                    .setServerRequest(RaftRpcRequestProto.newBuilder()
+                            .setRequestorId(RaftPeerId.valueOf(leaderName).toByteString())
+                            .setReplyId(server.getId().toByteString())
+                            .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(GROUP_ID.toByteString())))
+                    .setLeaderLastEntry(lastEntry.toProto())
+                    .build());
+        }
+    }
+
+    public RaftStatus getStatus() {
+        // The log is read first: an entry that is purged meanwhile is then in the snapshot.
+        TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
+        SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
+        if (snapshot != null && (lastEntry == null || snapshot.getTermIndex().compareTo(lastEntry) > 0)) {
+            lastEntry = snapshot.getTermIndex();
+        }
+        return RaftStatus.newBuilder()
+                .setTerm(division.getInfo().getCurrentTerm())
+                .setLastEntryTerm(lastEntry == null ? -1 : lastEntry.getTerm())
+                .setLastEntryIndex(lastEntry == null ? -1 : lastEntry.getIndex())
+                .setUnresponsiveLeaderName(getLeaderName()
+                        .filter(name -> !name.equals(server.getId().toString())
+                                && !peers.getPeer(name).isResponsive())
+                        .orElse(""))
+                .build();
+    }
+
+    boolean isLeader() {
+        return division.getInfo().isLeaderReady();
+    }
+
+    Optional<String> getLeaderName() {
+        return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeerId::toString);
+    }
+
+    long getAppliedIndex() {
+        return division.getInfo().getLastAppliedIndex();
+    }
+
+    CompletableFuture<String> getFailure() {
+        return stateMachine.getFailure();
+    }
+
+    @Override
+    public void close() throws IOException {
+        server.close();
+        requestExecutor.shutdownNow();
+    }
+}

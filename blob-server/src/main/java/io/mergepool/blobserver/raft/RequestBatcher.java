@@ -1,0 +1,169 @@
+package io.mergepool.blobserver.raft;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.base.Throwables;
+import io.mergepool.blobserver.S3Error;
+import io.mergepool.blobserver.Threads;
+import io.mergepool.protocol.blob.CommandBatch;
+import io.mergepool.protocol.blob.MetadataRequest;
+import io.mergepool.protocol.blob.MetadataResponse;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Runs the leader's metadata requests, one batch at a time. Each batch is one log entry, which holds its writes and may
+ * be empty. Its reads are answered once that entry is applied, which proves that the index holds every write that was
+ * acknowledged before they arrived. Ratis's own linearizable reads would not prove it: they skip the heartbeat round
+ * while the commit index is unchanged, so a deposed leader still answers.
+ *
+ * <p>The batches have their own thread, because Ratis completes futures while it holds locks that a submission waits for. Thread-safe.
+ */
+final class RequestBatcher implements AutoCloseable {
+    private static final int MAX_QUEUED_REQUEST_COUNT = 20_000;
+    /** A batch may exceed this by one request, of at most 1,000 keys of 1,024 bytes. */
+    private static final int MAX_BATCH_BYTES = RaftMember.MAX_ENTRY_BYTES / 2;
+    /** Keeps an idle period, or a time as follower, from expiring the uploads in progress. */
+    private static final int MIN_ENTRIES_PER_UPLOAD_TIMEOUT = 20;
+
+    /**
+     * An entry costs milliseconds of CPU time, however many requests it holds, and delays the next entry. Storage nodes
+     * append to their WALs at the same instants, so a creation of a key waits this long for the others of its burst.
+     */
+    private static final long CREATE_DELAY_NANOS = 1_000_000;
+    /** Any other request waits at most this long for the next burst. */
+    private static final long OTHER_DELAY_NANOS = 8_000_000;
+    /** No request waits unless an entry within this time held several creations. */
+    private static final long BURST_TIMEOUT_NANOS = 50_000_000;
+
+    private record PendingRequest(
+            MetadataRequest request, CompletableFuture<MetadataResponse> response, long arrivalNanos) {
+        boolean isCreation() {
+            return request.getPut().hasIfAbsent();
+        }
+
+        long getDeadlineNanos() {
+            return arrivalNanos + (isCreation() ? CREATE_DELAY_NANOS : OTHER_DELAY_NANOS);
+        }
+    }
+
+    private final RaftMember raft;
+    private final ObjectIndex index;
+    private final long uploadTimeoutMillis;
+    private final Counter entryCounter;
+    private final BlockingQueue<PendingRequest> queue = new LinkedBlockingQueue<>(MAX_QUEUED_REQUEST_COUNT);
+    private final ExecutorService executor = Executors.newSingleThreadExecutor(Threads.createFactory("blob-batch"));
+    private long lastEntryNanos = System.nanoTime();
+    private long lastBurstNanos = lastEntryNanos - BURST_TIMEOUT_NANOS;
+
+    RequestBatcher(RaftMember raft, ObjectIndex index, Duration uploadTimeout, MeterRegistry registry) {
+        this.raft = raft;
+        this.index = index;
+        this.uploadTimeoutMillis = uploadTimeout.toMillis();
+        this.entryCounter = registry.counter("mergepool.blob.raft.entries");
+        executor.execute(this::runBatches);
+    }
+
+    static boolean isRead(MetadataRequest request) {
+        return request.hasLookupKey() || request.hasList();
+    }
+
+    CompletableFuture<MetadataResponse> submitRequest(MetadataRequest request) {
+        PendingRequest pending = new PendingRequest(request, new CompletableFuture<>(), System.nanoTime());
+        return queue.offer(pending)
+                ? pending.response()
+                : completedFuture(MetadataResponse.newBuilder()
+                        .setOutcome(MetadataResponse.Outcome.QUEUE_FULL)
+                        .build());
+    }
+
+    private void runBatches() {
+        try {
+            while (true) {
+                runBatch(takeBatch());
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private List<PendingRequest> takeBatch() throws InterruptedException {
+        PendingRequest next = queue.take();
+        long deadlineNanos = next.arrivalNanos() - lastBurstNanos < BURST_TIMEOUT_NANOS
+                ? next.getDeadlineNanos()
+                : next.arrivalNanos();
+        List<PendingRequest> batch = new ArrayList<>();
+        int batchBytes = 0;
+        int creationCount = 0;
+        while (next != null) {
+            batch.add(next);
+            batchBytes += next.request().getSerializedSize();
+            if (next.isCreation() && creationCount++ == 0) {
+                // No later request has an earlier deadline, so none needs to wake this thread.
+                deadlineNanos += Math.min(0, next.getDeadlineNanos() - deadlineNanos);
+                while (deadlineNanos - System.nanoTime() > 0) {
+                    LockSupport.parkNanos(deadlineNanos - System.nanoTime());
+                }
+            }
+            next = batchBytes < MAX_BATCH_BYTES
+                    ? queue.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+                    : null;
+        }
+        if (creationCount > 1) {
+            lastBurstNanos = System.nanoTime();
+        }
+        return batch;
+    }
+
+    private void runBatch(List<PendingRequest> batch) throws InterruptedException {
+        Iterator<MetadataResponse> writeResponses;
+        try {
+            writeResponses =
+                    raft.commitBatch(createEntry(batch)).getResponsesList().iterator();
+        } catch (IOException | ExecutionException | TimeoutException | RuntimeException error) {
+            S3Error failure = S3Error.createUnavailable(
+                    "The leader could not confirm the request: " + Throwables.getRootCause(error));
+            batch.forEach(pending -> pending.response().completeExceptionally(failure));
+            return;
+        }
+        for (PendingRequest pending : batch) {
+            pending.response()
+                    .complete(
+                            isRead(pending.request()) ? index.executeQuery(pending.request()) : writeResponses.next());
+        }
+    }
+
+    private CommandBatch createEntry(List<PendingRequest> batch) {
+        long nowNanos = System.nanoTime();
+        long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos) - TimeUnit.NANOSECONDS.toMillis(lastEntryNanos);
+        lastEntryNanos = nowNanos;
+        entryCounter.increment();
+        return CommandBatch.newBuilder()
+                .setElapsedMillis(Math.min(elapsedMillis, uploadTimeoutMillis / MIN_ENTRIES_PER_UPLOAD_TIMEOUT))
+                .setUploadTimeoutMillis(uploadTimeoutMillis)
+                .addAllCommands(batch.stream()
+                        .map(PendingRequest::request)
+                        .filter(request -> !isRead(request))
+                        .toList())
+                .build();
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+    }
+}

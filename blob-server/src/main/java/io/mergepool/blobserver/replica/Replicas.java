@@ -1,0 +1,148 @@
+package io.mergepool.blobserver.replica;
+
+import io.mergepool.blobserver.BlobServerConfig;
+import io.mergepool.blobserver.disk.BodyStore;
+import io.mergepool.blobserver.disk.BodyWriter;
+import io.mergepool.blobserver.disk.ChunkCache;
+import io.mergepool.blobserver.disk.Chunks;
+import io.mergepool.blobserver.network.Peer;
+import io.mergepool.blobserver.network.Peer.TrafficClass;
+import io.mergepool.blobserver.network.PeerConnection.Reply;
+import io.mergepool.blobserver.network.Peers;
+import io.mergepool.protocol.blob.Body;
+import io.mergepool.protocol.blob.BodyId;
+import io.mergepool.protocol.blob.PeerRequest;
+import io.mergepool.protocol.blob.ReadChunkRequest;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads, writes and copies bodies across servers. Thread-safe. */
+public final class Replicas {
+    static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(10);
+    private static final int CRITICAL_CALLS_PER_RANK = 4;
+    /** A peer is slow if its heartbeats take this much more than twice those of the fastest. */
+    private static final long SLOW_PEER_MARGIN_NANOS = 2_000_000;
+
+    private final BlobServerConfig config;
+    private final BodyStore bodies;
+    private final ChunkCache cache;
+    private final Peers peers;
+    private final List<Peer> successors;
+
+    public Replicas(BlobServerConfig config, BodyStore bodies, ChunkCache cache, Peers peers) {
+        this.cache = cache;
+        this.config = config;
+        this.bodies = bodies;
+        this.peers = peers;
+        this.successors = new ArrayList<>(peers.getPeers());
+        Collections.rotate(successors, -config.getServerNames().indexOf(config.name()));
+    }
+
+    static TrafficClass selectTrafficClass(boolean isLatencyCritical) {
+        return isLatencyCritical ? TrafficClass.CRITICAL_BODY : TrafficClass.BULK_BODY;
+    }
+
+    /**
+     * Replicates to the responsive peers with the fewest calls in flight, which avoids a slow one. A latency-critical
+     * body also avoids a peer with slow heartbeats. Among equals the next server by name is preferred, so that
+     * simultaneous bodies share one system call and one sync.
+     */
+    public ReplicatedWrite startWrite(BodyId id, long sizeBytes, boolean isLatencyCritical) {
+        TrafficClass trafficClass = selectTrafficClass(isLatencyCritical);
+        int callsPerRank = isLatencyCritical ? CRITICAL_CALLS_PER_RANK : 1;
+        Map<Peer, Integer> ranks = new IdentityHashMap<>(successors.size());
+        long minRoundTripNanos = successors.stream()
+                .filter(Peer::isResponsive)
+                .mapToLong(Peer::getRoundTripNanos)
+                .min()
+                .orElse(0);
+        for (Peer peer : successors) {
+            boolean isSlow =
+                    isLatencyCritical && peer.getRoundTripNanos() > 2 * minRoundTripNanos + SLOW_PEER_MARGIN_NANOS;
+            int rank = isSlow ? Integer.MAX_VALUE - 1 : peer.getCallCount(trafficClass) / callsPerRank;
+            ranks.put(peer, peer.isResponsive() ? rank : Integer.MAX_VALUE);
+        }
+        List<Peer> ranked = new ArrayList<>(successors);
+        ranked.sort(Comparator.comparing(ranks::get));
+        return new ReplicatedWrite(
+                config,
+                Body.newBuilder().setId(id).setSizeBytes(sizeBytes).build(),
+                isLatencyCritical,
+                bodies.createWriter(id, sizeBytes, isLatencyCritical),
+                ranked);
+    }
+
+    /**
+     * Frees the replicas of a body that will never be committed. A peer that misses the message frees its replica after
+     * the upload timeout.
+     */
+    public void releaseBody(BodyId id) {
+        cache.removeBody(id);
+        bodies.releaseBody(id);
+        for (Peer peer : peers.getPeers()) {
+            var _ = peer.call(
+                    TrafficClass.CRITICAL_BODY, PeerRequest.newBuilder().setReleaseBody(id), CHUNK_TIMEOUT);
+        }
+    }
+
+    public ChunkCache getCache() {
+        return cache;
+    }
+
+    /** Returns verified bytes from this server or else from another holder. The caller releases them. */
+    public CompletableFuture<ByteBuf> readChunk(Body body, long offset, int length) {
+        CompletableFuture<ByteBuf> result = bodies.readChunk(body.getId(), offset, length);
+        for (String holder : body.getHoldersList()) {
+            if (!holder.equals(config.name())) {
+                result = result.exceptionallyCompose(_ -> readFromPeer(peers.getPeer(holder), body, offset, length));
+            }
+        }
+        return result;
+    }
+
+    private static CompletableFuture<ByteBuf> readFromPeer(Peer peer, Body body, long offset, int length) {
+        ReadChunkRequest.Builder read =
+                ReadChunkRequest.newBuilder().setBody(body).setOffset(offset).setLength(length);
+        return peer.call(
+                        selectTrafficClass(body.getSizeBytes() <= BodyStore.MAX_SMALL_BODY_BYTES),
+                        PeerRequest.newBuilder().setReadChunk(read),
+                        Unpooled.EMPTY_BUFFER,
+                        CHUNK_TIMEOUT)
+                .thenApply(Reply::payload);
+    }
+
+    /** Writes a new replica from whichever holder has each chunk intact. Completes once the local replica is durable. */
+    public CompletableFuture<Void> fetchBody(Body body) {
+        BodyWriter writer = bodies.createWriter(
+                body.getId(), body.getSizeBytes(), body.getSizeBytes() <= BodyStore.MAX_SMALL_BODY_BYTES);
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        fetchRemainingChunks(body, writer, result);
+        return result;
+    }
+
+    private void fetchRemainingChunks(Body body, BodyWriter writer, CompletableFuture<Void> result) {
+        long offset = writer.getAppendedBytes();
+        if (offset == body.getSizeBytes()) {
+            result.complete(null);
+            return;
+        }
+        var _ = readChunk(body, offset, Chunks.computeChunkLength(offset, body.getSizeBytes()))
+                .thenCompose(chunk -> writer.appendChunk(Chunks.alignChunk(chunk), body.getChecksum()))
+                .whenComplete((_, error) -> {
+                    if (error == null) {
+                        fetchRemainingChunks(body, writer, result);
+                    } else {
+                        writer.abort();
+                        result.completeExceptionally(error);
+                    }
+                });
+    }
+}

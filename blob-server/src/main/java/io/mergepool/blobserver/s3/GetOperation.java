@@ -1,0 +1,178 @@
+package io.mergepool.blobserver.s3;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.primitives.Longs;
+import io.mergepool.blobserver.S3Error;
+import io.mergepool.blobserver.disk.BodyStore;
+import io.mergepool.blobserver.disk.Chunks;
+import io.mergepool.blobserver.network.TransferBudget;
+import io.mergepool.blobserver.raft.MetadataService;
+import io.mergepool.blobserver.raft.ObjectIndex;
+import io.mergepool.blobserver.replica.Replicas;
+import io.mergepool.protocol.blob.Body;
+import io.mergepool.protocol.blob.MetadataRequest;
+import io.mergepool.protocol.blob.MetadataResponse.Outcome;
+import io.mergepool.protocol.blob.ObjectRecord;
+import io.mergepool.store.ObjectChecksums;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.ReferenceCountUtil;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** GetObject and HeadObject. Every byte is verified before it is sent. */
+final class GetOperation implements S3Operation {
+    private record ByteRange(long startOffset, long endOffset, boolean isPartial) {}
+
+    private static final Pattern RANGE = Pattern.compile("bytes=([0-9]{0,18})-([0-9]{0,18})");
+    /** A body can be overwritten and freed between the lookup and the read. */
+    private static final int MAX_ATTEMPT_COUNT = 5;
+
+    private final S3Request request;
+    private final S3Exchange exchange;
+    private final MetadataService metadata;
+    private final Replicas replicas;
+    private final TransferBudget budget;
+
+    GetOperation(
+            S3Request request,
+            S3Exchange exchange,
+            MetadataService metadata,
+            Replicas replicas,
+            TransferBudget budget) {
+        this.request = request;
+        this.exchange = exchange;
+        this.metadata = metadata;
+        this.replicas = replicas;
+        this.budget = budget;
+    }
+
+    /** The size of a whole object is not known before its lookup. Files are read in ranges, and WAL objects whole. */
+    @Override
+    public boolean isBulk() {
+        Matcher matcher = RANGE.matcher(request.headers().get(HttpHeaderNames.RANGE, ""));
+        return matcher.matches()
+                && Longs.tryParse(matcher.group(1)) instanceof Long first
+                && Longs.tryParse(matcher.group(2)) instanceof Long last
+                && last - first >= BodyStore.MAX_SMALL_BODY_BYTES;
+    }
+
+    @Override
+    public CompletableFuture<Void> execute(int bodyChecksum) {
+        return lookUpAndSend(1);
+    }
+
+    private CompletableFuture<Void> lookUpAndSend(int attemptNumber) {
+        return metadata.execute(
+                        MetadataRequest.newBuilder().setLookupKey(request.key()).build())
+                .thenCompose(result -> {
+                    if (result.getOutcome() == Outcome.NO_SUCH_KEY) {
+                        throw S3Error.createNoSuchKey(request.key());
+                    }
+                    return sendObject(result.getObjects(0))
+                            .exceptionallyCompose(
+                                    error -> exchange.isResponseStarted() || attemptNumber == MAX_ATTEMPT_COUNT
+                                            ? failedFuture(error)
+                                            : lookUpAndSend(attemptNumber + 1));
+                });
+    }
+
+    private CompletableFuture<Void> sendObject(ObjectRecord object) {
+        Body body = object.getBody();
+        String etag = ObjectIndex.formatEtag(body.getId());
+        if (!PutOperation.quoteEtag(request.headers().get(HttpHeaderNames.IF_MATCH, etag))
+                .equals(etag)) {
+            throw new S3Error(412, "PreconditionFailed", "If-Match does not hold: key=" + request.key());
+        }
+        ByteRange range = parseRange(body.getSizeBytes());
+        long length = range.endOffset() - range.startOffset();
+        HttpResponse response = S3Exchange.createResponse(
+                range.isPartial() ? HttpResponseStatus.PARTIAL_CONTENT : HttpResponseStatus.OK, length);
+        response.headers()
+                .set(HttpHeaderNames.ETAG, etag)
+                .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_OCTET_STREAM)
+                .set(HttpHeaderNames.LAST_MODIFIED, S3Exchange.formatDate(object.getModifiedEpochMillis()));
+        if (range.isPartial()) {
+            response.headers()
+                    .set(
+                            HttpHeaderNames.CONTENT_RANGE,
+                            "bytes " + range.startOffset() + "-" + (range.endOffset() - 1) + "/" + body.getSizeBytes());
+        } else if (request.headers().contains("x-amz-checksum-mode", "ENABLED", true)) {
+            response.headers().set(ObjectChecksums.HEADER_NAME, ObjectChecksums.formatHeader(body.getChecksum()));
+        }
+        if (length == 0 || request.method().equals(HttpMethod.HEAD)) {
+            return exchange.sendEmptyResponse(response);
+        }
+        Runnable reservation = budget.reserveMemory(length, body.getSizeBytes() <= BodyStore.MAX_SMALL_BODY_BYTES);
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        sendChunks(response, body, range.startOffset(), range.endOffset(), completedFuture(null), result);
+        return result.whenComplete((_, _) -> reservation.run());
+    }
+
+    /** Reads the chunk at {@code offset} while the socket is still accepting the previous one. */
+    private void sendChunks(
+            HttpResponse response,
+            Body body,
+            long offset,
+            long endOffset,
+            CompletableFuture<Void> previousSend,
+            CompletableFuture<Void> result) {
+        int length = Chunks.computeChunkLength(offset, endOffset);
+        boolean isLast = offset + length == endOffset;
+        ByteBuf cached = replicas.getCache().findRange(body.getId(), offset, length);
+        // A cached chunk waits for the event loop, which bounds the recursion.
+        var _ = (cached == null
+                        ? replicas.readChunk(body, offset, length)
+                        : CompletableFuture.supplyAsync(() -> cached, exchange.getEventLoop()))
+                .thenCompose(chunk -> previousSend
+                        .whenComplete((_, error) -> ReferenceCountUtil.release(error == null ? null : chunk))
+                        .thenApply(_ -> chunk))
+                .thenCompose(chunk -> {
+                    CompletableFuture<Void> send = exchange.sendContent(response, chunk, isLast);
+                    if (isLast) {
+                        return send.thenRun(() -> result.complete(null));
+                    }
+                    sendChunks(response, body, offset + length, endOffset, send, result);
+                    return completedFuture(null);
+                })
+                .whenComplete((_, error) -> {
+                    if (error != null) {
+                        result.completeExceptionally(error);
+                    }
+                });
+    }
+
+    /** As in HTTP, a Range header that cannot be parsed selects the whole object. */
+    private ByteRange parseRange(long sizeBytes) {
+        String header = request.headers().get(HttpHeaderNames.RANGE, "");
+        Matcher matcher = RANGE.matcher(header);
+        ByteRange wholeObject = new ByteRange(0, sizeBytes, false);
+        if (!matcher.matches()) {
+            return wholeObject;
+        }
+        Long first = Longs.tryParse(matcher.group(1));
+        Long last = Longs.tryParse(matcher.group(2));
+        ByteRange range;
+        if (first != null && (last == null || last >= first)) {
+            range = new ByteRange(first, last == null ? sizeBytes : Math.min(sizeBytes, last + 1), true);
+        } else if (first == null && last != null) {
+            range = new ByteRange(Math.max(0, sizeBytes - last), sizeBytes, true);
+        } else {
+            return wholeObject;
+        }
+        if (range.startOffset() >= sizeBytes) {
+            throw new S3Error(
+                    416,
+                    "InvalidRange",
+                    "Range is outside the object: range=%s, sizeBytes=%d".formatted(header, sizeBytes));
+        }
+        return range;
+    }
+}

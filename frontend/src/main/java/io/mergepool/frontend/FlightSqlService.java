@@ -1,0 +1,67 @@
+package io.mergepool.frontend;
+
+import io.grpc.BindableService;
+import io.grpc.ServerInterceptors;
+import io.grpc.ServerServiceDefinition;
+import io.mergepool.format.batch.RowMutation;
+import io.mergepool.frontend.flight.CallAuthenticator;
+import io.mergepool.frontend.flight.FlightRequestHandler;
+import io.mergepool.frontend.flight.IdleStreamMonitor;
+import io.mergepool.frontend.flight.StatementCache;
+import io.mergepool.query.SqlLimits;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.query.Warehouse;
+import io.mergepool.query.operator.MemoryAccount;
+import io.mergepool.query.operator.Session;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Arrow Flight SQL over a {@link Warehouse}, as a gRPC service that authenticates its own calls. The server must accept
+ * messages of {@link SqlLimits#MAX_WRITE_BYTES} and run calls on threads that may block, except for what
+ * {@link io.mergepool.frontend.flight.SmallIngestFilter} accepts.
+ */
+public final class FlightSqlService implements BindableService, AutoCloseable {
+    private final Warehouse warehouse;
+    private final SqlLimits limits;
+    private final MemoryAccount memory;
+    private final StatementCache statements = new StatementCache();
+    private final IdleStreamMonitor idleMonitor;
+
+    public FlightSqlService(Warehouse warehouse, SqlLimits limits) {
+        this.warehouse = warehouse;
+        this.limits = limits;
+        this.memory = new MemoryAccount(limits.totalMemoryBytes());
+        this.idleMonitor = new IdleStreamMonitor(limits.idleTimeout());
+    }
+
+    @Override
+    public ServerServiceDefinition bindService() {
+        return ServerInterceptors.intercept(
+                new FlightRequestHandler(this::createSession, statements, idleMonitor),
+                new CallAuthenticator(warehouse));
+    }
+
+    /** Loads and runs the planner and the Arrow codecs, so that the first statement is not slow. Reads no table. */
+    public void warmUp() {
+        WarmUp.runStatements(createSession("", () -> false));
+    }
+
+    /** Rebuilds the mutation that a node passed to {@link Warehouse#mutate}. May block on the catalog. */
+    public RowMutation decodeMutation(TableDefinition table, byte[] encodedMutation) {
+        return statements.decodeMutation(createSession(table.tenantName(), () -> false), table, encodedMutation);
+    }
+
+    /** Returns the memory that running statements and buffered writes hold. */
+    public long getUsedMemoryBytes() {
+        return memory.getUsedBytes();
+    }
+
+    private Session createSession(String tenantName, BooleanSupplier cancellationCheck) {
+        return new Session(warehouse, limits, memory, tenantName, cancellationCheck);
+    }
+
+    @Override
+    public void close() {
+        idleMonitor.close();
+    }
+}

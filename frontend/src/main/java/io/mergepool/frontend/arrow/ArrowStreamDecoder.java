@@ -1,0 +1,226 @@
+package io.mergepool.frontend.arrow;
+
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+import static io.mergepool.query.value.SqlErrors.createUnsupported;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.ColumnType;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatches;
+import io.mergepool.format.vector.BytesVector;
+import io.mergepool.format.vector.ColumnVector;
+import io.mergepool.format.vector.LongVector;
+import io.mergepool.query.SqlLimits;
+import io.mergepool.query.operator.Batches;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import org.apache.arrow.flatbuf.Decimal;
+import org.apache.arrow.flatbuf.DictionaryBatch;
+import org.apache.arrow.flatbuf.Endianness;
+import org.apache.arrow.flatbuf.Message;
+import org.apache.arrow.flatbuf.MessageHeader;
+import org.apache.arrow.flatbuf.RecordBatch;
+import org.apache.arrow.flight.impl.Flight;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the messages of one Arrow IPC stream into batches, without Arrow vectors. It trusts nothing in them: a decoded
+ * batch holds only valid values of its types.
+ */
+public final class ArrowStreamDecoder {
+    private static final int MAX_FIELD_COUNT = 65_535;
+
+    private final List<String> names = new ArrayList<>();
+    private final List<ColumnType> types = new ArrayList<>();
+    private final List<StreamField> fields = new ArrayList<>();
+    private final Map<Long, DecodedDictionary> dictionaries = new HashMap<>();
+    private boolean hasSchema;
+    private long decodedRowCount;
+
+    /** A record batch. Each column has our type that holds every value of its Arrow type. */
+    public record DecodedBatch(List<String> names, List<ColumnType> types, RowBatch rows) {}
+
+    /** @param indexType the type of the column's values if they are indexes into a dictionary, otherwise null */
+    private record StreamField(
+            ArrowType valueType, @Nullable ArrowType indexType, long dictionaryId) {}
+
+    private record DecodedDictionary(RowBatch entries, long sizeBytes) {}
+
+    /** Refuses a batch that would be too large once decoded: a column of NULLs takes no space in a message. */
+    public static void checkValueCount(long rowCount, int columnCount) {
+        if (rowCount < 0 || rowCount > SqlLimits.MAX_WRITE_BYTES / Long.BYTES / Math.max(1, columnCount)) {
+            throw createInvalidArgument(
+                    "An Arrow batch has %d rows of %d columns; the limit is %d values. Split it into smaller ones"
+                            .formatted(rowCount, columnCount, SqlLimits.MAX_WRITE_BYTES / Long.BYTES));
+        }
+    }
+
+    /** Returns null unless {@code data} is a record batch. */
+    public @Nullable DecodedBatch decodeMessage(Flight.FlightData data) {
+        if (data.getDataHeader().isEmpty()) {
+            return null;
+        }
+        try {
+            Message message = Message.getRootAsMessage(
+                    ByteBuffer.wrap(data.getDataHeader().toByteArray()));
+            if (hasSchema == (message.headerType() == MessageHeader.Schema)) {
+                throw createInvalidArgument("An Arrow stream must have exactly one schema, as its first message");
+            }
+            ByteBuffer body = data.getDataBody().asReadOnlyByteBuffer();
+            switch (message.headerType()) {
+                case MessageHeader.Schema ->
+                    decodeSchema(
+                            (org.apache.arrow.flatbuf.Schema) message.header(new org.apache.arrow.flatbuf.Schema()));
+                case MessageHeader.DictionaryBatch ->
+                    decodeDictionary((DictionaryBatch) message.header(new DictionaryBatch()), body);
+                case MessageHeader.RecordBatch -> {
+                    return decodeBatch((RecordBatch) message.header(new RecordBatch()), body);
+                }
+                default -> throw createUnsupported("The Arrow message type " + message.headerType());
+            }
+            return null;
+        } catch (MergepoolException error) {
+            throw error;
+        } catch (RuntimeException error) {
+            throw new MergepoolException(ErrorCode.INVALID_ARGUMENT, "An Arrow message is malformed: " + error, error);
+        }
+    }
+
+    private void decodeSchema(org.apache.arrow.flatbuf.Schema schema) {
+        if (schema.endianness() != Endianness.Little) {
+            throw createUnsupported("Big-endian Arrow data");
+        }
+        if (schema.fieldsLength() > MAX_FIELD_COUNT) {
+            throw createInvalidArgument("The Arrow schema has %d columns; the limit is %d"
+                    .formatted(schema.fieldsLength(), MAX_FIELD_COUNT));
+        }
+        hasSchema = true;
+        for (int index = 0; index < schema.fieldsLength(); index++) {
+            org.apache.arrow.flatbuf.Field field = schema.fields(index);
+            ByteBuffer nameBytes = field.nameAsByteBuffer();
+            if (nameBytes != null && nameBytes.remaining() > 4 * SqlLimits.MAX_NAME_LENGTH) {
+                throw createInvalidArgument("The name of Arrow column %d is longer than the limit of %d characters"
+                        .formatted(index + 1, SqlLimits.MAX_NAME_LENGTH));
+            }
+            String name = Objects.requireNonNullElse(field.name(), "");
+            ArrowType valueType = getValueType(field);
+            ColumnType type = ArrowColumnReader.findColumnType(valueType);
+            if (type == null) {
+                throw createUnsupported("The Arrow type %s of column %s".formatted(valueType, name));
+            }
+            org.apache.arrow.flatbuf.DictionaryEncoding encoding = field.dictionary();
+            names.add(name);
+            types.add(type);
+            fields.add(
+                    encoding == null
+                            ? new StreamField(valueType, null, 0)
+                            : new StreamField(valueType, getIndexType(encoding), encoding.id()));
+        }
+    }
+
+    private static ArrowType getValueType(org.apache.arrow.flatbuf.Field field) {
+        // Arrow's Java library refuses decimals of 32 and 64 bits.
+        if (field.typeType() == org.apache.arrow.flatbuf.Type.Decimal) {
+            Decimal decimal = (Decimal) field.type(new Decimal());
+            return new ArrowType.Decimal(decimal.precision(), decimal.scale(), decimal.bitWidth());
+        }
+        return ArrowType.getTypeForField(field);
+    }
+
+    private static ArrowType getIndexType(org.apache.arrow.flatbuf.DictionaryEncoding encoding) {
+        org.apache.arrow.flatbuf.Int type = encoding.indexType();
+        // An unsigned 64-bit index that differs from its signed reading is out of range either way.
+        return type == null
+                ? new ArrowType.Int(Integer.SIZE, true)
+                : new ArrowType.Int(type.bitWidth(), type.isSigned() || type.bitWidth() == Long.SIZE);
+    }
+
+    private void decodeDictionary(DictionaryBatch dictionary, ByteBuffer body) {
+        StreamField field = fields.stream()
+                .filter(candidate -> candidate.indexType() != null && candidate.dictionaryId() == dictionary.id())
+                .findFirst()
+                .orElseThrow(() -> createInvalidArgument("No Arrow column uses the dictionary " + dictionary.id()));
+        checkValueCount(dictionary.data().length(), 1);
+        ArrowColumnReader reader = new ArrowColumnReader(dictionary.data(), body);
+        ColumnVector column = reader.readColumn(field.valueType(), rowIndex -> "Dictionary entry " + (rowIndex + 1));
+        RowBatch entries = new RowBatch((int) dictionary.data().length(), List.of(column), null);
+        DecodedDictionary previous = dictionaries.get(dictionary.id());
+        if (dictionary.isDelta() && previous != null) {
+            entries = RowBatches.concatenate(List.of(previous.entries(), entries));
+        }
+        dictionaries.put(dictionary.id(), new DecodedDictionary(entries, RowBatches.estimateSizeBytes(entries)));
+        if (dictionaries.values().stream()
+                        .mapToLong(DecodedDictionary::sizeBytes)
+                        .sum()
+                > SqlLimits.MAX_WRITE_BYTES) {
+            throw createInvalidArgument(
+                    "The Arrow dictionaries exceed the limit of " + SqlLimits.MAX_WRITE_BYTES + " bytes");
+        }
+    }
+
+    private DecodedBatch decodeBatch(RecordBatch batch, ByteBuffer body) {
+        checkValueCount(batch.length(), fields.size());
+        int rowCount = (int) batch.length();
+        ArrowColumnReader reader = new ArrowColumnReader(batch, body);
+        List<ColumnVector> columns = new ArrayList<>(fields.size());
+        for (StreamField field : fields) {
+            int columnIndex = columns.size();
+            IntFunction<String> describeValue =
+                    rowIndex -> "Row %d, column %s".formatted(decodedRowCount + rowIndex + 1, names.get(columnIndex));
+            ArrowType indexType = field.indexType();
+            columns.add(
+                    indexType == null
+                            ? reader.readColumn(field.valueType(), describeValue)
+                            : lookUpEntries(
+                                    columnIndex,
+                                    (LongVector) reader.readColumn(indexType, describeValue),
+                                    rowCount,
+                                    describeValue));
+        }
+        decodedRowCount += rowCount;
+        return new DecodedBatch(names, types, new RowBatch(rowCount, columns, null));
+    }
+
+    private ColumnVector lookUpEntries(
+            int columnIndex, LongVector indexes, int rowCount, IntFunction<String> describeValue) {
+        DecodedDictionary dictionary = dictionaries.get(fields.get(columnIndex).dictionaryId());
+        int entryCount = dictionary == null ? 0 : dictionary.entries().rowCount();
+        int[] entryIndexes = new int[rowCount];
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            long entryIndex = indexes.isNull(rowIndex) ? 0 : indexes.values()[rowIndex];
+            if (!indexes.isNull(rowIndex) && (entryIndex < 0 || entryIndex >= entryCount)) {
+                throw createInvalidArgument("%s: index %d is outside the dictionary of %d entries"
+                        .formatted(describeValue.apply(rowIndex), entryIndex, entryCount));
+            }
+            entryIndexes[rowIndex] = (int) entryIndex;
+        }
+        if (dictionary == null || entryCount == 0) {
+            return Batches.computeColumn(types.get(columnIndex), rowCount, rowIndex -> null);
+        }
+        ColumnVector entries = dictionary.entries().columns().getFirst();
+        boolean[] nulls = null;
+        if (indexes.nulls() != null || entries.nulls() != null) {
+            nulls = new boolean[rowCount];
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                nulls[rowIndex] = indexes.isNull(rowIndex) || entries.isNull(entryIndexes[rowIndex]);
+            }
+        }
+        return switch (entries) {
+            case LongVector longs ->
+                new LongVector(
+                        Arrays.stream(entryIndexes)
+                                .mapToLong(index -> longs.values()[index])
+                                .toArray(),
+                        nulls);
+            case BytesVector bytes -> new BytesVector(bytes.data(), bytes.offsets(), entryIndexes, nulls);
+        };
+    }
+}

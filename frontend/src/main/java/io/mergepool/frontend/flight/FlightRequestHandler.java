@@ -1,0 +1,264 @@
+package io.mergepool.frontend.flight;
+
+import com.google.protobuf.Any;
+import com.google.protobuf.ByteString;
+import io.grpc.Context;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.GrpcErrors;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.frontend.arrow.ArrowSchemas;
+import io.mergepool.protocol.SqlValue;
+import io.mergepool.protocol.StatementHandle;
+import io.mergepool.query.operator.Session;
+import io.mergepool.query.value.SqlValues;
+import io.mergepool.sql.statement.SqlStatement;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.arrow.flight.impl.Flight;
+import org.apache.arrow.flight.impl.FlightServiceGrpc;
+import org.apache.arrow.flight.sql.impl.FlightSql.ActionCreatePreparedStatementRequest;
+import org.apache.arrow.flight.sql.impl.FlightSql.ActionCreatePreparedStatementResult;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandPreparedStatementQuery;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementQuery;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The Flight RPCs. They are implemented on Arrow's gRPC stubs and not on FlightProducer, which builds Arrow vectors and
+ * holds a thread for every DoPut; see journal/sql-protocol.md. No handle or ticket refers to state on a node.
+ */
+public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceImplBase {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FlightRequestHandler.class);
+    private static final String CREATE_ACTION = "CreatePreparedStatement";
+    private static final String CLOSE_ACTION = "ClosePreparedStatement";
+    private static final String ROW_COUNT_SQL = "SELECT CAST(? AS BIGINT) AS row_count";
+
+    private final BiFunction<String, BooleanSupplier, Session> sessionFactory;
+    private final StatementCache statements;
+    private final IdleStreamMonitor idleMonitor;
+
+    /** @param sessionFactory takes the tenant's name and the check for cancellation */
+    public FlightRequestHandler(
+            BiFunction<String, BooleanSupplier, Session> sessionFactory,
+            StatementCache statements,
+            IdleStreamMonitor idleMonitor) {
+        this.sessionFactory = sessionFactory;
+        this.statements = statements;
+        this.idleMonitor = idleMonitor;
+    }
+
+    private Session createSession() {
+        return sessionFactory.apply(CallAuthenticator.getCaller().tenantName(), Context.current()::isCancelled);
+    }
+
+    @Override
+    public StreamObserver<Flight.HandshakeRequest> handshake(StreamObserver<Flight.HandshakeResponse> responses) {
+        // The interceptor has authenticated the call.
+        responses.onNext(Flight.HandshakeResponse.getDefaultInstance());
+        return new StreamObserver<>() {
+            @Override
+            public void onNext(Flight.HandshakeRequest request) {}
+
+            @Override
+            public void onError(Throwable error) {}
+
+            @Override
+            public void onCompleted() {
+                responses.onCompleted();
+            }
+        };
+    }
+
+    @Override
+    public void getFlightInfo(Flight.FlightDescriptor descriptor, StreamObserver<Flight.FlightInfo> responses) {
+        sendResponses(responses, () -> {
+            Any command = FlightMessages.parseCommand(descriptor);
+            StatementHandle handle = findHandle(command);
+            Flight.FlightInfo.Builder info = Flight.FlightInfo.newBuilder()
+                    .setFlightDescriptor(descriptor)
+                    .setTotalRecords(-1)
+                    .setTotalBytes(-1)
+                    .setOrdered(true);
+            if (handle == null) {
+                info.setSchema(MetadataQueries.getEncodedSchema(command));
+            } else {
+                Session session = createSession();
+                StatementCache.CachedStatement statement = statements.getStatement(session, handle.getSql());
+                info.setSchema(statement.encoder().getSchemaMessage());
+                // An update runs now: a client that needs no result may never use the ticket.
+                command = Any.pack(executeIfUpdate(session, statement, handle));
+            }
+            info.addEndpointBuilder().getTicketBuilder().setTicket(command.toByteString());
+            return List.of(info.build());
+        });
+    }
+
+    /** Returns the handle of the query whose rows are the result of {@code handle}. */
+    private StatementHandle executeIfUpdate(
+            Session session, StatementCache.CachedStatement statement, StatementHandle handle) {
+        if (statement.plan().statement() instanceof SqlStatement.Query) {
+            return handle;
+        }
+        long rowCount = statements.executeUpdate(
+                session,
+                handle.getSql(),
+                Collections.singletonList(SqlValues.fromMessages(handle.getParametersList())),
+                CallAuthenticator.getCaller().findRequestId(Map.of()));
+        return StatementHandle.newBuilder()
+                .setSql(ROW_COUNT_SQL)
+                .addParameters(SqlValue.newBuilder().setIntegerValue(rowCount))
+                .build();
+    }
+
+    @Override
+    public void getSchema(Flight.FlightDescriptor descriptor, StreamObserver<Flight.SchemaResult> responses) {
+        sendResponses(responses, () -> {
+            Any command = FlightMessages.parseCommand(descriptor);
+            StatementHandle handle = findHandle(command);
+            ByteString schema = handle == null
+                    ? MetadataQueries.getEncodedSchema(command)
+                    : statements
+                            .getStatement(createSession(), handle.getSql())
+                            .encoder()
+                            .getSchemaMessage();
+            return List.of(Flight.SchemaResult.newBuilder().setSchema(schema).build());
+        });
+    }
+
+    /** Returns the statement of a command or ticket, or null if it is not a statement. */
+    private static @Nullable StatementHandle findHandle(Any command) {
+        return switch (FlightMessages.getTypeName(command)) {
+            case "StatementHandle" -> FlightMessages.parseHandle(command.getValue());
+            case "CommandPreparedStatementQuery" ->
+                FlightMessages.parseHandle(
+                        FlightMessages.parseMessage(CommandPreparedStatementQuery.parser(), command.getValue())
+                                .getPreparedStatementHandle());
+            case "CommandStatementQuery" -> {
+                CommandStatementQuery query =
+                        FlightMessages.parseMessage(CommandStatementQuery.parser(), command.getValue());
+                FlightMessages.refuseTransaction(!query.getTransactionId().isEmpty());
+                yield StatementHandle.newBuilder().setSql(query.getQuery()).build();
+            }
+            default -> null;
+        };
+    }
+
+    @Override
+    public void doGet(Flight.Ticket ticket, StreamObserver<Flight.FlightData> responses) {
+        try {
+            Any command = FlightMessages.parseMessage(Any.parser(), ticket.getTicket());
+            StatementHandle handle = findHandle(command);
+            Session session = createSession();
+            if (handle == null) {
+                sendResponses(responses, () -> MetadataQueries.runQuery(command, session));
+                return;
+            }
+            StatementHandle query = executeIfUpdate(session, statements.getStatement(session, handle.getSql()), handle);
+            ServerCallStreamObserver<Flight.FlightData> stream =
+                    (ServerCallStreamObserver<Flight.FlightData>) responses;
+            statements
+                    .runStatement(
+                            session,
+                            query.getSql(),
+                            statement -> QueryResult.openResult(session, statement, query, stream, idleMonitor))
+                    .startStreaming();
+        } catch (RuntimeException error) {
+            sendError(responses, error);
+        }
+    }
+
+    @Override
+    public StreamObserver<Flight.FlightData> doPut(StreamObserver<Flight.PutResult> responses) {
+        return new PutStream(
+                new PutCommands(createSession(), CallAuthenticator.getCaller(), statements),
+                (ServerCallStreamObserver<Flight.PutResult>) responses,
+                idleMonitor);
+    }
+
+    @Override
+    public void listActions(Flight.Empty request, StreamObserver<Flight.ActionType> responses) {
+        sendResponses(
+                responses,
+                () -> Stream.of(CREATE_ACTION, CLOSE_ACTION)
+                        .map(type ->
+                                Flight.ActionType.newBuilder().setType(type).build())
+                        .toList());
+    }
+
+    @Override
+    public void doAction(Flight.Action action, StreamObserver<Flight.Result> responses) {
+        sendResponses(responses, () -> switch (action.getType()) {
+            case CREATE_ACTION ->
+                List.of(prepareStatement(FlightMessages.parseMessage(Any.parser(), action.getBody())));
+            case CLOSE_ACTION -> List.<Flight.Result>of();
+            default -> throw FlightMessages.createUnimplemented(action.getType());
+        });
+    }
+
+    private Flight.Result prepareStatement(Any body) {
+        ActionCreatePreparedStatementRequest request =
+                FlightMessages.parseMessage(ActionCreatePreparedStatementRequest.parser(), body.getValue());
+        FlightMessages.refuseTransaction(!request.getTransactionId().isEmpty());
+        StatementCache.CachedStatement statement = statements.getStatement(createSession(), request.getQuery());
+        boolean isUpdate = statement.plan().statement() instanceof SqlStatement.Update;
+        ActionCreatePreparedStatementResult result = ActionCreatePreparedStatementResult.newBuilder()
+                .setPreparedStatementHandle(StatementHandle.newBuilder()
+                        .setSql(request.getQuery())
+                        .build()
+                        .toByteString())
+                .setParameterSchema(ArrowSchemas.encodeSchema(
+                        ArrowSchemas.createParameterSchema(statement.plan().parameterTypes())))
+                .setDatasetSchema(
+                        isUpdate ? ByteString.EMPTY : statement.encoder().getSchemaMessage())
+                .setIsUpdate(isUpdate)
+                .build();
+        return Flight.Result.newBuilder()
+                .setBody(Any.pack(result).toByteString())
+                .build();
+    }
+
+    private static <T> void sendResponses(StreamObserver<T> responses, Supplier<List<T>> computeResponses) {
+        try {
+            computeResponses.get().forEach(responses::onNext);
+        } catch (RuntimeException error) {
+            sendError(responses, error);
+            return;
+        }
+        responses.onCompleted();
+    }
+
+    static void sendError(StreamObserver<?> responses, Throwable error) {
+        if (error instanceof StatusRuntimeException status
+                && status.getStatus().getCode() == Status.Code.UNIMPLEMENTED) {
+            responses.onError(error);
+            return;
+        }
+        MergepoolException exception = GrpcErrors.toMergepoolException(error);
+        if (exception.getCode() == ErrorCode.INTERNAL) {
+            LOGGER.error("A SQL request failed", error);
+        }
+        if (exception.getRetryAfter().isPositive()
+                && !String.valueOf(exception.getMessage()).contains("etry after")) {
+            // JDBC and ADBC show the message but not the trailers.
+            exception = new MergepoolException(
+                    exception.getCode(),
+                    "%s (retry after %d ms)"
+                            .formatted(
+                                    exception.getMessage(),
+                                    exception.getRetryAfter().toMillis()),
+                    exception,
+                    exception.getRetryAfter());
+        }
+        responses.onError(GrpcErrors.toStatusException(exception));
+    }
+}

@@ -1,0 +1,225 @@
+package io.mergepool.frontend.flight;
+
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+import static io.mergepool.query.value.SqlErrors.createUnsupported;
+
+import com.google.common.math.LongMath;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.Column;
+import io.mergepool.format.ColumnType;
+import io.mergepool.format.TableSchema;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.vector.ColumnVector;
+import io.mergepool.format.vector.LongVector;
+import io.mergepool.frontend.arrow.ArrowStreamDecoder;
+import io.mergepool.protocol.RequestId;
+import io.mergepool.protocol.TypeKind;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.query.operator.Batches;
+import io.mergepool.query.operator.Session;
+import io.mergepool.query.value.Casts;
+import io.mergepool.query.value.ColumnNames;
+import io.mergepool.query.value.SqlErrors;
+import io.mergepool.query.value.SqlValues;
+import io.mergepool.sql.plan.TenantSchema;
+import io.mergepool.sql.statement.TableWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementIngest;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementIngest.TableDefinitionOptions.TableExistsOption;
+import org.apache.arrow.flight.sql.impl.FlightSql.DoPutUpdateResult;
+import org.jspecify.annotations.Nullable;
+
+/** A bulk ingest: matches Arrow columns to the table's by name and converts them without loss. */
+final class IngestHandler implements PutHandler {
+    private final Session session;
+    private final TableDefinition table;
+    private final TableWriter writer;
+    private final CommandStatementIngest command;
+    private final @Nullable RequestId requestId;
+
+    /** The batches as received, for another attempt if the table turns out to have been dropped and created again. */
+    private final List<ArrowStreamDecoder.DecodedBatch> receivedBatches = new ArrayList<>();
+
+    IngestHandler(Session session, CommandStatementIngest command, @Nullable RequestId requestId) {
+        checkCommand(command);
+        this.session = session;
+        this.command = command;
+        this.requestId = requestId;
+        this.table = session.warehouse()
+                .findTable(session.tenantName(), command.getTable())
+                .orElseThrow(() -> new MergepoolException(
+                        ErrorCode.NOT_FOUND,
+                        "Table %s does not exist; ingest needs a table from CREATE TABLE, which names its primary key"
+                                .formatted(command.getTable())));
+        TableExistsOption ifExists = command.getTableDefinitionOptions().getIfExists();
+        if (ifExists == TableExistsOption.TABLE_EXISTS_OPTION_FAIL) {
+            throw new MergepoolException(
+                    ErrorCode.ALREADY_EXISTS, "Table " + table.name() + " already exists; ingest in append mode");
+        }
+        if (ifExists == TableExistsOption.TABLE_EXISTS_OPTION_REPLACE) {
+            throw createUnsupported("Ingest in replace mode");
+        }
+        this.writer = new TableWriter(session, table, requestId);
+    }
+
+    private static void checkCommand(CommandStatementIngest command) {
+        FlightMessages.refuseTransaction(!command.getTransactionId().isEmpty());
+        if (command.getTemporary()) {
+            throw createUnsupported("A temporary table");
+        }
+        if (!command.getCatalog().isEmpty() || !command.getSchema().isEmpty()) {
+            TenantSchema.getTableName(List.of(
+                    command.getCatalog().isEmpty() ? TenantSchema.CATALOG_NAME : command.getCatalog(),
+                    command.getSchema().isEmpty() ? TenantSchema.SCHEMA_NAME : command.getSchema(),
+                    command.getTable()));
+        }
+        for (String option : command.getOptionsMap().keySet()) {
+            if (!option.equals(CallAuthenticator.PRODUCER_ID) && !option.equals(CallAuthenticator.BATCH_NUMBER)) {
+                throw createInvalidArgument("Unknown ingest option " + SqlErrors.quoteValue(option)
+                        + "; expected producer_id or batch_number");
+            }
+        }
+    }
+
+    @Override
+    public void addBatch(ArrowStreamDecoder.DecodedBatch batch) {
+        int rowCount = batch.rows().rowCount();
+        List<Column> columns = table.schema().columns();
+        ArrowStreamDecoder.checkValueCount(rowCount, columns.size());
+        List<String> names = new ArrayList<>();
+        List<Integer> sourceIndexes = new ArrayList<>();
+        boolean[] tombstones = null;
+        boolean hasDeletedColumn = false;
+        for (int sourceIndex = 0; sourceIndex < batch.names().size(); sourceIndex++) {
+            String name = batch.names().get(sourceIndex);
+            if (!hasDeletedColumn && name.equalsIgnoreCase(TableSchema.DELETED_COLUMN_NAME)) {
+                hasDeletedColumn = true;
+                tombstones = readTombstones(convertColumn(batch, sourceIndex, ColumnType.BOOLEAN), rowCount);
+            } else {
+                names.add(name);
+                sourceIndexes.add(sourceIndex);
+            }
+        }
+        List<Integer> columnIndexes = ColumnNames.resolveColumns(table, names);
+        ColumnVector[] vectors = new ColumnVector[columns.size()];
+        for (int index = 0; index < columnIndexes.size(); index++) {
+            int columnIndex = columnIndexes.get(index);
+            vectors[columnIndex] = convertColumn(
+                    batch, sourceIndexes.get(index), columns.get(columnIndex).type());
+        }
+        for (int columnIndex = 0; columnIndex < vectors.length; columnIndex++) {
+            if (vectors[columnIndex] == null) {
+                vectors[columnIndex] =
+                        Batches.computeColumn(columns.get(columnIndex).type(), rowCount, rowIndex -> null);
+            }
+        }
+        writer.addBatch(new RowBatch(rowCount, List.of(vectors), tombstones));
+        if (writer.hasWrittenRows()) {
+            receivedBatches.clear();
+        } else if (rowCount > 0) {
+            receivedBatches.add(batch);
+        }
+    }
+
+    private ColumnVector convertColumn(ArrowStreamDecoder.DecodedBatch batch, int sourceIndex, ColumnType type) {
+        ColumnVector source = batch.rows().columns().get(sourceIndex);
+        ColumnType sourceType = batch.types().get(sourceIndex);
+        int rowCount = batch.rows().rowCount();
+        if (isRepresentedAs(sourceType, source, rowCount, type)) {
+            return source;
+        }
+        return Batches.computeColumn(type, rowCount, rowIndex -> {
+            Object value = SqlValues.readValue(sourceType, source, rowIndex);
+            try {
+                return value == null ? null : convertValue(value, sourceType, type);
+            } catch (MergepoolException error) {
+                throw SqlErrors.addLocation(
+                        "Row %d, column %s"
+                                .formatted(
+                                        writer.getRowCount() + rowIndex + 1,
+                                        batch.names().get(sourceIndex)),
+                        error);
+            }
+        });
+    }
+
+    /** Returns whether {@code source} is a valid vector of {@code type} as it is. */
+    private static boolean isRepresentedAs(ColumnType sourceType, ColumnVector source, int rowCount, ColumnType type) {
+        if (sourceType.equals(type)) {
+            return true;
+        }
+        if (!(source instanceof LongVector longs)
+                || type.isBytes()
+                || !Casts.isExactNumeric(sourceType)
+                || !Casts.isExactNumeric(type)
+                || sourceType.scale() != type.scale()) {
+            return false;
+        }
+        long maximum = switch (type.kind()) {
+            case INT -> Integer.MAX_VALUE;
+            case BIGINT -> Long.MAX_VALUE;
+            default -> LongMath.pow(10, type.precision()) - 1;
+        };
+        return Arrays.stream(longs.values(), 0, rowCount).allMatch(value -> value >= -maximum && value <= maximum);
+    }
+
+    private static Object convertValue(Object value, ColumnType sourceType, ColumnType type) {
+        boolean isConvertible = sourceType.kind() == TypeKind.VARCHAR
+                || (Casts.isNumeric(sourceType) && Casts.isNumeric(type))
+                || (Casts.isTemporal(sourceType) && Casts.isTemporal(type));
+        if (!isConvertible) {
+            throw createInvalidArgument(
+                    "Expected a value of type %s, found one of type %s".formatted(type, sourceType));
+        }
+        return Casts.castExactly(value, type);
+    }
+
+    private static boolean @Nullable [] readTombstones(ColumnVector column, int rowCount) {
+        long[] values = ((LongVector) column).values();
+        boolean[] tombstones = new boolean[rowCount];
+        boolean hasTombstone = false;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            tombstones[rowIndex] = values[rowIndex] != 0 && !column.isNull(rowIndex);
+            hasTombstone |= tombstones[rowIndex];
+        }
+        return hasTombstone ? tombstones : null;
+    }
+
+    @Override
+    public CompletableFuture<DoPutUpdateResult> finishRequest() {
+        DoPutUpdateResult result = DoPutUpdateResult.newBuilder()
+                .setRecordCount(writer.getRowCount())
+                .build();
+        return writer.writePendingBatches()
+                .thenApply(_ -> result)
+                .exceptionallyCompose(error -> MergepoolException.hasCode(error, ErrorCode.NOT_FOUND)
+                                && !writer.hasWrittenRows()
+                        // Asynchronous, because the catalog may block and this may be the thread of an event loop.
+                        ? CompletableFuture.completedFuture(error).thenComposeAsync(this::retryOnNewTable)
+                        : CompletableFuture.failedFuture(error));
+    }
+
+    private CompletableFuture<DoPutUpdateResult> retryOnNewTable(Throwable error) {
+        try (IngestHandler retry = new IngestHandler(session, command, requestId)) {
+            if (retry.table.tableId() == table.tableId()) {
+                return CompletableFuture.failedFuture(error);
+            }
+            receivedBatches.forEach(retry::addBatch);
+            return retry.finishRequest();
+        }
+    }
+
+    @Override
+    public Throwable describeFailure(Throwable error) {
+        return writer.describeFailure(error);
+    }
+
+    @Override
+    public void close() {
+        writer.close();
+    }
+}

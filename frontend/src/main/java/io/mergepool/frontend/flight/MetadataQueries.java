@@ -1,0 +1,139 @@
+package io.mergepool.frontend.flight;
+
+import com.google.protobuf.Any;
+import com.google.protobuf.ByteString;
+import io.mergepool.frontend.arrow.ArrowSchemas;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.query.expression.TextFunctions;
+import io.mergepool.query.operator.Session;
+import io.mergepool.sql.plan.TenantSchema;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import org.apache.arrow.flight.impl.Flight;
+import org.apache.arrow.flight.sql.FlightSqlProducer.Schemas;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandGetDbSchemas;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandGetPrimaryKeys;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandGetSqlInfo;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandGetTables;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandGetXdbcTypeInfo;
+import org.apache.arrow.vector.types.pojo.Schema;
+
+/** Answers Flight SQL's metadata commands for one tenant. */
+final class MetadataQueries {
+    private static final String TABLE_TYPE = "TABLE";
+    private static final String CATALOG = TenantSchema.CATALOG_NAME;
+    private static final String SCHEMA = TenantSchema.SCHEMA_NAME;
+
+    private MetadataQueries() {}
+
+    static ByteString getEncodedSchema(Any command) {
+        return ArrowSchemas.encodeSchema(getSchema(command));
+    }
+
+    private static Schema getSchema(Any command) {
+        return switch (FlightMessages.getTypeName(command)) {
+            case "CommandGetSqlInfo" -> Schemas.GET_SQL_INFO_SCHEMA;
+            case "CommandGetXdbcTypeInfo" -> Schemas.GET_TYPE_INFO_SCHEMA;
+            case "CommandGetCatalogs" -> Schemas.GET_CATALOGS_SCHEMA;
+            case "CommandGetDbSchemas" -> Schemas.GET_SCHEMAS_SCHEMA;
+            case "CommandGetTableTypes" -> Schemas.GET_TABLE_TYPES_SCHEMA;
+            case "CommandGetTables" ->
+                FlightMessages.parseMessage(CommandGetTables.parser(), command.getValue())
+                                .getIncludeSchema()
+                        ? Schemas.GET_TABLES_SCHEMA
+                        : Schemas.GET_TABLES_SCHEMA_NO_SCHEMA;
+            case "CommandGetPrimaryKeys" -> Schemas.GET_PRIMARY_KEYS_SCHEMA;
+            case "CommandGetImportedKeys", "CommandGetExportedKeys", "CommandGetCrossReference" ->
+                Schemas.GET_CROSS_REFERENCE_SCHEMA;
+            default -> throw FlightMessages.createUnimplemented(FlightMessages.getTypeName(command));
+        };
+    }
+
+    static List<Flight.FlightData> runQuery(Any command, Session session) {
+        Schema schema = getSchema(command);
+        ByteString body = command.getValue();
+        MessageCollector collector = new MessageCollector();
+        switch (FlightMessages.getTypeName(command)) {
+            case "CommandGetSqlInfo" ->
+                ServerInformation.sendSqlInfo(FlightMessages.parseMessage(CommandGetSqlInfo.parser(), body), collector);
+            case "CommandGetXdbcTypeInfo" ->
+                collector.addRows(
+                        schema,
+                        ServerInformation.listTypes(
+                                FlightMessages.parseMessage(CommandGetXdbcTypeInfo.parser(), body)));
+            case "CommandGetCatalogs" -> collector.addRows(schema, List.of(List.of(CATALOG)));
+            case "CommandGetTableTypes" -> collector.addRows(schema, List.of(List.of(TABLE_TYPE)));
+            case "CommandGetDbSchemas" -> {
+                CommandGetDbSchemas request = FlightMessages.parseMessage(CommandGetDbSchemas.parser(), body);
+                boolean isSelected =
+                        (!request.hasCatalog() || request.getCatalog().equalsIgnoreCase(CATALOG))
+                                && (!request.hasDbSchemaFilterPattern()
+                                        || matchesPattern(SCHEMA, request.getDbSchemaFilterPattern()));
+                collector.addRows(schema, isSelected ? List.of(List.of(CATALOG, SCHEMA)) : List.of());
+            }
+            case "CommandGetTables" ->
+                collector.addRows(
+                        schema, listTables(FlightMessages.parseMessage(CommandGetTables.parser(), body), session));
+            case "CommandGetPrimaryKeys" ->
+                collector.addRows(
+                        schema,
+                        listKeyColumns(FlightMessages.parseMessage(CommandGetPrimaryKeys.parser(), body), session));
+            // There are no foreign keys.
+            default -> collector.addRows(schema, List.of());
+        }
+        return collector.getMessages();
+    }
+
+    private static List<List<?>> listTables(CommandGetTables request, Session session) {
+        if ((request.hasCatalog() && !request.getCatalog().equalsIgnoreCase(CATALOG))
+                || (request.hasDbSchemaFilterPattern() && !matchesPattern(SCHEMA, request.getDbSchemaFilterPattern()))
+                || (request.getTableTypesCount() > 0
+                        && !request.getTableTypesList().contains(TABLE_TYPE))) {
+            return List.of();
+        }
+        return session.warehouse().listTables(session.tenantName()).stream()
+                .filter(table -> !request.hasTableNameFilterPattern()
+                        || matchesPattern(table.name(), request.getTableNameFilterPattern()))
+                .sorted(Comparator.comparing(TableDefinition::name))
+                .<List<?>>map(table -> request.getIncludeSchema()
+                        ? List.of(
+                                CATALOG,
+                                SCHEMA,
+                                table.name(),
+                                TABLE_TYPE,
+                                ArrowSchemas.createSchema(table.schema().columns())
+                                        .serializeAsMessage())
+                        : List.of(CATALOG, SCHEMA, table.name(), TABLE_TYPE))
+                .toList();
+    }
+
+    private static List<List<?>> listKeyColumns(CommandGetPrimaryKeys request, Session session) {
+        List<List<?>> rows = new ArrayList<>();
+        if ((!request.hasCatalog() || request.getCatalog().equalsIgnoreCase(CATALOG))
+                && (!request.hasDbSchema() || request.getDbSchema().equalsIgnoreCase(SCHEMA))) {
+            session.warehouse()
+                    .findTable(session.tenantName(), request.getTable())
+                    .ifPresent(table -> {
+                        for (int columnIndex : table.schema().keyColumnIndexes()) {
+                            String columnName =
+                                    table.schema().columns().get(columnIndex).name();
+                            rows.add(List.of(
+                                    CATALOG,
+                                    SCHEMA,
+                                    table.name(),
+                                    columnName,
+                                    rows.size() + 1,
+                                    table.name() + "_pkey"));
+                        }
+                    });
+        }
+        return rows;
+    }
+
+    private static boolean matchesPattern(String name, String pattern) {
+        return TextFunctions.matchesPattern(
+                name.toLowerCase(Locale.ROOT), pattern.toLowerCase(Locale.ROOT), '\\', () -> {});
+    }
+}

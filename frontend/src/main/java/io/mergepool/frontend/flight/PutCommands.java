@@ -1,0 +1,119 @@
+package io.mergepool.frontend.flight;
+
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+
+import com.google.protobuf.Any;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.mergepool.frontend.arrow.ArrowStreamDecoder;
+import io.mergepool.protocol.StatementHandle;
+import io.mergepool.query.expression.Expression;
+import io.mergepool.query.operator.Batches;
+import io.mergepool.query.operator.MemoryAccount;
+import io.mergepool.query.operator.Session;
+import io.mergepool.query.value.SqlValues;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandPreparedStatementQuery;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandPreparedStatementUpdate;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementIngest;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementUpdate;
+import org.apache.arrow.flight.sql.impl.FlightSql.DoPutPreparedStatementResult;
+import org.apache.arrow.flight.sql.impl.FlightSql.DoPutUpdateResult;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the handler for the command of one DoPut. */
+record PutCommands(Session session, CallAuthenticator.Caller caller, StatementCache statements) {
+    PutHandler createHandler(Any command) {
+        ByteString body = command.getValue();
+        return switch (FlightMessages.getTypeName(command)) {
+            case "CommandStatementIngest" -> {
+                CommandStatementIngest ingest = FlightMessages.parseMessage(CommandStatementIngest.parser(), body);
+                yield new IngestHandler(session, ingest, caller.findRequestId(ingest.getOptionsMap()));
+            }
+            case "CommandStatementUpdate" -> {
+                CommandStatementUpdate update = FlightMessages.parseMessage(CommandStatementUpdate.parser(), body);
+                FlightMessages.refuseTransaction(!update.getTransactionId().isEmpty());
+                yield new ParameterHandler(session, false, rows -> executeUpdate(update.getQuery(), rows));
+            }
+            case "CommandPreparedStatementUpdate" -> {
+                ByteString handle = FlightMessages.parseMessage(CommandPreparedStatementUpdate.parser(), body)
+                        .getPreparedStatementHandle();
+                String sql = FlightMessages.parseHandle(handle).getSql();
+                yield new ParameterHandler(session, true, rows -> executeUpdate(sql, rows));
+            }
+            case "CommandPreparedStatementQuery" -> {
+                ByteString handle = FlightMessages.parseMessage(CommandPreparedStatementQuery.parser(), body)
+                        .getPreparedStatementHandle();
+                yield new ParameterHandler(
+                        session, true, rows -> bindParameters(FlightMessages.parseHandle(handle), rows));
+            }
+            default -> throw FlightMessages.createUnimplemented(FlightMessages.getTypeName(command));
+        };
+    }
+
+    private DoPutUpdateResult executeUpdate(String sql, List<@Nullable Object[]> parameterRows) {
+        long rowCount = statements.executeUpdate(session, sql, parameterRows, caller.findRequestId(Map.of()));
+        return DoPutUpdateResult.newBuilder().setRecordCount(rowCount).build();
+    }
+
+    private static DoPutPreparedStatementResult bindParameters(
+            StatementHandle handle, List<@Nullable Object[]> parameterRows) {
+        if (parameterRows.size() != 1) {
+            throw createInvalidArgument("A query takes one row of parameters; found " + parameterRows.size());
+        }
+        StatementHandle boundHandle = handle.toBuilder()
+                .clearParameters()
+                .addAllParameters(SqlValues.toMessage(parameterRows.getFirst()).getValuesList())
+                .build();
+        return DoPutPreparedStatementResult.newBuilder()
+                .setPreparedStatementHandle(boundHandle.toByteString())
+                .build();
+    }
+
+    /** Collects rows of parameters. A stream without columns stands for one row without values. */
+    private static final class ParameterHandler implements PutHandler {
+        private final boolean readsBatches;
+        private final Function<List<@Nullable Object[]>, MessageLite> action;
+        private final MemoryAccount memory;
+        private final List<@Nullable Object[]> rows = new ArrayList<>();
+        private boolean hasColumns;
+
+        ParameterHandler(
+                Session session, boolean readsBatches, Function<List<@Nullable Object[]>, MessageLite> action) {
+            this.readsBatches = readsBatches;
+            this.action = action;
+            this.memory = session.nodeMemory().createChild(session.limits().queryMemoryBytes());
+        }
+
+        @Override
+        public boolean readsBatches() {
+            return readsBatches;
+        }
+
+        @Override
+        public void addBatch(ArrowStreamDecoder.DecodedBatch batch) {
+            hasColumns |= !batch.types().isEmpty();
+            for (int rowIndex = 0; hasColumns && rowIndex < batch.rows().rowCount(); rowIndex++) {
+                @Nullable Object[] row = Batches.readRow(batch.rows(), batch.types(), rowIndex);
+                memory.reserveBytes(SqlValues.estimateSizeBytes(row));
+                rows.add(row);
+            }
+        }
+
+        @Override
+        public CompletableFuture<MessageLite> finishRequest() {
+            return CompletableFuture.completedFuture(
+                    action.apply(hasColumns ? rows : Collections.singletonList(Expression.EMPTY_ROW)));
+        }
+
+        @Override
+        public void close() {
+            memory.close();
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package io.mergepool.frontend.flight;
+
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.frontend.arrow.ArrowStreamDecoder;
+import java.util.concurrent.Future;
+import java.util.concurrent.locks.ReentrantLock;
+import org.apache.arrow.flight.impl.Flight;
+import org.jspecify.annotations.Nullable;
+
+/** One DoPut call. Nothing is written, short of {@link TableWriter}'s limit, unless the client completes its stream. */
+final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMonitor.IdleStream {
+    private final ReentrantLock lock = new ReentrantLock();
+    private final ArrowStreamDecoder decoder = new ArrowStreamDecoder();
+    private final PutCommands commands;
+    private final ServerCallStreamObserver<Flight.PutResult> responses;
+    private final IdleStreamMonitor idleMonitor;
+    private @Nullable PutHandler handler;
+    private long idleStartNanos = System.nanoTime();
+    private boolean isEnded;
+
+    PutStream(
+            PutCommands commands, ServerCallStreamObserver<Flight.PutResult> responses, IdleStreamMonitor idleMonitor) {
+        this.commands = commands;
+        this.responses = responses;
+        this.idleMonitor = idleMonitor;
+        // With a handler, responding to a cancelled call does nothing instead of throwing.
+        responses.setOnCancelHandler(() -> {});
+        idleMonitor.addStream(this);
+    }
+
+    @Override
+    public void onNext(Flight.FlightData message) {
+        runStep(() -> {
+            if (handler == null) {
+                handler = commands.createHandler(FlightMessages.parseCommand(message.getFlightDescriptor()));
+            }
+            if (!handler.readsBatches()) {
+                // The Java client waits for the response to a plain update before it completes its stream.
+                finishRequest(handler);
+                return;
+            }
+            ArrowStreamDecoder.DecodedBatch batch = decoder.decodeMessage(message);
+            if (batch != null) {
+                handler.addBatch(batch);
+            }
+        });
+    }
+
+    @Override
+    public void onCompleted() {
+        runStep(() -> {
+            if (handler == null) {
+                throw createInvalidArgument("The DoPut stream ended before its Flight descriptor");
+            }
+            finishRequest(handler);
+        });
+    }
+
+    @Override
+    public void onError(Throwable error) {
+        runStep(() -> {
+            endInput();
+            if (handler != null) {
+                handler.close();
+            }
+        });
+    }
+
+    @Override
+    public void endIfIdle(long cutoffNanos, MergepoolException error) {
+        if (lock.tryLock()) {
+            try {
+                if (!isEnded && idleStartNanos - cutoffNanos < 0) {
+                    failRequest(error);
+                }
+            } finally {
+                lock.unlock();
+            }
+        }
+    }
+
+    private void runStep(Runnable step) {
+        lock.lock();
+        try {
+            if (!isEnded) {
+                step.run();
+                idleStartNanos = System.nanoTime();
+            }
+        } catch (RuntimeException error) {
+            failRequest(error);
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void finishRequest(PutHandler finishedHandler) {
+        endInput();
+        Future<?> _ = finishedHandler.finishRequest().whenComplete((metadata, error) -> {
+            if (error != null) {
+                failRequest(error);
+                return;
+            }
+            finishedHandler.close();
+            responses.onNext(Flight.PutResult.newBuilder()
+                    .setAppMetadata(metadata.toByteString())
+                    .build());
+            responses.onCompleted();
+        });
+    }
+
+    private void failRequest(Throwable error) {
+        endInput();
+        if (handler != null) {
+            handler.close();
+        }
+        FlightRequestHandler.sendError(responses, handler == null ? error : handler.describeFailure(error));
+    }
+
+    private void endInput() {
+        isEnded = true;
+        idleMonitor.removeStream(this);
+    }
+}

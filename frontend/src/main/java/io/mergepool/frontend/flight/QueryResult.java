@@ -1,0 +1,147 @@
+package io.mergepool.frontend.flight;
+
+import io.grpc.stub.ServerCallStreamObserver;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.batch.BatchIterator;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.frontend.arrow.ArrowResultEncoder;
+import io.mergepool.protocol.StatementHandle;
+import io.mergepool.query.operator.Batches;
+import io.mergepool.query.operator.QueryContext;
+import io.mergepool.query.operator.Session;
+import io.mergepool.query.value.SqlValues;
+import io.mergepool.sql.statement.SqlStatement;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
+import org.apache.arrow.flight.impl.Flight;
+
+/**
+ * A running query and its way to the client. It computes the next batch only while the client's flow control window is
+ * open, and holds no thread in between.
+ */
+final class QueryResult implements IdleStreamMonitor.IdleStream {
+    private final ReentrantLock lock = new ReentrantLock();
+    private final QueryContext context;
+    private final BatchIterator batches;
+    private final ArrowResultEncoder encoder;
+    private final ServerCallStreamObserver<Flight.FlightData> responses;
+    private final IdleStreamMonitor idleMonitor;
+    private Iterator<Flight.FlightData> pendingMessages = Collections.emptyIterator();
+    private long idleStartNanos = System.nanoTime();
+    private boolean isSchemaSent;
+    private boolean isAtEnd;
+    private boolean isClosed;
+
+    private QueryResult(
+            QueryContext context,
+            BatchIterator batches,
+            ArrowResultEncoder encoder,
+            ServerCallStreamObserver<Flight.FlightData> responses,
+            IdleStreamMonitor idleMonitor) {
+        this.context = context;
+        this.batches = batches;
+        this.encoder = encoder;
+        this.responses = responses;
+        this.idleMonitor = idleMonitor;
+    }
+
+    /** Runs the query up to its first batch, and sends nothing if that fails. */
+    static QueryResult openResult(
+            Session session,
+            StatementCache.CachedStatement statement,
+            StatementHandle handle,
+            ServerCallStreamObserver<Flight.FlightData> responses,
+            IdleStreamMonitor idleMonitor) {
+        QueryContext context = new QueryContext(
+                session, statement.plan().bindParameters(SqlValues.fromMessages(handle.getParametersList())));
+        BatchIterator batches = Batches.createIterator(List.of());
+        try {
+            batches = ((SqlStatement.Query) statement.plan().statement()).openResult(context);
+            QueryResult result = new QueryResult(context, batches, statement.encoder(), responses, idleMonitor);
+            result.isAtEnd = !result.readBatch();
+            return result;
+        } catch (RuntimeException | Error error) {
+            batches.close();
+            context.close();
+            throw error;
+        }
+    }
+
+    /** Must be called from the gRPC handler. */
+    void startStreaming() {
+        responses.setOnCancelHandler(this::closeResult);
+        responses.setOnReadyHandler(this::sendMessages);
+        idleMonitor.addStream(this);
+        idleStartNanos = System.nanoTime();
+        sendMessages();
+    }
+
+    private boolean readBatch() {
+        context.checkActive();
+        RowBatch batch = batches.readBatch();
+        if (batch != null) {
+            pendingMessages = encoder.encodeBatch(batch);
+        }
+        return batch != null;
+    }
+
+    private void sendMessages() {
+        lock.lock();
+        try {
+            if (isClosed) {
+                return;
+            }
+            context.extendDeadline(System.nanoTime() - idleStartNanos);
+            if (!isSchemaSent) {
+                responses.onNext(encoder.getSchemaData());
+                isSchemaSent = true;
+            }
+            while (!isAtEnd) {
+                if (!pendingMessages.hasNext()) {
+                    isAtEnd = !readBatch();
+                } else if (responses.isReady()) {
+                    responses.onNext(pendingMessages.next());
+                } else {
+                    idleStartNanos = System.nanoTime();
+                    return;
+                }
+            }
+            closeResult();
+            responses.onCompleted();
+        } catch (RuntimeException error) {
+            closeResult();
+            FlightRequestHandler.sendError(responses, error);
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    @Override
+    public void endIfIdle(long cutoffNanos, MergepoolException error) {
+        if (lock.tryLock()) {
+            try {
+                if (!isClosed && idleStartNanos - cutoffNanos < 0) {
+                    closeResult();
+                    FlightRequestHandler.sendError(responses, error);
+                }
+            } finally {
+                lock.unlock();
+            }
+        }
+    }
+
+    private void closeResult() {
+        lock.lock();
+        try (context) {
+            if (!isClosed) {
+                isClosed = true;
+                idleMonitor.removeStream(this);
+                batches.close();
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+}

@@ -1,0 +1,197 @@
+package io.mergepool.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.batch.RowBatchBuilder;
+import io.mergepool.query.SqlLimits;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.query.operator.MemoryAccount;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.arrow.flight.FlightStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Limits on memory, time and statement size, flow control and cancellation. */
+class LimitsTest {
+    private static final Duration LONG_TIMEOUT = Duration.ofMinutes(5);
+    private static final String ENDLESS_QUERY = "SELECT count(*) FROM t a, t b, t c WHERE a.k + b.k + c.k < 0";
+    private static final int ROW_COUNT = 20_000;
+
+    private static SqlServerFixture startServer(long memoryBytes, Duration queryTimeout, Duration idleTimeout)
+            throws Exception {
+        SqlServerFixture server = new SqlServerFixture(
+                new InMemoryWarehouse(), new SqlLimits(memoryBytes, 1L << 30, queryTimeout, idleTimeout));
+        server.executeUpdate("CREATE TABLE t (k INT PRIMARY KEY, s VARCHAR)");
+        TableDefinition table = server.warehouse.findTable("acme", "t").orElseThrow();
+        RowBatchBuilder rows = new RowBatchBuilder(table.schema().getColumnTypes());
+        for (int key = 0; key < ROW_COUNT; key++) {
+            rows.appendUpsert(key, "x".repeat(2000));
+        }
+        server.warehouse.write(table, rows.build(), null).join();
+        return server;
+    }
+
+    @Test
+    void refusesQueriesAboveMemoryLimitAndRunsThoseThatStream() throws Exception {
+        try (SqlServerFixture server = startServer(1 << 20, LONG_TIMEOUT, LONG_TIMEOUT)) {
+            for (String sql : List.of(
+                    "SELECT * FROM t ORDER BY k DESC",
+                    "SELECT count(*) FROM t a JOIN t b ON a.k = b.k",
+                    "SELECT k + 1 FROM t GROUP BY k + 1",
+                    "SELECT count(DISTINCT k) FROM t",
+                    "SELECT k FROM t UNION SELECT k FROM t",
+                    "SELECT count(*) FROM t WHERE k IN (SELECT k FROM t)",
+                    "SELECT count(*) FROM t WHERE EXISTS (SELECT 1 FROM t u WHERE u.s = t.s)")) {
+                assertThatThrownBy(() -> server.queryRows(sql), sql)
+                        .hasMessageContaining("memory limit of 1048576 bytes");
+            }
+            assertThat(server.queryText("SELECT k FROM t ORDER BY -k LIMIT 2")).isEqualTo("19999;19998");
+            assertThat(server.queryText(
+                            "SELECT count(*) FROM (VALUES (1), (2)) AS v (k) LEFT JOIN t ON t.k % 10 = v.k"))
+                    .isEqualTo("4000");
+        }
+    }
+
+    @Test
+    void refusesWithRetryLaterAtNodeMemoryLimit() {
+        MemoryAccount node = new MemoryAccount(100);
+        try (MemoryAccount first = node.createChild(80);
+                MemoryAccount second = node.createChild(80)) {
+            first.reserveBytes(70);
+            assertThatThrownBy(() -> second.reserveBytes(40))
+                    .matches(error -> MergepoolException.hasCode(error, ErrorCode.RETRY_LATER));
+            second.reserveBytes(30);
+        }
+        assertThat(node.getUsedBytes()).isZero();
+    }
+
+    @Test
+    void endsQueryAtTimeout() throws Exception {
+        try (SqlServerFixture server = startServer(1 << 28, Duration.ofMillis(200), LONG_TIMEOUT)) {
+            assertThatThrownBy(() -> server.queryRows(ENDLESS_QUERY)).hasMessageContaining("timeout of 200 ms");
+        }
+    }
+
+    @Test
+    void stopsQueryThatClientCancels() throws Exception {
+        try (SqlServerFixture server = startServer(1 << 28, LONG_TIMEOUT, LONG_TIMEOUT);
+                FlightStream stream = server.flightClient.getStream(
+                        SqlServerFixture.createTicket(ENDLESS_QUERY), SqlServerFixture.createHeaders("acme"))) {
+            SqlServerFixture.waitUntil(() -> server.warehouse.openScanCount.get() > 0);
+            stream.cancel("No longer needed", null);
+            server.waitUntilReleased();
+        }
+    }
+
+    @Test
+    void readsNoFurtherThanClientAndEndsIdleStream() throws Exception {
+        try (SqlServerFixture server = startServer(1 << 28, LONG_TIMEOUT, Duration.ofSeconds(1));
+                FlightStream stream = server.flightClient.getStream(
+                        SqlServerFixture.createTicket("SELECT * FROM t"), SqlServerFixture.createHeaders("acme"))) {
+            assertThat(stream.next()).isTrue();
+            server.waitUntilReleased();
+            assertThat(server.warehouse.readBatchCount).hasValueLessThan(150);
+            assertThatThrownBy(() -> Stream.generate(stream::next)
+                            .takeWhile(hasBatch -> hasBatch)
+                            .forEach(_ -> {}))
+                    .hasMessageContaining("idle for longer than the limit of 1000 ms");
+        }
+    }
+
+    @Test
+    void streamsResultLargerThanMemoryLimit() throws Exception {
+        try (SqlServerFixture server = startServer(1 << 20, LONG_TIMEOUT, LONG_TIMEOUT)) {
+            List<List<Object>> rows = server.queryRows("SELECT k, s || k FROM t ORDER BY k");
+            assertThat(rows).hasSize(ROW_COUNT);
+            assertThat(rows).allMatch(row -> row.get(1).equals("x".repeat(2000) + row.get(0)));
+        }
+    }
+
+    static Stream<Arguments> listOversizedStatements() {
+        String doublingQueries = IntStream.range(1, 40)
+                .mapToObj(level ->
+                        ", q%d AS (SELECT a.k FROM q%2$d a JOIN q%2$d b ON a.k = b.k)".formatted(level, level - 1))
+                .collect(Collectors.joining());
+        return Stream.of(
+                Arguments.of("SELECT 1" + " ".repeat(SqlLimits.MAX_SQL_LENGTH), "the limit is 4194304"),
+                Arguments.of("SELECT " + "(".repeat(65) + "1" + ")".repeat(65), "Parentheses are nested deeper"),
+                Arguments.of("SELECT 1" + " + 1".repeat(300), "nested deeper than the limit of 256"),
+                Arguments.of("SELECT 1" + " + 1".repeat(500_000), "limit of"),
+                Arguments.of("SELECT " + "NOT ".repeat(5000) + "TRUE", "limit of"),
+                Arguments.of(
+                        "SELECT " + "CASE WHEN TRUE THEN ".repeat(2000) + "1" + " END".repeat(2000), "nested deeper"),
+                Arguments.of("SELECT " + "nullif(".repeat(40) + "1" + ", 2)".repeat(40), "expands to more than"),
+                Arguments.of(
+                        "SELECT " + "CASE ".repeat(40) + "1" + " WHEN 1 THEN 2 WHEN 2 THEN 1 END".repeat(40),
+                        "expands to more than"),
+                Arguments.of(
+                        "WITH q0 AS (SELECT 1 AS k)" + doublingQueries + " SELECT * FROM q39", "1000 SELECT clauses"),
+                Arguments.of("SELECT 1" + ", 1".repeat(SqlLimits.MAX_RESULT_COLUMN_COUNT), "4097 columns"),
+                Arguments.of(
+                        "SELECT " + "replace(".repeat(30) + "'a'" + ", 'a', 'aaaaaaaa')".repeat(30),
+                        "A computed string"),
+                Arguments.of("SELECT 1e999999999 + 1", "range"),
+                Arguments.of(
+                        "CREATE TABLE " + "n".repeat(129) + " (k INT PRIMARY KEY)", "a name of 1 to 128 characters"),
+                Arguments.of(
+                        IntStream.range(0, 1024)
+                                .mapToObj(index -> ", c" + index + " INT")
+                                .collect(Collectors.joining("", "CREATE TABLE w (k INT PRIMARY KEY", ")")),
+                        "the limit is 1024"));
+    }
+
+    @ParameterizedTest(name = "{1}")
+    @MethodSource("listOversizedStatements")
+    @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void refusesOversizedStatement(String sql, String expectedMessage) throws Exception {
+        try (SqlServerFixture server = new SqlServerFixture()) {
+            assertThatThrownBy(() -> server.queryRows(sql)).hasMessageContaining(expectedMessage);
+        }
+    }
+
+    static Stream<Arguments> listLargeStatements() {
+        return Stream.of(
+                Arguments.of("parentheses", "SELECT " + "(".repeat(64) + "1" + ")".repeat(64)),
+                Arguments.of("sum", "SELECT 1" + " + 0".repeat(250)),
+                Arguments.of("subqueries", "SELECT * FROM (".repeat(60) + "SELECT 1" + ")".repeat(60)),
+                Arguments.of("scalar subqueries", "SELECT (".repeat(30) + "SELECT 1" + ")".repeat(30)),
+                Arguments.of("functions", "SELECT " + "abs(".repeat(60) + "1" + ")".repeat(60)),
+                Arguments.of(
+                        "IN list",
+                        IntStream.range(0, 10_000)
+                                .mapToObj(Integer::toString)
+                                .collect(Collectors.joining(", ", "SELECT k FROM t WHERE k IN (", ")"))),
+                Arguments.of(
+                        "OR chain",
+                        IntStream.range(0, 1000)
+                                .mapToObj(key -> "k = " + key)
+                                .collect(Collectors.joining(" OR ", "SELECT k FROM t WHERE ", ""))),
+                Arguments.of(
+                        "joins",
+                        IntStream.range(0, 60)
+                                .mapToObj(index -> " JOIN t t%d ON t%1$d.k = t.k".formatted(index))
+                                .collect(Collectors.joining("", "SELECT t.k FROM t", ""))));
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("listLargeStatements")
+    @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void runsLargeStatementWithinLimits(String description, String sql) throws Exception {
+        try (SqlServerFixture server = new SqlServerFixture()) {
+            server.executeUpdate("CREATE TABLE t (k INT PRIMARY KEY)");
+            server.executeUpdate("INSERT INTO t VALUES (1), (-1)");
+            server.executeUpdate("DELETE FROM t WHERE k < 0");
+            assertThat(server.queryText(sql)).as(description).isEqualTo("1");
+        }
+    }
+}

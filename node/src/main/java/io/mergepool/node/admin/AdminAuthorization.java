@@ -1,0 +1,65 @@
+package io.mergepool.node.admin;
+
+import io.grpc.Context;
+import io.grpc.Contexts;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.mergepool.common.BearerTokens;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.GrpcErrors;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.node.catalog.Tenants;
+import io.mergepool.protocol.AdminServiceGrpc;
+import java.util.Set;
+
+/** Requires the admin token for the admin service, except that a tenant may make the table calls for its own tables. */
+public final class AdminAuthorization implements ServerInterceptor {
+    private static final Context.Key<String> CALLING_TENANT = Context.key("calling-tenant");
+    private static final Set<String> TABLE_METHODS = Set.of(
+            AdminServiceGrpc.getCompactMethod().getFullMethodName(),
+            AdminServiceGrpc.getGetManifestsMethod().getFullMethodName(),
+            AdminServiceGrpc.getVerifyTableMethod().getFullMethodName());
+
+    private final String adminToken;
+    private final Tenants tenants;
+
+    public AdminAuthorization(String adminToken, Tenants tenants) {
+        this.adminToken = adminToken;
+        this.tenants = tenants;
+    }
+
+    /** Returns the tenant that the current call may access. With a tenant's token, {@code tenantName} may be empty. */
+    static String authorizeTenant(String tenantName) {
+        String callingTenant = CALLING_TENANT.get();
+        if (callingTenant == null) {
+            return tenantName;
+        }
+        if (!tenantName.isEmpty() && !tenantName.equals(callingTenant)) {
+            throw new MergepoolException(
+                    ErrorCode.PERMISSION_DENIED, "The token does not belong to tenant " + tenantName);
+        }
+        return callingTenant;
+    }
+
+    @Override
+    public <Q, R> ServerCall.Listener<Q> interceptCall(
+            ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+        String token = BearerTokens.parseToken(headers.get(BearerTokens.AUTHORIZATION_KEY));
+        if (BearerTokens.isEqual(token, adminToken)) {
+            return next.startCall(call, headers);
+        }
+        if (token == null || !TABLE_METHODS.contains(call.getMethodDescriptor().getFullMethodName())) {
+            return GrpcErrors.refuseCall(
+                    call, new MergepoolException(ErrorCode.UNAUTHENTICATED, "This call requires the admin token"));
+        }
+        String tenantName;
+        try {
+            tenantName = tenants.authenticateTenant(token);
+        } catch (MergepoolException error) {
+            return GrpcErrors.refuseCall(call, error);
+        }
+        return Contexts.interceptCall(Context.current().withValue(CALLING_TENANT, tenantName), call, headers, next);
+    }
+}

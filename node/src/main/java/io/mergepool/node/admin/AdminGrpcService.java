@@ -1,0 +1,193 @@
+package io.mergepool.node.admin;
+
+import io.grpc.stub.StreamObserver;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.node.catalog.Tables;
+import io.mergepool.node.catalog.Tenants;
+import io.mergepool.node.routing.Peers;
+import io.mergepool.node.routing.RemoteShardOwner;
+import io.mergepool.node.rpc.Futures;
+import io.mergepool.protocol.AdminServiceGrpc;
+import io.mergepool.protocol.CompactRequest;
+import io.mergepool.protocol.CompactionProgress;
+import io.mergepool.protocol.Empty;
+import io.mergepool.protocol.GroupStatus;
+import io.mergepool.protocol.JobControl;
+import io.mergepool.protocol.JobDelay;
+import io.mergepool.protocol.JobReference;
+import io.mergepool.protocol.ManifestList;
+import io.mergepool.protocol.NodeReference;
+import io.mergepool.protocol.NodeStatus;
+import io.mergepool.protocol.SyntheticJobs;
+import io.mergepool.protocol.TableReference;
+import io.mergepool.protocol.TenantList;
+import io.mergepool.protocol.TenantPolicy;
+import io.mergepool.protocol.TenantReference;
+import io.mergepool.protocol.TenantToken;
+import io.mergepool.protocol.TenantUpdate;
+import io.mergepool.protocol.VerificationResult;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.shard.ShardHost;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** The operator's calls, behind {@link AdminAuthorization}. Methods may block. */
+public final class AdminGrpcService extends AdminServiceGrpc.AdminServiceImplBase {
+    private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(10);
+    private static final Empty EMPTY = Empty.getDefaultInstance();
+
+    private final Tenants tenants;
+    private final Tables tables;
+    private final TableMaintenance maintenance;
+    private final Peers peers;
+    private final ShardHost host;
+    private final boolean isFaultInjectionEnabled;
+
+    public AdminGrpcService(
+            Tenants tenants,
+            Tables tables,
+            TableMaintenance maintenance,
+            Peers peers,
+            ShardHost host,
+            boolean isFaultInjectionEnabled) {
+        this.tenants = tenants;
+        this.tables = tables;
+        this.maintenance = maintenance;
+        this.peers = peers;
+        this.host = host;
+        this.isFaultInjectionEnabled = isFaultInjectionEnabled;
+    }
+
+    @Override
+    public void createTenant(TenantUpdate update, StreamObserver<TenantToken> observer) {
+        Futures.respondNow(observer, () -> wrapToken(tenants.createTenant(update)));
+    }
+
+    @Override
+    public void updateTenant(TenantUpdate update, StreamObserver<TenantPolicy> observer) {
+        Futures.respondNow(observer, () -> tenants.updateTenant(update));
+    }
+
+    @Override
+    public void rotateToken(TenantReference tenant, StreamObserver<TenantToken> observer) {
+        Futures.respondNow(observer, () -> wrapToken(tenants.rotateToken(tenant.getTenantName())));
+    }
+
+    private static TenantToken wrapToken(String token) {
+        return TenantToken.newBuilder().setToken(token).build();
+    }
+
+    @Override
+    public void listTenants(Empty request, StreamObserver<TenantList> observer) {
+        Futures.respondNow(
+                observer,
+                () -> TenantList.newBuilder()
+                        .addAllTenants(tenants.listTenants())
+                        .build());
+    }
+
+    @Override
+    public void compact(CompactRequest request, StreamObserver<CompactionProgress> observer) {
+        Futures.respondLater(observer, () -> maintenance.requestCompaction(getTable(request.getTable()), request));
+    }
+
+    @Override
+    public void getManifests(TableReference table, StreamObserver<ManifestList> observer) {
+        Futures.respondLater(observer, () -> maintenance.listManifests(getTable(table)));
+    }
+
+    @Override
+    public void verifyTable(TableReference table, StreamObserver<VerificationResult> observer) {
+        Futures.respondNow(observer, () -> maintenance.verifyTable(getTable(table)));
+    }
+
+    private TableDefinition getTable(TableReference table) {
+        return tables.getTable(AdminAuthorization.authorizeTenant(table.getTenantName()), table.getTableName());
+    }
+
+    @Override
+    public void getNodeStatus(Empty request, StreamObserver<NodeStatus> observer) {
+        Futures.respondLater(observer, host::readStatus);
+    }
+
+    @Override
+    public void getGroupStatus(Empty request, StreamObserver<GroupStatus> observer) {
+        Futures.respondLater(
+                observer,
+                () -> peers.readStatuses()
+                        .thenApply(statuses ->
+                                GroupStatus.newBuilder().addAllNodes(statuses).build()));
+    }
+
+    @Override
+    public void cancelJob(JobReference job, StreamObserver<Empty> observer) {
+        Futures.respondNow(observer, () -> controlJob(job, false));
+    }
+
+    @Override
+    public void retryJob(JobReference job, StreamObserver<Empty> observer) {
+        Futures.respondNow(observer, () -> controlJob(job, true));
+    }
+
+    /** Asks every node, because a job id does not name its owner. */
+    private Empty controlJob(JobReference job, boolean isRetry) {
+        JobControl control = JobControl.newBuilder()
+                .setJobId(job.getJobId())
+                .setIsRetry(isRetry)
+                .build();
+        List<CompletableFuture<Empty>> calls = peers.listConnections().stream()
+                .map(peer -> Futures.<Empty>startCall(
+                        response -> peer.createStub(Peers.CALL_TIMEOUT).controlJob(control, response)))
+                .toList();
+        MergepoolException failure = new MergepoolException(ErrorCode.NOT_FOUND, "No node has job " + job.getJobId());
+        for (CompletableFuture<Empty> call : calls) {
+            try {
+                return Futures.awaitResult(call, "find job " + job.getJobId());
+            } catch (MergepoolException error) {
+                if (error.getCode() != ErrorCode.NOT_FOUND) {
+                    failure = error;
+                }
+            }
+        }
+        throw failure;
+    }
+
+    @Override
+    public void drainNode(NodeReference node, StreamObserver<Empty> observer) {
+        Futures.respondLater(
+                observer,
+                () -> host.refreshLiveNodes().thenCompose(liveNodes -> {
+                    RemoteShardOwner peer = liveNodes.stream()
+                            .filter(liveNode -> liveNode.nodeName().equals(node.getNodeName()))
+                            .map(liveNode -> peers.getConnection(liveNode.nodeId(), liveNode.address()))
+                            .findFirst()
+                            .orElseThrow(() -> new MergepoolException(
+                                    ErrorCode.NOT_FOUND, "No running node is named " + node.getNodeName()));
+                    return Futures.startCall(
+                            response -> peer.createStub(DRAIN_TIMEOUT).drain(EMPTY, response));
+                }));
+    }
+
+    @Override
+    public void submitSyntheticJobs(SyntheticJobs jobs, StreamObserver<Empty> observer) {
+        injectFault(observer, () -> host.submitSyntheticJobs(jobs));
+    }
+
+    @Override
+    public void delayJobs(JobDelay delay, StreamObserver<Empty> observer) {
+        injectFault(observer, () -> host.delayJobs(delay));
+    }
+
+    private void injectFault(StreamObserver<Empty> observer, Supplier<CompletableFuture<Void>> fault) {
+        Futures.respondLater(observer, () -> {
+            if (!isFaultInjectionEnabled) {
+                throw new MergepoolException(
+                        ErrorCode.PERMISSION_DENIED, "The node was started without --enable-fault-injection");
+            }
+            return fault.get().thenApply(_ -> EMPTY);
+        });
+    }
+}

@@ -1,0 +1,176 @@
+package io.mergepool.node.catalog;
+
+import com.google.common.hash.Hashing;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.EventLoop;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.node.membership.Placement;
+import io.mergepool.node.rpc.Futures;
+import io.mergepool.protocol.GroupCatalog;
+import io.mergepool.store.ObjectStore;
+import io.mergepool.store.ObjectStore.StoredObject;
+import io.mergepool.store.RetryingStore;
+import io.mergepool.store.StoredMessages;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A node's copy of its group's catalog object, and compare-and-swap updates of that object. Thread-safe. */
+public final class Catalog implements AutoCloseable {
+    private static final int RETAINED_UPDATE_COUNT = 128;
+
+    private final String key;
+    private final EventLoop loop;
+    private final RetryingStore store;
+    private final List<Consumer<CatalogSnapshot>> changeListeners = new CopyOnWriteArrayList<>();
+    private volatile CatalogSnapshot snapshot = CatalogSnapshot.EMPTY;
+
+    // Confined to the event loop.
+    private boolean isReading;
+    private @Nullable CompletableFuture<CatalogSnapshot> nextRead;
+    private CompletableFuture<?> lastUpdate = CompletableFuture.completedFuture(null);
+    private int storedChecksum;
+
+    public Catalog(String groupName, ObjectStore store, EventLoop loop) {
+        String prefix =
+                Hashing.crc32c().hashString(groupName, StandardCharsets.UTF_8).toString();
+        this.key = "%s/catalog/%s".formatted(prefix.substring(0, 4), groupName);
+        this.loop = loop;
+        this.store = new RetryingStore(store, loop, RandomGenerator.getDefault());
+    }
+
+    /** Returns the latest version that this node has seen. */
+    public CatalogSnapshot getSnapshot() {
+        return snapshot;
+    }
+
+    /** {@code listener} runs on the event loop for each newer version. */
+    public void addChangeListener(Consumer<CatalogSnapshot> listener) {
+        changeListeners.add(listener);
+    }
+
+    /** Returns a version that includes every update completed before this call. Concurrent calls share one read. */
+    public CompletableFuture<CatalogSnapshot> refreshSnapshot() {
+        return runOnLoop(_ -> {
+            CompletableFuture<CatalogSnapshot> read = nextRead == null ? new CompletableFuture<>() : nextRead;
+            nextRead = read;
+            startNextRead();
+            return read;
+        });
+    }
+
+    public CatalogSnapshot readSnapshot() {
+        return Futures.awaitResult(refreshSnapshot(), "read the catalog");
+    }
+
+    /** Looks {@code lookup} up in the local copy and, if it is absent there, in the current catalog. */
+    <T> Optional<T> findEntry(Function<CatalogSnapshot, Optional<T>> lookup) {
+        return lookup.apply(snapshot).or(() -> lookup.apply(readSnapshot()));
+    }
+
+    /** Refreshes the local copy if the stored object's checksum differs, without downloading it otherwise. */
+    public CompletableFuture<CatalogSnapshot> pollSnapshot() {
+        return runOnLoop(_ -> store.getAttributes(key)
+                .thenCompose(
+                        attributes -> attributes.isEmpty() || attributes.get().checksum() == storedChecksum
+                                ? CompletableFuture.completedFuture(snapshot)
+                                : refreshSnapshot()));
+    }
+
+    /**
+     * Applies {@code change} exactly once to the current catalog, rebalances the shards and stores the result.
+     *
+     * @param change runs on the event loop, once per attempt; an exception from it fails the update
+     */
+    public CompletableFuture<CatalogSnapshot> updateCatalog(BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change) {
+        return runOnLoop(_ -> {
+            CompletableFuture<CatalogSnapshot> update = lastUpdate
+                    .handle((_, _) -> null)
+                    .thenCompose(_ -> refreshSnapshot())
+                    .thenCompose(_ -> attemptUpdate(change));
+            lastUpdate = update;
+            return update;
+        });
+    }
+
+    private CompletableFuture<CatalogSnapshot> attemptUpdate(BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change) {
+        CatalogSnapshot base = snapshot;
+        GroupCatalog.Builder builder = base.getMessage().toBuilder();
+        change.accept(base, builder);
+        Placement.rebalanceOneStep(builder);
+        if (builder.build().equals(base.getMessage())) {
+            return CompletableFuture.completedFuture(base);
+        }
+        long updateId = ThreadLocalRandom.current().nextLong();
+        List<Long> updateIds = base.getMessage().getUpdateIdsList();
+        GroupCatalog updated = builder.setVersion(builder.getVersion() + 1)
+                .clearUpdateIds()
+                .addAllUpdateIds(
+                        updateIds.subList(Math.max(0, updateIds.size() + 1 - RETAINED_UPDATE_COUNT), updateIds.size()))
+                .addUpdateIds(updateId)
+                .build();
+        return store.writeConditionally(key, StoredMessages.encodeMessage(updated), base.getEtag())
+                .thenCompose(result -> {
+                    CatalogSnapshot current = acceptObject(result.current());
+                    if (result.isApplied()
+                            || current.getMessage().getUpdateIdsList().contains(updateId)) {
+                        return CompletableFuture.completedFuture(current);
+                    }
+                    if (current.getMessage().getVersion() - updated.getVersion() >= RETAINED_UPDATE_COUNT) {
+                        throw new MergepoolException(
+                                ErrorCode.UNAVAILABLE,
+                                "The outcome of the catalog update to version %d is unknown"
+                                        .formatted(updated.getVersion()));
+                    }
+                    return attemptUpdate(change);
+                });
+    }
+
+    private void startNextRead() {
+        CompletableFuture<CatalogSnapshot> read = nextRead;
+        if (isReading || read == null) {
+            return;
+        }
+        isReading = true;
+        nextRead = null;
+        var _ = store.get(key).thenApply(this::acceptObject).whenComplete((current, error) -> {
+            isReading = false;
+            if (error == null) {
+                read.complete(current);
+            } else {
+                read.completeExceptionally(error);
+            }
+            startNextRead();
+        });
+    }
+
+    private CatalogSnapshot acceptObject(Optional<StoredObject> object) {
+        if (object.isPresent() && !object.get().etag().equals(snapshot.getEtag())) {
+            byte[] body = object.get().body();
+            GroupCatalog message = StoredMessages.decodeMessage(key, body, GroupCatalog.parser());
+            if (message.getVersion() > snapshot.getMessage().getVersion()) {
+                storedChecksum = Hashing.crc32c().hashBytes(body).asInt();
+                snapshot = new CatalogSnapshot(message, object.get().etag());
+                changeListeners.forEach(listener -> listener.accept(snapshot));
+            }
+        }
+        return snapshot;
+    }
+
+    private <T> CompletableFuture<T> runOnLoop(Function<@Nullable Void, CompletableFuture<T>> operation) {
+        return CompletableFuture.<Void>completedFuture(null).thenComposeAsync(operation, loop);
+    }
+
+    @Override
+    public void close() {
+        loop.execute(store::close);
+    }
+}

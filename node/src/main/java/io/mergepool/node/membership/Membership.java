@@ -1,0 +1,249 @@
+package io.mergepool.node.membership;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.node.catalog.Catalog;
+import io.mergepool.node.catalog.CatalogSnapshot;
+import io.mergepool.node.routing.Peers;
+import io.mergepool.node.rpc.Futures;
+import io.mergepool.protocol.GroupCatalog;
+import io.mergepool.protocol.GroupMember;
+import io.mergepool.shard.ShardHost;
+import io.mergepool.shard.ownership.NodeMember;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps this node in its group's member list, removes members whose leases have ended, reports those that it cannot
+ * reach, and follows the placement. All of this runs on one background thread.
+ */
+public final class Membership implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
+    private static final Duration CATALOG_POLL_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration MARK_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration MAX_STEP_DURATION = Duration.ofSeconds(1);
+    private static final int PAUSE_PER_STEP_DURATION = 2;
+    private static final long RECONCILED_INTERVAL_MILLIS = 200;
+    private static final long RECONCILING_INTERVAL_MILLIS = 40;
+
+    private final GroupMember self;
+    private final Catalog catalog;
+    private final Peers peers;
+    private final ShardHost host;
+    private final ShardReconciler reconciler;
+    private final LinkMonitor linkMonitor;
+    private final FailureMonitor failureMonitor;
+    private final Semaphore wakeUps = new Semaphore(0);
+    private final CompletableFuture<Void> drain = new CompletableFuture<>();
+    private final Thread thread =
+            Thread.ofPlatform().name("membership").daemon().unstarted(this::runLoop);
+    private volatile boolean isDraining;
+    private volatile boolean isReady;
+    private GroupCatalog evaluatedCatalog = GroupCatalog.getDefaultInstance();
+    private boolean willGainShards;
+    /** Reads the shards of the next step while their owners still serve them. */
+    private @Nullable CompletableFuture<?> prefetch;
+
+    private long lastStepNanos;
+    private long nextStepNanos;
+    private long nextProbeNanos = System.nanoTime();
+
+    public Membership(GroupMember self, Catalog catalog, Peers peers, ShardHost host) {
+        this.self = self;
+        this.catalog = catalog;
+        this.peers = peers;
+        this.host = host;
+        this.reconciler = new ShardReconciler(catalog, peers, host);
+        this.linkMonitor = new LinkMonitor(peers::sendProbe);
+        this.failureMonitor = new FailureMonitor(catalog, peers, host);
+    }
+
+    /** Joins the group in place of any earlier incarnation with the same name, whose shards stay assigned here. */
+    public void joinGroup() {
+        catalog.addChangeListener(_ -> wakeUps.release());
+        lastStepNanos = System.nanoTime();
+        peers.publishUpdate((_, builder) -> addSelf(builder));
+        thread.start();
+    }
+
+    /** Returns whether the node has served its whole share of the shards since it joined. */
+    public boolean isReady() {
+        return isReady;
+    }
+
+    /**
+     * Blocks until the other nodes can take this node's backlog, then leaves the group. The future completes when this
+     * node owns no shard. The node still forwards requests.
+     */
+    public CompletableFuture<Void> leaveGroup() {
+        Futures.awaitResult(host.markDraining(), MARK_TIMEOUT, "mark the node as draining");
+        Handover.awaitCapacity(host, peers);
+        isDraining = true;
+        wakeUps.release();
+        return drain;
+    }
+
+    /** Like {@link #leaveGroup}, but refuses to leave the group without a member. */
+    public CompletableFuture<Void> drainNode() {
+        if (catalog.readSnapshot().getMessage().getMembersList().equals(List.of(self))) {
+            throw new MergepoolException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "Node %s is the only member of its group, so no node can take its shards"
+                            .formatted(self.getNodeName()));
+        }
+        return leaveGroup();
+    }
+
+    private void runLoop() {
+        CompletableFuture<?> poll = CompletableFuture.completedFuture(null);
+        long nextPollNanos = System.nanoTime();
+        while (!Thread.currentThread().isInterrupted()) {
+            boolean isReconciled = true;
+            boolean hasSuspect = false;
+            try {
+                if (poll.isDone() && System.nanoTime() - nextPollNanos >= 0) {
+                    nextPollNanos = System.nanoTime() + CATALOG_POLL_INTERVAL.toNanos();
+                    poll = catalog.pollSnapshot();
+                }
+                boolean hasLeft = updateOwnEntry();
+                hasSuspect = failureMonitor.checkNodes();
+                removeDeadMembers();
+                reportBrokenLinks();
+                peers.pruneConnections();
+                isReconciled = reconciler.reconcileShards();
+                if (isReconciled && !requestShards()) {
+                    isReady = true;
+                }
+                if (hasLeft && isReconciled) {
+                    drain.complete(null);
+                }
+            } catch (RuntimeException error) {
+                if (!Thread.currentThread().isInterrupted()) {
+                    LOGGER.warn("Cannot follow the placement: node={}", self.getNodeName(), error);
+                }
+            }
+            try {
+                var _ = wakeUps.tryAcquire(
+                        isReconciled && !hasSuspect ? RECONCILED_INTERVAL_MILLIS : RECONCILING_INTERVAL_MILLIS,
+                        TimeUnit.MILLISECONDS);
+                wakeUps.drainPermits();
+            } catch (InterruptedException _) {
+                return;
+            }
+        }
+    }
+
+    /** Returns whether the node has left the group. */
+    private boolean updateOwnEntry() {
+        if (isDraining) {
+            if (catalog.getSnapshot().getMessage().getMembersList().contains(self)) {
+                peers.publishUpdate((_, builder) -> removeMembers(builder, self::equals));
+            }
+            return true;
+        }
+        // A newer process with this name keeps its entry. The name is free again once that process has ended.
+        if (catalog.getSnapshot().findMember(self.getNodeName()).isEmpty()) {
+            peers.publishUpdate((current, builder) -> {
+                if (current.findMember(self.getNodeName()).isEmpty()) {
+                    addSelf(builder);
+                }
+            });
+        }
+        return false;
+    }
+
+    private void removeDeadMembers() {
+        // A member's lease is older than its entry, so a lease that is missing from a later listing has ended.
+        List<GroupMember> members = catalog.getSnapshot().getMessage().getMembersList();
+        if (findDeadMembers(members, host.getLiveNodes()).isEmpty()) {
+            return;
+        }
+        List<GroupMember> deadMembers =
+                findDeadMembers(members, Futures.awaitResult(host.refreshLiveNodes(), "read the node leases"));
+        if (!deadMembers.isEmpty()) {
+            deadMembers.forEach(
+                    member -> LOGGER.info("Removing a member without a lease: node={}", member.getNodeName()));
+            peers.publishUpdate((_, builder) -> removeMembers(builder, deadMembers::contains));
+        }
+    }
+
+    /**
+     * Returns whether this node has yet to gain shards, and starts the next step if it is due. The caller has opened the
+     * shards of the last step. The pause after a step is a multiple of that time, so a busy node takes its share slowly.
+     */
+    private boolean requestShards() {
+        GroupCatalog current = catalog.getSnapshot().getMessage();
+        if (!current.equals(evaluatedCatalog)) {
+            evaluatedCatalog = current;
+            prefetch = null;
+            willGainShards = Placement.willGainShards(current, self.getNodeName());
+            long stepNanos = Math.min(System.nanoTime() - lastStepNanos, MAX_STEP_DURATION.toNanos());
+            nextStepNanos = System.nanoTime() + PAUSE_PER_STEP_DURATION * stepNanos;
+        }
+        if (willGainShards && System.nanoTime() - nextStepNanos >= 0) {
+            if (prefetch == null) {
+                lastStepNanos = System.nanoTime();
+                prefetch = Futures.collectResults(Placement.listGainedShards(current, self.getNodeId()).stream()
+                        .map(host::prefetchShard)
+                        .toList());
+                var _ = prefetch.whenComplete((_, _) -> wakeUps.release());
+            } else if (prefetch.isDone()) {
+                prefetch = null;
+                peers.publishUpdate((_, _) -> {});
+            }
+        }
+        return willGainShards;
+    }
+
+    private void reportBrokenLinks() {
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+        List<GroupMember> otherMembers = new ArrayList<>(snapshot.getMessage().getMembersList());
+        if (!otherMembers.remove(self) || System.nanoTime() - nextProbeNanos < 0) {
+            return;
+        }
+        nextProbeNanos = System.nanoTime() + LinkMonitor.PROBE_INTERVAL.toNanos();
+        Set<String> unreachableNodeIds = linkMonitor.runRound(otherMembers);
+        if (!unreachableNodeIds.equals(snapshot.getBrokenLinks().getReport(self.getNodeId()))) {
+            LOGGER.warn("The unreachable members have changed: node_ids={}", unreachableNodeIds);
+            peers.publishUpdate(
+                    (_, builder) -> BrokenLinks.replaceReport(builder, self.getNodeId(), unreachableNodeIds));
+        }
+    }
+
+    private static List<GroupMember> findDeadMembers(List<GroupMember> members, List<NodeMember> liveNodes) {
+        Set<String> liveNodeIds = liveNodes.stream().map(NodeMember::nodeId).collect(Collectors.toSet());
+        return members.stream()
+                .filter(member -> !liveNodeIds.contains(member.getNodeId()))
+                .toList();
+    }
+
+    private void addSelf(GroupCatalog.Builder builder) {
+        removeMembers(builder, member -> member.getNodeName().equals(self.getNodeName()));
+        List<GroupMember> members = new ArrayList<>(builder.getMembersList());
+        members.add(self);
+        members.sort(Comparator.comparing(GroupMember::getNodeName));
+        builder.clearMembers().addAllMembers(members);
+    }
+
+    static void removeMembers(GroupCatalog.Builder builder, Predicate<GroupMember> predicate) {
+        List<GroupMember> remaining =
+                builder.getMembersList().stream().filter(predicate.negate()).toList();
+        builder.clearMembers().addAllMembers(remaining);
+    }
+
+    @Override
+    public void close() {
+        thread.interrupt();
+    }
+}

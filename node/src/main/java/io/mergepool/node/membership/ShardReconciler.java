@@ -1,0 +1,115 @@
+package io.mergepool.node.membership;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.node.catalog.Catalog;
+import io.mergepool.node.catalog.CatalogSnapshot;
+import io.mergepool.node.routing.Peers;
+import io.mergepool.node.rpc.Futures;
+import io.mergepool.protocol.Manifest;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.shard.ShardHost;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Acquires, releases and drops shards until this node owns exactly those that the placement assigns to it. */
+final class ShardReconciler {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardReconciler.class);
+
+    private final Catalog catalog;
+    private final Peers peers;
+    private final ShardHost host;
+    private final Set<ShardId> busyShards = ConcurrentHashMap.newKeySet();
+    private final Set<ShardId> droppedShards = ConcurrentHashMap.newKeySet();
+    private final Set<ShardId> failingShards = ConcurrentHashMap.newKeySet();
+
+    ShardReconciler(Catalog catalog, Peers peers, ShardHost host) {
+        this.catalog = catalog;
+        this.peers = peers;
+        this.host = host;
+    }
+
+    /** Starts the missing transitions, and returns whether none was missing. One thread calls it. */
+    boolean reconcileShards() {
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+        Set<ShardId> ownedShards = Set.copyOf(host.getOwnedShards());
+        Set<ShardId> assignedShards = new HashSet<>();
+        boolean isReconciled = true;
+        for (CatalogSnapshot.Table table : snapshot.listTables()) {
+            List<String> nodeNames = table.entry().getNodeNamesList();
+            for (int shardIndex = 0; shardIndex < nodeNames.size(); shardIndex++) {
+                if (snapshot.findMember(nodeNames.get(shardIndex))
+                        .filter(member -> member.getNodeId().equals(host.getNodeId()))
+                        .isEmpty()) {
+                    continue;
+                }
+                ShardId shard = CatalogSnapshot.createShardId(table.definition().tableId(), shardIndex);
+                assignedShards.add(shard);
+                if (table.entry().getIsDropping()) {
+                    isReconciled = false;
+                    advanceDrop(table, shard);
+                } else if (!ownedShards.contains(shard)) {
+                    // A shard that cannot be opened must not keep the node from becoming ready.
+                    isReconciled &= failingShards.contains(shard);
+                    startTransition(shard, "acquire", host::acquireShard);
+                }
+            }
+        }
+        for (ShardId shard : ownedShards) {
+            if (!assignedShards.contains(shard)) {
+                isReconciled = false;
+                startTransition(shard, "release", host::releaseShard);
+            }
+        }
+        droppedShards.retainAll(assignedShards);
+        failingShards.retainAll(assignedShards);
+        return isReconciled && failingShards.containsAll(busyShards);
+    }
+
+    /** Each owner drops its shards. The owner of shard 0 then removes the table from the catalog. */
+    private void advanceDrop(CatalogSnapshot.Table table, ShardId shard) {
+        if (!droppedShards.contains(shard)) {
+            startTransition(shard, "drop", _ -> host.dropShard(shard).thenRun(() -> droppedShards.add(shard)));
+        } else if (shard.getShardIndex() == 0 && isDropped(table)) {
+            peers.publishUpdate((current, builder) -> builder.clearTables()
+                    .addAllTables(current.getMessage().getTablesList().stream()
+                            .filter(entry -> entry.getTableId() != shard.getTableId())
+                            .toList()));
+        }
+    }
+
+    private boolean isDropped(CatalogSnapshot.Table table) {
+        return Futures.awaitResult(
+                        Futures.collectResults(table.listShards().stream()
+                                .map(host::readManifest)
+                                .toList()),
+                        "read the manifests of table " + table.definition().name())
+                .stream()
+                .allMatch(manifest -> manifest.map(Manifest::getIsDropped).orElse(true));
+    }
+
+    private void startTransition(ShardId shard, String action, Function<ShardId, CompletableFuture<Void>> transition) {
+        if (!busyShards.add(shard)) {
+            return;
+        }
+        var _ = transition.apply(shard).whenComplete((_, error) -> {
+            if (error == null) {
+                failingShards.remove(shard);
+            } else if (!MergepoolException.hasCode(error, ErrorCode.NOT_OWNER) && failingShards.add(shard)) {
+                LOGGER.warn(
+                        "Cannot {} shard: table_id={} shard={}",
+                        action,
+                        shard.getTableId(),
+                        shard.getShardIndex(),
+                        error);
+            }
+            busyShards.remove(shard);
+        });
+    }
+}

@@ -1,0 +1,138 @@
+package io.mergepool.node.routing;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.batch.BatchIterator;
+import io.mergepool.format.batch.RowMutation;
+import io.mergepool.node.catalog.Catalog;
+import io.mergepool.node.catalog.CatalogSnapshot;
+import io.mergepool.node.rpc.Futures;
+import io.mergepool.node.rpc.ShardErrors;
+import io.mergepool.protocol.RequestId;
+import io.mergepool.protocol.ShardCompaction;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.protocol.ShardOperation;
+import io.mergepool.protocol.ShardOperations;
+import io.mergepool.protocol.ShardResult;
+import io.mergepool.protocol.ShardResults;
+import io.mergepool.protocol.ShardScan;
+import io.mergepool.protocol.ShardSelection;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.shard.ShardHost;
+import io.mergepool.storage.ShardSnapshot;
+import io.mergepool.storage.scan.Scans;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+
+/** Executes requests on the shards that this node owns. */
+public final class LocalShardOwner implements ShardOwner {
+    private final ShardHost host;
+    private final Catalog catalog;
+    private final BiFunction<TableDefinition, byte[], RowMutation> mutationDecoder;
+    private final Executor executor;
+    private final HeldSnapshots heldSnapshots = new HeldSnapshots();
+
+    /** @param executor runs {@code mutationDecoder}, which may block */
+    public LocalShardOwner(
+            ShardHost host,
+            Catalog catalog,
+            BiFunction<TableDefinition, byte[], RowMutation> mutationDecoder,
+            Executor executor) {
+        this.host = host;
+        this.catalog = catalog;
+        this.mutationDecoder = mutationDecoder;
+        this.executor = executor;
+    }
+
+    @Override
+    public CompletableFuture<ShardResults> executeOperations(ShardOperations request) {
+        List<CompletableFuture<ShardResult>> results = new ArrayList<>(request.getOperationsCount());
+        for (ShardOperation operation : request.getOperationsList()) {
+            results.add(Futures.startOperation(() -> executeOperation(request, operation))
+                    .exceptionally(ShardErrors::createResult));
+        }
+        return Futures.collectResults(results)
+                .thenApply(list -> ShardResults.newBuilder()
+                        .setCallId(request.getCallId())
+                        .addAllResults(list)
+                        .build());
+    }
+
+    private CompletableFuture<ShardResult> executeOperation(ShardOperations request, ShardOperation operation) {
+        ShardId shard = CatalogSnapshot.createShardId(request.getTableId(), operation.getShardIndex());
+        RequestId requestId = request.hasRequestId() ? request.getRequestId() : null;
+        return switch (operation.getOperationCase()) {
+            case ROWS ->
+                host.write(shard, operation.getRows().toByteArray(), requestId)
+                        .thenApply(_ -> ShardResult.getDefaultInstance());
+            case MUTATION ->
+                CompletableFuture.supplyAsync(
+                                () -> mutationDecoder.apply(
+                                        getTable(shard), operation.getMutation().toByteArray()),
+                                executor)
+                        .thenCompose(mutation -> host.mutate(shard, mutation, requestId))
+                        .thenApply(rowCount -> ShardResult.newBuilder()
+                                .setChangedRowCount(rowCount)
+                                .build());
+            case COMPACTION -> requestCompaction(shard, operation.getCompaction());
+            case OPERATION_NOT_SET ->
+                throw new MergepoolException(ErrorCode.INVALID_ARGUMENT, "Unknown shard operation");
+        };
+    }
+
+    private TableDefinition getTable(ShardId shard) {
+        return catalog.getSnapshot()
+                .findTable(shard.getTableId())
+                .orElseThrow(() -> new MergepoolException(
+                        ErrorCode.NOT_OWNER, "This node has no table with table_id=" + shard.getTableId()))
+                .definition();
+    }
+
+    private CompletableFuture<ShardResult> requestCompaction(ShardId shard, ShardCompaction request) {
+        OptionalLong targetSequence =
+                request.hasTargetSequence() ? OptionalLong.of(request.getTargetSequence()) : OptionalLong.empty();
+        return host.requestCompaction(shard, request.getIsFull(), targetSequence)
+                .thenApply(progress -> ShardResult.newBuilder()
+                        .setTargetSequence(progress.targetSequence())
+                        .setIsCompacted(progress.isComplete())
+                        .setErrorMessage(progress.failureCause())
+                        .build());
+    }
+
+    @Override
+    public Supplier<BatchIterator> startScan(ShardScan scan) {
+        return () -> Scans.scan(
+                scan.getSnapshotId().isEmpty()
+                        ? acquireSnapshots(scan.getTableId(), scan.getShardIndexesList())
+                        : heldSnapshots.duplicateSnapshots(scan.getSnapshotId(), scan.getShardIndexesList()),
+                scan.getRequest());
+    }
+
+    @Override
+    public Supplier<SnapshotHandle> startSnapshots(ShardSelection shards) {
+        return () -> {
+            List<Integer> shardIndexes = shards.getShardIndexesList();
+            String snapshotId =
+                    heldSnapshots.addSnapshots(shardIndexes, acquireSnapshots(shards.getTableId(), shardIndexes));
+            return new SnapshotHandle(this, shards, snapshotId, () -> heldSnapshots.releaseSnapshots(snapshotId));
+        };
+    }
+
+    private List<ShardSnapshot> acquireSnapshots(long tableId, List<Integer> shardIndexes) {
+        List<ShardSnapshot> snapshots = new ArrayList<>();
+        try {
+            for (int shardIndex : shardIndexes) {
+                snapshots.add(host.acquireSnapshot(CatalogSnapshot.createShardId(tableId, shardIndex)));
+            }
+            return snapshots;
+        } catch (RuntimeException error) {
+            snapshots.forEach(ShardSnapshot::close);
+            throw error;
+        }
+    }
+}

@@ -1,0 +1,259 @@
+package io.mergepool.node.routing;
+
+import io.grpc.Context;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.GrpcErrors;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.batch.BatchIterator;
+import io.mergepool.node.catalog.Catalog;
+import io.mergepool.node.catalog.CatalogSnapshot;
+import io.mergepool.node.routing.ShardOwner.SnapshotHandle;
+import io.mergepool.node.rpc.Futures;
+import io.mergepool.node.rpc.ShardErrors;
+import io.mergepool.protocol.GroupMember;
+import io.mergepool.protocol.RequestId;
+import io.mergepool.protocol.ScanRequest;
+import io.mergepool.protocol.ShardOperation;
+import io.mergepool.protocol.ShardOperations;
+import io.mergepool.protocol.ShardResult;
+import io.mergepool.protocol.ShardScan;
+import io.mergepool.protocol.ShardSelection;
+import io.mergepool.query.TableDefinition;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends requests to the owners of shards. While a shard is moving or its owner is unreachable, it reads the placement
+ * again and repeats the request, for up to {@link Futures#REQUEST_TIMEOUT}. Thread-safe.
+ */
+public final class ShardRouter {
+    private static final long MIN_BACKOFF_MILLIS = 5;
+    private static final long MAX_BACKOFF_MILLIS = 200;
+    /** Limits the node's repeated attempts to about 500 a second, however many requests wait for an owner. */
+    private static final long BACKOFF_MILLIS_PER_WAITING_REQUEST = 2;
+
+    private static final long MAX_CONGESTED_BACKOFF_MILLIS = 2_000;
+
+    private final Catalog catalog;
+    private final Peers peers;
+    private final String nodeId;
+    private final ShardOwner localOwner;
+    private final Executor executor;
+    private final AtomicInteger waitingRequestCount = new AtomicInteger();
+
+    public ShardRouter(Catalog catalog, Peers peers, String nodeId, ShardOwner localOwner, Executor executor) {
+        this.executor = executor;
+        this.catalog = catalog;
+        this.peers = peers;
+        this.nodeId = nodeId;
+        this.localOwner = localOwner;
+    }
+
+    /**
+     * Executes at most one operation per shard and returns the results by shard index. If any fails, the future fails,
+     * but only after every operation has ended.
+     *
+     * @param requestId required for operations that change rows, because they may be repeated
+     */
+    public CompletableFuture<NavigableMap<Integer, ShardResult>> executeOperations(
+            TableDefinition table, List<ShardOperation> operations, @Nullable RequestId requestId) {
+        ShardOperations.Builder template = ShardOperations.newBuilder().setTableId(table.tableId());
+        if (requestId != null) {
+            template.setRequestId(requestId);
+        }
+        return Futures.startOperation(() -> sendOperations(table, template.build(), operations, new Retry(table)))
+                .thenApply(results -> {
+                    results.values().forEach(ShardErrors::checkResult);
+                    return results;
+                });
+    }
+
+    private CompletableFuture<NavigableMap<Integer, ShardResult>> sendOperations(
+            TableDefinition table, ShardOperations template, List<ShardOperation> operations, Retry retry) {
+        List<CompletableFuture<NavigableMap<Integer, ShardResult>>> calls = new ArrayList<>();
+        groupByOwner(table, operations, ShardOperation::getShardIndex).forEach((owner, ownerOperations) -> {
+            ShardOperations request =
+                    template.toBuilder().addAllOperations(ownerOperations).build();
+            calls.add(owner.executeOperations(request).handle((response, error) -> {
+                NavigableMap<Integer, ShardResult> results = new TreeMap<>();
+                for (int index = 0; index < ownerOperations.size(); index++) {
+                    results.put(
+                            ownerOperations.get(index).getShardIndex(),
+                            error == null ? response.getResults(index) : ShardErrors.createResult(error));
+                }
+                return results;
+            }));
+        });
+        return Futures.collectResults(calls).thenCompose(ownerResults -> {
+            NavigableMap<Integer, ShardResult> results = new TreeMap<>();
+            ownerResults.forEach(results::putAll);
+            List<ShardOperation> remaining = new ArrayList<>();
+            MergepoolException cause = null;
+            for (ShardOperation operation : operations) {
+                MergepoolException error = ShardErrors.getError(results.get(operation.getShardIndex()));
+                if (error != null && isRetryable(error)) {
+                    remaining.add(operation);
+                    cause = error;
+                }
+            }
+            if (cause == null) {
+                return CompletableFuture.completedFuture(results);
+            }
+            return retry.prepareAttempt(cause)
+                    .thenCompose(_ -> sendOperations(table, template, remaining, retry))
+                    .thenApply(retried -> {
+                        results.putAll(retried);
+                        return results;
+                    });
+        });
+    }
+
+    /** Blocks until every shard in {@code shardIndexes} has a snapshot, and returns one partial result per owner. */
+    List<BatchIterator> openScans(
+            TableDefinition table,
+            List<Integer> shardIndexes,
+            ScanRequest request,
+            BiFunction<ShardOwner, ShardScan, Supplier<BatchIterator>> startScan) {
+        return openOnOwners(
+                table,
+                shardIndexes,
+                (owner, ownerShards) -> startScan.apply(
+                        owner,
+                        ShardScan.newBuilder()
+                                .setTableId(table.tableId())
+                                .addAllShardIndexes(ownerShards)
+                                .setRequest(request)
+                                .build()),
+                BatchIterator::close);
+    }
+
+    /** Blocks until every shard in {@code shardIndexes} has a snapshot, and returns handles that the caller closes. */
+    List<SnapshotHandle> openSnapshots(TableDefinition table, List<Integer> shardIndexes) {
+        return openOnOwners(
+                table,
+                shardIndexes,
+                (owner, ownerShards) -> owner.startSnapshots(ShardSelection.newBuilder()
+                        .setTableId(table.tableId())
+                        .addAllShardIndexes(ownerShards)
+                        .build()),
+                SnapshotHandle::close);
+    }
+
+    private <T> List<T> openOnOwners(
+            TableDefinition table,
+            List<Integer> shardIndexes,
+            BiFunction<ShardOwner, List<Integer>, Supplier<T>> startRead,
+            Consumer<T> closeResult) {
+        List<T> results = new ArrayList<>();
+        Retry retry = new Retry(table);
+        try {
+            for (List<Integer> remaining = shardIndexes; ; ) {
+                Map<List<Integer>, Supplier<T>> scans = new LinkedHashMap<>();
+                groupByOwner(table, remaining, shardIndex -> shardIndex)
+                        .forEach((owner, ownerShards) -> scans.put(ownerShards, startRead.apply(owner, ownerShards)));
+                remaining = new ArrayList<>();
+                MergepoolException cause = null;
+                for (Map.Entry<List<Integer>, Supplier<T>> scan : scans.entrySet()) {
+                    try {
+                        results.add(scan.getValue().get());
+                    } catch (RuntimeException error) {
+                        remaining.addAll(scan.getKey());
+                        if (cause == null || isRetryable(cause)) {
+                            cause = GrpcErrors.toMergepoolException(error);
+                        }
+                    }
+                }
+                if (cause == null) {
+                    return results;
+                }
+                if (!isRetryable(cause)) {
+                    throw cause;
+                }
+                Futures.awaitResult(retry.prepareAttempt(cause), "find the owners of table " + table.name());
+            }
+        } catch (RuntimeException error) {
+            results.forEach(closeResult);
+            throw error;
+        }
+    }
+
+    /** The local owner comes first: its scans run when they are awaited, and so overlap those of the others. */
+    private <T> Map<ShardOwner, List<T>> groupByOwner(
+            TableDefinition definition, List<T> items, ToIntFunction<T> getShardIndex) {
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+        CatalogSnapshot.Table table = snapshot.getActiveTable(definition);
+        Map<ShardOwner, List<T>> groups = new LinkedHashMap<>();
+        groups.put(localOwner, new ArrayList<>());
+        for (T item : items) {
+            // Without a member to ask, the local owner answers NOT_OWNER and the request is repeated.
+            ShardOwner owner = snapshot.findMember(table.entry().getNodeNames(getShardIndex.applyAsInt(item)))
+                    .filter(member -> !member.getNodeId().equals(nodeId))
+                    .<ShardOwner>map(member -> getConnection(snapshot, member))
+                    .orElse(localOwner);
+            groups.computeIfAbsent(owner, _ -> new ArrayList<>()).add(item);
+        }
+        groups.values().removeIf(List::isEmpty);
+        return groups;
+    }
+
+    /** Fails the whole request if the link is broken. Every owner reaches all the others, so the client tries one. */
+    private ShardOwner getConnection(CatalogSnapshot snapshot, GroupMember owner) {
+        if (snapshot.getBrokenLinks().isBroken(nodeId, owner.getNodeId())) {
+            throw new MergepoolException(
+                    ErrorCode.UNAVAILABLE,
+                    "This node's link to the shard's owner is broken; use another node: owner=" + owner.getNodeName());
+        }
+        return peers.getConnection(owner.getNodeId(), owner.getAddress());
+    }
+
+    private static boolean isRetryable(MergepoolException error) {
+        return error.getCode() == ErrorCode.NOT_OWNER || error.getCode() == ErrorCode.UNAVAILABLE;
+    }
+
+    /** The backoff and deadline of one request. */
+    private final class Retry {
+        private final TableDefinition table;
+        private final long deadlineNanos = System.nanoTime() + Futures.REQUEST_TIMEOUT.toNanos();
+        private final Context callContext = Context.current();
+        private long backoffMillis = MIN_BACKOFF_MILLIS;
+
+        Retry(TableDefinition table) {
+            this.table = table;
+        }
+
+        CompletableFuture<Void> prepareAttempt(MergepoolException cause) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new MergepoolException(
+                        ErrorCode.UNAVAILABLE,
+                        "A shard of table %s was unavailable for %d s: %s"
+                                .formatted(table.name(), Futures.REQUEST_TIMEOUT.toSeconds(), cause.getMessage()),
+                        cause);
+            }
+            if (callContext.isCancelled()) {
+                // The client has already repeated the request elsewhere, so further attempts would multiply the load.
+                throw cause;
+            }
+            long congestionMillis = waitingRequestCount.getAndIncrement() * BACKOFF_MILLIS_PER_WAITING_REQUEST;
+            long delayMillis = Math.clamp(congestionMillis, backoffMillis, MAX_CONGESTED_BACKOFF_MILLIS);
+            backoffMillis = Math.min(MAX_BACKOFF_MILLIS, 2 * backoffMillis);
+            // The refresh is not awaited, so the deadline applies even while the store is unreachable.
+            var _ = catalog.refreshSnapshot();
+            return CompletableFuture.runAsync(
+                    waitingRequestCount::decrementAndGet,
+                    CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, executor));
+        }
+    }
+}

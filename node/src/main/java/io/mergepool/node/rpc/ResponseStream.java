@@ -1,0 +1,28 @@
+package io.mergepool.node.rpc;
+
+import io.grpc.stub.StreamObserver;
+import io.mergepool.protocol.ResponseBatch;
+import io.mergepool.protocol.ShardResults;
+
+/** The owner's end of one ExecuteOperations stream. Thread-safe. */
+public final class ResponseStream {
+    private final StreamObserver<ResponseBatch> responses;
+    private boolean hasEnded;
+
+    public ResponseStream(StreamObserver<ResponseBatch> responses) {
+        this.responses = responses;
+    }
+
+    public synchronized void sendResponse(ShardResults response) {
+        if (!hasEnded) {
+            responses.onNext(ResponseBatch.newBuilder().addResponses(response).build());
+        }
+    }
+
+    public synchronized void endStream() {
+        if (!hasEnded) {
+            hasEnded = true;
+            responses.onCompleted();
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package io.mergepool.node.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.common.ThreadEventLoop;
+import io.mergepool.node.rpc.Futures;
+import io.mergepool.protocol.CatalogTenant;
+import io.mergepool.protocol.TenantPolicy;
+import io.mergepool.store.InMemoryObjectStore;
+import io.mergepool.store.ObjectStore;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class CatalogTest {
+    private final ObjectStore store = new InMemoryObjectStore();
+
+    @AutoClose
+    private final ThreadEventLoop firstLoop = new ThreadEventLoop("first", Throwable::printStackTrace);
+
+    @AutoClose
+    private final ThreadEventLoop secondLoop = new ThreadEventLoop("second", Throwable::printStackTrace);
+
+    @Test
+    void appliesConcurrentUpdatesOnceEach() {
+        List<Catalog> catalogs = List.of(new Catalog("g", store, firstLoop), new Catalog("g", store, secondLoop));
+        List<String> expectedNames =
+                IntStream.range(0, 100).mapToObj(index -> "tenant-" + index).toList();
+
+        Futures.collectResults(IntStream.range(0, 100)
+                        .mapToObj(index -> addTenant(catalogs.get(index % 2), expectedNames.get(index)))
+                        .toList())
+                .join();
+
+        assertThat(listTenantNames(catalogs.getFirst().readSnapshot()))
+                .containsExactlyInAnyOrderElementsOf(expectedNames);
+    }
+
+    @Test
+    void recognizesAnUpdateThatWasReplacedAfterItsResponseWasLost() {
+        Catalog other = new Catalog("g", store, secondLoop);
+        AtomicBoolean isFirstWrite = new AtomicBoolean(true);
+        ObjectStore lossyStore = (ObjectStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
+                    Object response = method.invoke(store, arguments);
+                    if (!method.getName().equals("putIfAbsent") || !isFirstWrite.getAndSet(false)) {
+                        return response;
+                    }
+                    return addTenant(other, "second").thenRun(() -> {
+                        throw new MergepoolException(ErrorCode.UNAVAILABLE, "Lost response");
+                    });
+                });
+
+        CatalogSnapshot result =
+                addTenant(new Catalog("g", lossyStore, firstLoop), "first").join();
+
+        assertThat(listTenantNames(result)).containsExactly("first", "second");
+    }
+
+    @Test
+    void pollFindsAnotherNodesUpdateInItsOwnGroupOnly() {
+        Catalog reader = new Catalog("g", store, firstLoop);
+        addTenant(new Catalog("g", store, secondLoop), "same-group").join();
+        addTenant(new Catalog("h", store, secondLoop), "other-group").join();
+
+        assertThat(listTenantNames(reader.pollSnapshot().join())).containsExactly("same-group");
+    }
+
+    private static CompletableFuture<CatalogSnapshot> addTenant(Catalog catalog, String name) {
+        return catalog.updateCatalog((_, builder) -> builder.addTenants(
+                CatalogTenant.newBuilder().setPolicy(TenantPolicy.newBuilder().setTenantName(name))));
+    }
+
+    private static List<String> listTenantNames(CatalogSnapshot snapshot) {
+        return snapshot.getMessage().getTenantsList().stream()
+                .map(tenant -> tenant.getPolicy().getTenantName())
+                .toList();
+    }
+}

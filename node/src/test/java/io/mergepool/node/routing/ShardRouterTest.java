@@ -1,0 +1,72 @@
+package io.mergepool.node.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.grpc.Context;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.common.ThreadEventLoop;
+import io.mergepool.format.Column;
+import io.mergepool.format.ColumnType;
+import io.mergepool.format.TableSchema;
+import io.mergepool.format.batch.BatchIterator;
+import io.mergepool.node.catalog.Catalog;
+import io.mergepool.protocol.CatalogTable;
+import io.mergepool.protocol.ScanRequest;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.store.InMemoryObjectStore;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class ShardRouterTest {
+    @AutoClose
+    private final ThreadEventLoop loop = new ThreadEventLoop("catalog", Throwable::printStackTrace);
+
+    @Test
+    void stopsRetryingWhenTheClientCancelsItsCall() {
+        Catalog catalog = new Catalog("g", new InMemoryObjectStore(), loop);
+        TableDefinition table = createTable(catalog);
+        AtomicInteger attemptCount = new AtomicInteger();
+        try (Context.CancellableContext callContext = Context.current().withCancellation()) {
+            Supplier<BatchIterator> refusedScan = () -> {
+                if (attemptCount.incrementAndGet() == 3) {
+                    callContext.cancel(null);
+                }
+                throw new MergepoolException(ErrorCode.NOT_OWNER, "Scripted refusal");
+            };
+            ShardOwner owner = (ShardOwner) Proxy.newProxyInstance(
+                    getClass().getClassLoader(),
+                    new Class<?>[] {ShardOwner.class},
+                    (_, method, _) -> method.getName().equals("hashCode") ? (Object) 0 : refusedScan);
+            // The group has no members, so every request goes to the local owner and none to a peer.
+            ShardRouter router = new ShardRouter(catalog, null, "node", owner, Runnable::run);
+
+            assertThatThrownBy(() -> callContext.call(() -> router.openScans(
+                            table, List.of(0), ScanRequest.getDefaultInstance(), ShardOwner::startScan)))
+                    .hasMessage("Scripted refusal");
+        }
+        assertThat(attemptCount).hasValue(3);
+    }
+
+    private static TableDefinition createTable(Catalog catalog) {
+        TableSchema schema =
+                new TableSchema(List.of(new Column("id", ColumnType.BIGINT, false)), List.of(0), OptionalInt.empty());
+        CatalogTable entry = CatalogTable.newBuilder()
+                .setTableId(1)
+                .setName("items")
+                .setSchema(schema.toMessage())
+                .addNodeNames("absent")
+                .build();
+        return catalog.updateCatalog((_, builder) -> builder.addTables(entry))
+                .join()
+                .listTables()
+                .getFirst()
+                .definition();
+    }
+}

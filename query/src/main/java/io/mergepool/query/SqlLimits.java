@@ -1,0 +1,49 @@
+package io.mergepool.query;
+
+import java.time.Duration;
+
+/**
+ * Resource limits of one node's SQL service.
+ *
+ * @param queryMemoryBytes memory that one statement may hold in joins, sorts, groups and subqueries
+ * @param totalMemoryBytes memory that all statements and buffered writes may hold together
+ * @param queryTimeout execution time of one statement, not counting the time it waits for the client to read
+ * @param idleTimeout time after which a stream that the client neither reads nor writes is ended
+ */
+public record SqlLimits(long queryMemoryBytes, long totalMemoryBytes, Duration queryTimeout, Duration idleTimeout) {
+    /** The decoded size of one atomic write, and the size of gRPC message that the server must accept. */
+    public static final int MAX_WRITE_BYTES = 64 << 20;
+
+    public static final int MAX_VALUE_BYTES = 1 << 20;
+    public static final int MAX_KEY_VALUE_BYTES = 16 << 10;
+    public static final int MAX_MUTATION_BYTES = 16 << 20;
+    public static final int MAX_RESULT_COLUMN_COUNT = 4096;
+    public static final int MAX_SYNTAX_NODE_COUNT = 200_000;
+    public static final int MAX_EXPRESSION_TOKEN_COUNT = 20_000;
+    public static final int MAX_SQL_LENGTH = 4 << 20;
+    public static final int MAX_NAME_LENGTH = 128;
+    public static final int MAX_PARENTHESIS_DEPTH = 64;
+    public static final int MAX_EXPRESSION_DEPTH = 256;
+
+    public SqlLimits {
+        if (queryMemoryBytes <= 0 || totalMemoryBytes < queryMemoryBytes) {
+            throw new IllegalArgumentException(
+                    "Expected 0 < queryMemoryBytes <= totalMemoryBytes: queryMemoryBytes=%d, totalMemoryBytes=%d"
+                            .formatted(queryMemoryBytes, totalMemoryBytes));
+        }
+        if (!queryTimeout.isPositive() || !idleTimeout.isPositive()) {
+            throw new IllegalArgumentException(
+                    "Expected positive timeouts: queryTimeout=%s, idleTimeout=%s".formatted(queryTimeout, idleTimeout));
+        }
+    }
+
+    /** Returns the defaults, which keep all statements within a third of this process's heap. */
+    public static SqlLimits createDefault() {
+        long totalMemoryBytes = Runtime.getRuntime().maxMemory() / 3;
+        return new SqlLimits(
+                Math.min(512L << 20, totalMemoryBytes),
+                totalMemoryBytes,
+                Duration.ofMinutes(5),
+                Duration.ofMinutes(10));
+    }
+}

@@ -1,0 +1,190 @@
+package io.mergepool.query.value;
+
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.ColumnType;
+import io.mergepool.protocol.TypeKind;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.time.temporal.ChronoUnit;
+import java.time.temporal.Temporal;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.Locale;
+import java.util.Objects;
+
+/** Conversions between SQL types. A value outside the target's range is an INVALID_ARGUMENT error. */
+public final class Casts {
+    private static final DateTimeFormatter TIMESTAMP_PARSER = new DateTimeFormatterBuilder()
+            .append(DateTimeFormatter.ISO_LOCAL_DATE)
+            .optionalStart()
+            .appendPattern("['T'][ ]")
+            .append(DateTimeFormatter.ISO_LOCAL_TIME)
+            .optionalStart()
+            .parseLenient()
+            .appendOffset("+HH", "Z")
+            .toFormatter(Locale.ROOT)
+            .withResolverStyle(ResolverStyle.STRICT);
+
+    private static final DateTimeFormatter TIMESTAMP_FORMATTER = new DateTimeFormatterBuilder()
+            .appendPattern("uuuu-MM-dd HH:mm:ss")
+            .appendFraction(ChronoField.MICRO_OF_SECOND, 0, 6, true)
+            .toFormatter(Locale.ROOT)
+            .withZone(ZoneOffset.UTC);
+
+    private Casts() {}
+
+    /** Converts as CAST does: rounds numbers half away from zero and truncates a timestamp to its date. */
+    public static Object castValue(Object value, ColumnType type) {
+        return switch (type.kind()) {
+            case BOOLEAN -> castToBoolean(value);
+            case INT, BIGINT -> castToInteger(value, type);
+            case DOUBLE -> castToDouble(value);
+            case DECIMAL -> castToDecimal(value, type);
+            case VARCHAR -> formatValue(value);
+            case DATE ->
+                value instanceof LocalDate ? value : LocalDate.ofInstant(castToTimestamp(value, type), ZoneOffset.UTC);
+            case TIMESTAMP -> castToTimestamp(value, type);
+            default -> throw createCastError(value, type);
+        };
+    }
+
+    /** Like {@link #castValue}, but refuses to round or truncate, except a decimal fraction to DOUBLE. */
+    public static Object castExactly(Object value, ColumnType type) {
+        Object source = value instanceof String text ? parseForType(text, type) : value;
+        Object result = castValue(source, type);
+        boolean isComparable = (source instanceof Number && result instanceof Number)
+                || (source instanceof Temporal && result instanceof Temporal);
+        boolean isRoundedInteger = source instanceof Long integer
+                && result instanceof Double number
+                && new BigDecimal(number).compareTo(BigDecimal.valueOf(integer)) != 0;
+        if (isRoundedInteger || (isComparable && SqlValues.compareValues(source, result) != 0)) {
+            throw createCastError(value, type);
+        }
+        return result;
+    }
+
+    /**
+     * Converts a parameter to the type that the planner inferred for it. An exact number keeps its digits, so that
+     * comparing an INT column with 1.5 has the same result as with the literal.
+     */
+    public static Object convertParameter(Object value, ColumnType type) {
+        Object source = value instanceof String text ? parseForType(text, type) : value;
+        if (source instanceof Number && isExactNumeric(type)) {
+            return source instanceof Double ? SqlValues.toDecimal(source) : source;
+        }
+        return castExactly(source, type);
+    }
+
+    public static boolean isExactNumeric(ColumnType type) {
+        return type.kind() == TypeKind.INT || type.kind() == TypeKind.BIGINT || type.kind() == TypeKind.DECIMAL;
+    }
+
+    public static boolean isNumeric(ColumnType type) {
+        return isExactNumeric(type) || type.kind() == TypeKind.DOUBLE;
+    }
+
+    public static boolean isTemporal(ColumnType type) {
+        return type.kind() == TypeKind.DATE || type.kind() == TypeKind.TIMESTAMP;
+    }
+
+    private static Object parseForType(String text, ColumnType type) {
+        if (isExactNumeric(type)) {
+            return SqlValues.parseDecimal(text.strip());
+        }
+        return isTemporal(type) ? castToTimestamp(text, type) : text;
+    }
+
+    public static String formatValue(Object value) {
+        return switch (value) {
+            case BigDecimal decimal -> decimal.toPlainString();
+            case Instant instant -> TIMESTAMP_FORMATTER.format(instant);
+            default -> value.toString();
+        };
+    }
+
+    private static boolean castToBoolean(Object value) {
+        return switch (value) {
+            case Boolean flag -> flag;
+            case Number number -> SqlValues.compareValues(number, 0L) != 0;
+            default ->
+                switch (value.toString().strip().toLowerCase(Locale.ROOT)) {
+                    case "true", "t", "1" -> true;
+                    case "false", "f", "0" -> false;
+                    default -> throw createCastError(value, ColumnType.BOOLEAN);
+                };
+        };
+    }
+
+    private static Object castToInteger(Object value, ColumnType type) {
+        if (value instanceof Long number && (type.kind() == TypeKind.BIGINT || number == number.intValue())) {
+            return value;
+        }
+        BigInteger rounded =
+                parseExactNumber(value, type).setScale(0, RoundingMode.HALF_UP).unscaledValue();
+        if (rounded.bitLength() >= (type.kind() == TypeKind.INT ? Integer.SIZE : Long.SIZE)) {
+            throw createCastError(value, type);
+        }
+        return rounded.longValue();
+    }
+
+    private static BigDecimal castToDecimal(Object value, ColumnType type) {
+        BigDecimal rounded = parseExactNumber(value, type).setScale(type.scale(), RoundingMode.HALF_UP);
+        if (rounded.precision() > type.precision()) {
+            throw createCastError(value, type);
+        }
+        return rounded;
+    }
+
+    private static BigDecimal parseExactNumber(Object value, ColumnType type) {
+        return switch (value) {
+            case Boolean flag -> flag ? BigDecimal.ONE : BigDecimal.ZERO;
+            case String text -> SqlValues.parseDecimal(text.strip());
+            case Number number -> SqlValues.toDecimal(number);
+            default -> throw createCastError(value, type);
+        };
+    }
+
+    private static double castToDouble(Object value) {
+        if (value instanceof Number number) {
+            return number.doubleValue();
+        }
+        return switch (value.toString().strip().toLowerCase(Locale.ROOT)) {
+            case "nan" -> Double.NaN;
+            case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
+            case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
+            default -> parseExactNumber(value, ColumnType.DOUBLE).doubleValue();
+        };
+    }
+
+    private static Instant castToTimestamp(Object value, ColumnType type) {
+        if (value instanceof Temporal) {
+            return SqlValues.toInstant(value);
+        }
+        try {
+            TemporalAccessor fields = TIMESTAMP_PARSER.parse(value.toString().strip());
+            LocalTime time = Objects.requireNonNullElse(fields.query(TemporalQueries.localTime()), LocalTime.MIDNIGHT);
+            ZoneOffset offset = Objects.requireNonNullElse(fields.query(TemporalQueries.offset()), ZoneOffset.UTC);
+            return LocalDate.from(fields).atTime(time).toInstant(offset).truncatedTo(ChronoUnit.MICROS);
+        } catch (DateTimeException error) {
+            throw createInvalidArgument("%s is not a valid %s; expected YYYY-MM-DD[ hh:mm:ss[.ffffff]]"
+                    .formatted(SqlErrors.quoteValue(value), type));
+        }
+    }
+
+    private static MergepoolException createCastError(Object value, ColumnType type) {
+        return createInvalidArgument(
+                "Type %s cannot hold the value %s".formatted(type, SqlErrors.quoteValue(formatValue(value))));
+    }
+}

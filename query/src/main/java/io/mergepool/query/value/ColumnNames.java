@@ -1,0 +1,47 @@
+package io.mergepool.query.value;
+
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+
+import io.mergepool.format.Column;
+import io.mergepool.query.TableDefinition;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** Resolves column names without regard to case. */
+public final class ColumnNames {
+    private ColumnNames() {}
+
+    /** Returns the index of the column {@code name}, or -1. */
+    public static int findColumn(List<Column> columns, String name) {
+        for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+            if (columns.get(columnIndex).name().equalsIgnoreCase(name)) {
+                return columnIndex;
+            }
+        }
+        return -1;
+    }
+
+    /** Returns the index in {@code table} of each name. An unknown or repeated name is an error. */
+    public static List<Integer> resolveColumns(TableDefinition table, List<String> names) {
+        List<Column> columns = table.schema().columns();
+        List<Integer> columnIndexes = new ArrayList<>(names.size());
+        BitSet seenColumns = new BitSet();
+        for (String name : names) {
+            int columnIndex = findColumn(columns, name);
+            if (columnIndex < 0) {
+                throw createInvalidArgument("Table %s has no column %s; its columns are %s"
+                        .formatted(
+                                table.name(),
+                                SqlErrors.quoteValue(name),
+                                columns.stream().map(Column::name).toList()));
+            }
+            if (seenColumns.get(columnIndex)) {
+                throw createInvalidArgument("Column " + name + " is given more than once");
+            }
+            seenColumns.set(columnIndex);
+            columnIndexes.add(columnIndex);
+        }
+        return columnIndexes;
+    }
+}

@@ -1,0 +1,35 @@
+package io.mergepool.query.value;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+
+/** Creates the errors that a statement's author can correct. */
+public final class SqlErrors {
+    private static final int MAX_QUOTED_LENGTH = 60;
+
+    private SqlErrors() {}
+
+    public static MergepoolException createInvalidArgument(String message) {
+        return new MergepoolException(ErrorCode.INVALID_ARGUMENT, message);
+    }
+
+    public static MergepoolException createUnsupported(String feature) {
+        return createInvalidArgument(feature + " is not supported");
+    }
+
+    public static MergepoolException createTableNotFound(String tableName) {
+        return new MergepoolException(ErrorCode.NOT_FOUND, "Table " + tableName + " does not exist");
+    }
+
+    /** Returns {@code error} with its message preceded by {@code location}, such as a row and column. */
+    public static MergepoolException addLocation(String location, MergepoolException error) {
+        return new MergepoolException(
+                error.getCode(), location + ": " + error.getMessage(), error, error.getRetryAfter());
+    }
+
+    /** Returns {@code value} in quotes, shortened for use in a message. */
+    public static String quoteValue(Object value) {
+        String text = value.toString();
+        return "'" + (text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text) + "'";
+    }
+}

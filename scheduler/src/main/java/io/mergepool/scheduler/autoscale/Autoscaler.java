@@ -1,0 +1,86 @@
+package io.mergepool.scheduler.autoscale;
+
+import io.mergepool.scheduler.SchedulerConfig;
+import io.mergepool.scheduler.share.Tenant;
+import java.time.Duration;
+import java.util.Collection;
+
+/** Computes the desired pool size from outstanding work. It grows at once and shrinks after the scale-down delay. */
+public final class Autoscaler {
+    /** Running jobs should fill this fraction of the slots, so that a new job usually finds one free. */
+    private static final double TARGET_UTILIZATION = 0.75;
+
+    /** The pool gets enough further slots to finish the waiting work in this time. */
+    private static final double QUEUE_DRAIN_SECONDS = 10;
+
+    private static final long LONG_WAIT_NANOS = Duration.ofMillis(500).toNanos();
+    private static final double SMOOTHING_SECONDS = 2;
+
+    /** Rounds down this fraction of an executor, so that the smoothed value, which never reaches 0, can yield 0. */
+    private static final double ROUNDING_TOLERANCE = 0.001;
+
+    private final SchedulerConfig config;
+    private final long startedAtNanos;
+
+    private final SlidingMaximum recommendations;
+
+    private int initialExecutorCount;
+    private double smoothedSlotCount;
+    private int capExecutorCount;
+    private long capEndNanos;
+
+    public Autoscaler(SchedulerConfig config, long nowNanos) {
+        this.config = config;
+        this.startedAtNanos = nowNanos;
+        this.capEndNanos = nowNanos;
+        this.recommendations = new SlidingMaximum(config.scaleDownDelay(), nowNanos, 0);
+    }
+
+    /** @param growthLimit as {@link ExecutorProvider#getGrowthLimit} */
+    public void updateRecommendation(
+            Collection<Tenant> tenants, int executorCount, int growthLimit, double elapsedSeconds, long nowNanos) {
+        double neededSlotCount = tenants.stream()
+                .mapToDouble(tenant -> computeNeededSlots(tenant, nowNanos))
+                .sum();
+        // An empty pool needs an executor for any job, however small its estimate.
+        if (executorCount == 0 && tenants.stream().anyMatch(Tenant::canStartJob)) {
+            neededSlotCount = Math.max(1, neededSlotCount);
+        }
+        smoothedSlotCount += (neededSlotCount - smoothedSlotCount) * -Math.expm1(-elapsedSeconds / SMOOTHING_SECONDS);
+        double neededCount = Math.ceil(smoothedSlotCount / config.slotsPerExecutor() - ROUNDING_TOLERANCE);
+        recommendations.addValue(nowNanos, Math.min(neededCount, growthLimit));
+        // A new scheduler has no history, so it assumes that the executors it finds were needed when it started.
+        initialExecutorCount =
+                nowNanos - startedAtNanos < config.scaleDownDelay().toNanos()
+                        ? Math.max(initialExecutorCount, executorCount)
+                        : 0;
+    }
+
+    public void setCap(int executorCount, long endNanos) {
+        capExecutorCount = executorCount;
+        capEndNanos = endNanos;
+    }
+
+    /** Returns the operator's cap, or Integer.MAX_VALUE if none applies. */
+    public int getCap(long nowNanos) {
+        return capEndNanos - nowNanos > 0 ? capExecutorCount : Integer.MAX_VALUE;
+    }
+
+    public int getDesiredExecutorCount(long nowNanos) {
+        int recommendedCount = Math.max(initialExecutorCount, (int) recommendations.getMaximum());
+        return Math.min(
+                getCap(nowNanos), Math.clamp(recommendedCount, config.minExecutorCount(), config.maxExecutorCount()));
+    }
+
+    /** A tenant adds no more slots than its limit, nor more than it has jobs to fill at the target utilization. */
+    private static double computeNeededSlots(Tenant tenant, long nowNanos) {
+        double waitingSlotCount = (tenant.queuedWorkSeconds + tenant.deferredWorkSeconds) / QUEUE_DRAIN_SECONDS;
+        // A shard's queued job grows instead of being joined by others, so a short queue can hide a large shortage.
+        if (!tenant.queue.isEmpty() && nowNanos - tenant.queue.first().queuedAtNanos >= LONG_WAIT_NANOS) {
+            waitingSlotCount = Math.max(waitingSlotCount, Math.min(tenant.queue.size(), tenant.getRunningCount() + 1));
+        }
+        return Math.min(
+                Math.min(tenant.getSlotLimit(), tenant.getDemand() / TARGET_UTILIZATION),
+                tenant.getRunningCount() / TARGET_UTILIZATION + waitingSlotCount);
+    }
+}

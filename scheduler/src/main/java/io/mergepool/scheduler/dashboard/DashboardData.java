@@ -1,0 +1,193 @@
+package io.mergepool.scheduler.dashboard;
+
+import io.mergepool.protocol.ExecutorStatus;
+import io.mergepool.protocol.JobDescriptor;
+import io.mergepool.protocol.JobStatus;
+import io.mergepool.protocol.NodeStatus;
+import io.mergepool.protocol.PoolSummary;
+import io.mergepool.protocol.TenantStatus;
+import io.mergepool.scheduler.Scheduler;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+
+/** The JSON that the dashboard renders. Each list holds its most significant entries; summary has the totals. */
+record DashboardData(
+        String schedulerName,
+        SummaryEntry summary,
+        List<HistoryEntry> history,
+        List<TenantEntry> tenants,
+        List<NodeEntry> nodes,
+        List<JobEntry> runningJobs,
+        List<JobEntry> queuedJobs,
+        List<JobEntry> failedJobs) {
+    private static final int MAX_ENTRY_COUNT = 200;
+    private static final int MAX_QUEUED_JOBS_PER_TENANT = 5;
+
+    record SummaryEntry(
+            int nodeCount,
+            int executorCount,
+            int desiredExecutorCount,
+            int slotCount,
+            int runningJobCount,
+            int queuedJobCount,
+            int deferredJobCount,
+            long preemptionCount) {}
+
+    record HistoryEntry(long epochMillis, int slotCount, int runningJobCount, int waitingJobCount) {}
+
+    record TenantEntry(
+            String name,
+            double weight,
+            boolean isPaused,
+            int heldSlotCount,
+            double entitledSlotCount,
+            int waitingJobCount) {}
+
+    /** @param backlogFraction the largest of the fractions of the bounds in rows, bytes and files */
+    record NodeEntry(String name, long backlogRowCount, long maxBacklogRowCount, double backlogFraction) {}
+
+    /** @param cause the merge policy's trigger or, after a failure, its cause */
+    record JobEntry(
+            String jobId,
+            String tenantName,
+            String tableName,
+            int shardIndex,
+            long inputRowCount,
+            double urgency,
+            String state,
+            String executorName,
+            double progressFraction,
+            String cause) {}
+
+    /** The scheduler's state as immutable messages, so that the conversion runs off the event loop. */
+    record Snapshot(
+            PoolSummary summary,
+            List<PoolMonitor.Sample> history,
+            List<TenantStatus> tenants,
+            List<NodeStatus> nodes,
+            List<ExecutorStatus> executors,
+            List<JobDescriptor> queuedJobs) {
+        static Snapshot takeSnapshot(Scheduler scheduler, PoolMonitor monitor) {
+            return new Snapshot(
+                    scheduler.getSummary(),
+                    monitor.getHistory(),
+                    scheduler.listTenants(),
+                    scheduler.listNodes(),
+                    scheduler.listExecutors(),
+                    scheduler.listQueuedJobs(MAX_QUEUED_JOBS_PER_TENANT));
+        }
+    }
+
+    static DashboardData fromSnapshot(String schedulerName, Snapshot snapshot) {
+        Map<String, JobStatus> statusesByJobId = new LinkedHashMap<>();
+        for (NodeStatus node : snapshot.nodes()) {
+            node.getJobsList().forEach(job -> statusesByJobId.put(job.getJob().getJobId(), job));
+        }
+        return new DashboardData(
+                schedulerName,
+                createSummaryEntry(snapshot.summary()),
+                snapshot.history().stream()
+                        .map(DashboardData::createHistoryEntry)
+                        .toList(),
+                selectTop(
+                        snapshot.tenants().stream().map(DashboardData::createTenantEntry),
+                        tenant -> tenant.entitledSlotCount() + tenant.heldSlotCount()),
+                selectTop(snapshot.nodes().stream().map(DashboardData::createNodeEntry), NodeEntry::backlogFraction),
+                selectTop(
+                        snapshot.executors().stream().flatMap(executor -> listRunningJobs(executor, statusesByJobId)),
+                        JobEntry::urgency),
+                selectTop(
+                        snapshot.queuedJobs().stream()
+                                .map(job -> createJobEntry(JobStatus.newBuilder()
+                                        .setJob(job)
+                                        .setState(JobStatus.State.QUEUED)
+                                        .build())),
+                        JobEntry::urgency),
+                selectTop(
+                        statusesByJobId.values().stream()
+                                .filter(job -> job.getState() == JobStatus.State.QUARANTINED
+                                        || job.getState() == JobStatus.State.BACKOFF)
+                                .map(DashboardData::createJobEntry),
+                        job -> job.state().equals(JobStatus.State.QUARANTINED.name()) ? 1 : 0));
+    }
+
+    private static <T> List<T> selectTop(Stream<T> entries, ToDoubleFunction<T> significance) {
+        return entries.sorted(Comparator.comparingDouble(significance).reversed())
+                .limit(MAX_ENTRY_COUNT)
+                .toList();
+    }
+
+    private static Stream<JobEntry> listRunningJobs(ExecutorStatus executor, Map<String, JobStatus> statusesByJobId) {
+        return executor.getRunningJobsList().stream()
+                .map(job -> createJobEntry(
+                        statusesByJobId.getOrDefault(job.getJobId(), JobStatus.getDefaultInstance()).toBuilder()
+                                .setJob(job)
+                                .setState(JobStatus.State.RUNNING)
+                                .setExecutorName(executor.getExecutorName())
+                                .build()));
+    }
+
+    private static SummaryEntry createSummaryEntry(PoolSummary summary) {
+        return new SummaryEntry(
+                summary.getNodeCount(),
+                summary.getExecutorCount(),
+                summary.getDesiredExecutorCount(),
+                summary.getSlotCount(),
+                summary.getRunningJobCount(),
+                summary.getQueuedJobCount(),
+                summary.getDeferredJobCount(),
+                summary.getPreemptionCount());
+    }
+
+    private static HistoryEntry createHistoryEntry(PoolMonitor.Sample sample) {
+        PoolSummary summary = sample.summary();
+        return new HistoryEntry(
+                sample.epochMillis(),
+                summary.getSlotCount(),
+                summary.getRunningJobCount(),
+                summary.getQueuedJobCount() + summary.getDeferredJobCount());
+    }
+
+    private static TenantEntry createTenantEntry(TenantStatus tenant) {
+        return new TenantEntry(
+                tenant.getPolicy().getTenantName(),
+                tenant.getPolicy().getWeight(),
+                tenant.getPolicy().getIsCompactionPaused(),
+                tenant.getRunningJobCount(),
+                tenant.getEntitledSlotCount(),
+                tenant.getQueuedJobCount() + tenant.getDeferredJobCount());
+    }
+
+    private static NodeEntry createNodeEntry(NodeStatus node) {
+        double backlogFraction = Math.max(
+                computeFraction(node.getBacklogRowCount(), node.getMaxBacklogRowCount()),
+                Math.max(
+                        computeFraction(node.getBacklogBytes(), node.getMaxBacklogBytes()),
+                        computeFraction(node.getBacklogFileCount(), node.getMaxBacklogFileCount())));
+        return new NodeEntry(
+                node.getNodeName(), node.getBacklogRowCount(), node.getMaxBacklogRowCount(), backlogFraction);
+    }
+
+    private static double computeFraction(long value, long bound) {
+        return bound > 0 ? value / (double) bound : 0;
+    }
+
+    private static JobEntry createJobEntry(JobStatus status) {
+        JobDescriptor job = status.getJob();
+        return new JobEntry(
+                job.getJobId(),
+                job.getTenantName(),
+                job.getTableName(),
+                job.getShardIndex(),
+                job.getInputRowCount(),
+                job.getUrgency(),
+                status.getState().name(),
+                status.getExecutorName(),
+                status.getProgressFraction(),
+                status.getFailureCause().isEmpty() ? status.getTrigger() : status.getFailureCause());
+    }
+}

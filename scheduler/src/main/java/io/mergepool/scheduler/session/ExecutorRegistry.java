@@ -1,0 +1,93 @@
+package io.mergepool.scheduler.session;
+
+import com.google.common.collect.Iterables;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The registered executors, indexed by name and by load. */
+public final class ExecutorRegistry {
+    /** Bounds the search while an outage of the store makes every executor fail. */
+    private static final int MAX_CANDIDATE_COUNT = 64;
+
+    private final Map<String, ExecutorSession> executorsByName = new LinkedHashMap<>();
+    private final NavigableSet<ExecutorSession> executorsWithFreeSlot = new TreeSet<>(ExecutorSession.LOAD_ORDER);
+    private int freeSlotCount;
+    private int activeCount;
+    private int activeSlotCount;
+
+    public void addExecutor(ExecutorSession executor) {
+        executorsByName.put(executor.name, executor);
+        addToIndex(executor);
+    }
+
+    public void removeExecutor(ExecutorSession executor) {
+        removeFromIndex(executor);
+        executorsByName.remove(executor.name);
+    }
+
+    /** Applies a change to the assignments or drain state of {@code executor}, which determine its index position. */
+    public void updateExecutor(ExecutorSession executor, Runnable change) {
+        removeFromIndex(executor);
+        change.run();
+        addToIndex(executor);
+    }
+
+    private void addToIndex(ExecutorSession executor) {
+        if (executor.countFreeSlots() > 0) {
+            executorsWithFreeSlot.add(executor);
+        }
+        updateTotals(executor, 1);
+    }
+
+    private void removeFromIndex(ExecutorSession executor) {
+        if (executor.countFreeSlots() > 0) {
+            executorsWithFreeSlot.remove(executor);
+        }
+        updateTotals(executor, -1);
+    }
+
+    private void updateTotals(ExecutorSession executor, int sign) {
+        if (!executor.isDraining) {
+            freeSlotCount += sign * executor.countFreeSlots();
+            activeCount += sign;
+            activeSlotCount += sign * executor.slotCount;
+        }
+    }
+
+    @Nullable
+    public ExecutorSession findExecutor(String name) {
+        return executorsByName.get(name);
+    }
+
+    public int getFreeSlotCount() {
+        return freeSlotCount;
+    }
+
+    /** Returns the least loaded executor with a free slot, preferring those not failing and not in {@code avoidedNames}. */
+    public ExecutorSession selectFreeExecutor(Set<String> avoidedNames, long nowNanos) {
+        for (ExecutorSession executor : Iterables.limit(executorsWithFreeSlot, MAX_CANDIDATE_COUNT)) {
+            if (!avoidedNames.contains(executor.name) && !executor.isFailing(nowNanos)) {
+                return executor;
+            }
+        }
+        return executorsWithFreeSlot.first();
+    }
+
+    public Collection<ExecutorSession> getExecutors() {
+        return executorsByName.values();
+    }
+
+    /** Returns the number of executors that are not draining. */
+    public int getActiveCount() {
+        return activeCount;
+    }
+
+    public int getActiveSlotCount() {
+        return activeSlotCount;
+    }
+}

@@ -1,0 +1,83 @@
+package io.mergepool.scheduler.session;
+
+import io.grpc.stub.StreamObserver;
+import io.mergepool.protocol.AssignmentEnd;
+import io.mergepool.protocol.ExecutorDirective;
+import io.mergepool.protocol.ExecutorStatus;
+import io.mergepool.scheduler.share.SlotAssignment;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** A connected executor. */
+public final class ExecutorSession extends PeerSession<ExecutorDirective> {
+    /** Least loaded first, so that merges spread over the machines' cores and network links. */
+    public static final Comparator<ExecutorSession> LOAD_ORDER = (left, right) -> {
+        int order =
+                Integer.compare(left.assignments.size() * right.slotCount, right.assignments.size() * left.slotCount);
+        if (order == 0) {
+            order = Long.compare(left.lastAssignmentSequence, right.lastAssignmentSequence);
+        }
+        return order != 0 ? order : left.name.compareTo(right.name);
+    };
+
+    private static final int MAX_UNREACHABLE_COUNT = 3;
+    private static final long AVOIDANCE_NANOS = Duration.ofSeconds(10).toNanos();
+
+    public final Map<Long, SlotAssignment> assignments = new LinkedHashMap<>();
+    public final ExecutorDirective.Builder directive = ExecutorDirective.newBuilder();
+
+    /** Empty until the executor has registered. */
+    public String name = "";
+
+    public int slotCount;
+    public long lastAssignmentId;
+    public boolean isDraining;
+    /** The assignments that have isEnding. */
+    public int endingCount;
+
+    /** Rotates jobs among equally loaded executors, so that a faulty one does not receive every retry. */
+    public long lastAssignmentSequence;
+
+    /** The latest assignments that all ended as UNREACHABLE. */
+    private int unreachableCount;
+
+    private long lastEndNanos;
+
+    public ExecutorSession(StreamObserver<ExecutorDirective> directives) {
+        super(directives);
+    }
+
+    public void recordEnd(AssignmentEnd.Reason reason, long nowNanos) {
+        unreachableCount = reason == AssignmentEnd.Reason.UNREACHABLE ? unreachableCount + 1 : 0;
+        lastEndNanos = nowNanos;
+    }
+
+    /** An executor that fails every attempt at once is always the least loaded, and would receive every job first. */
+    boolean isFailing(long nowNanos) {
+        return unreachableCount >= MAX_UNREACHABLE_COUNT && nowNanos - lastEndNanos < AVOIDANCE_NANOS;
+    }
+
+    int countFreeSlots() {
+        return isDraining ? 0 : Math.max(0, slotCount - assignments.size() + endingCount);
+    }
+
+    public ExecutorStatus getStatus() {
+        return ExecutorStatus.newBuilder()
+                .setExecutorName(name)
+                .setSlotCount(slotCount)
+                .setIsDraining(isDraining)
+                .addAllRunningJobs(assignments.values().stream()
+                        .map(assignment -> assignment.descriptor)
+                        .toList())
+                .build();
+    }
+
+    @Override
+    ExecutorDirective takeDirective() {
+        ExecutorDirective accumulated = directive.build();
+        directive.clear();
+        return accumulated;
+    }
+}

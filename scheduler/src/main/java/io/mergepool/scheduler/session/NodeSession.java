@@ -1,0 +1,47 @@
+package io.mergepool.scheduler.session;
+
+import io.grpc.stub.StreamObserver;
+import io.mergepool.protocol.DeferredDemand;
+import io.mergepool.protocol.NodeDirective;
+import io.mergepool.protocol.NodeStatus;
+import io.mergepool.scheduler.share.Job;
+import io.mergepool.scheduler.share.Tenant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A connected storage node. */
+public final class NodeSession extends PeerSession<NodeDirective> {
+    private static final int RETRY_AFTER_MILLIS = 500;
+
+    public final Set<Job> jobs = new LinkedHashSet<>();
+    public final Map<Tenant, DeferredDemand> deferredDemands = new LinkedHashMap<>();
+    public final List<String> refusedJobIds = new ArrayList<>();
+
+    /** Empty until the node has registered. */
+    public String address = "";
+
+    public NodeStatus status = NodeStatus.getDefaultInstance();
+
+    public int omittedHeartbeatCount;
+    /** Its registration has been answered. */
+    public boolean isAdmitted;
+
+    public NodeSession(StreamObserver<NodeDirective> directives) {
+        super(directives);
+    }
+
+    @Override
+    NodeDirective takeDirective() {
+        NodeDirective directive = NodeDirective.newBuilder()
+                .addAllRefusedJobIds(refusedJobIds)
+                .setRetryAfterMillis(RETRY_AFTER_MILLIS)
+                .setOmittedHeartbeatCount(omittedHeartbeatCount)
+                .build();
+        refusedJobIds.clear();
+        return directive;
+    }
+}

@@ -1,0 +1,300 @@
+package io.mergepool.scheduler.share;
+
+import com.google.common.collect.Sets;
+import io.mergepool.common.EventLoop;
+import io.mergepool.protocol.AssignmentEnd;
+import io.mergepool.protocol.DeferredDemand;
+import io.mergepool.protocol.JobDescriptor;
+import io.mergepool.protocol.TenantPolicy;
+import io.mergepool.scheduler.session.ExecutorSession;
+import io.mergepool.scheduler.session.NodeSession;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Tenants, jobs and assignments, with admission control and every state transition of a job. */
+public final class JobRegistry {
+    /** Bounds the scheduler's memory over all tenants, at about 1 KiB a job. */
+    private static final int MAX_QUEUED_JOB_COUNT = 1_000_000;
+
+    /** How long a job that is known to be running waits for its executor to register it again. */
+    private static final Duration RECOVERY_HOLD = Duration.ofSeconds(10);
+
+    /** The owner withdraws or resubmits a finished job well within this time. If it does neither, the job runs again. */
+    private static final Duration FINISHED_HOLD = Duration.ofSeconds(15);
+
+    /** Lets an executor whose stream broke reconnect before its jobs are assigned again, which would fence them. */
+    private static final Duration RECONNECTION_HOLD = Duration.ofMillis(300);
+
+    private static final Duration MIN_UNREACHABLE_BACKOFF = Duration.ofMillis(250);
+    private static final int MAX_BACKOFF_DOUBLINGS = 4;
+
+    private final EventLoop loop;
+    private final int defaultMaxQueuedJobCount;
+    private final Consumer<NodeSession> refusalListener;
+
+    private final Map<String, Tenant> tenants = new LinkedHashMap<>();
+    private final Set<Tenant> tenantsWithQueuedJobs = new LinkedHashSet<>();
+    private final Set<Tenant> tenantsWithDeferredJobs = new LinkedHashSet<>();
+    private final Map<String, Job> jobs = new HashMap<>();
+    private final HeldJobs heldJobs = new HeldJobs();
+    private final Map<String, SlotAssignment> latestAssignmentsByJobId = new HashMap<>();
+    private long nextSequence;
+    private int queuedJobCount;
+    private long refusalCount;
+
+    /** @param refusalListener called after a job id is added to a node's refusedJobIds */
+    public JobRegistry(EventLoop loop, int defaultMaxQueuedJobCount, Consumer<NodeSession> refusalListener) {
+        this.loop = loop;
+        this.defaultMaxQueuedJobCount = defaultMaxQueuedJobCount;
+        this.refusalListener = refusalListener;
+    }
+
+    public Collection<Tenant> getTenants() {
+        return tenants.values();
+    }
+
+    public Collection<Tenant> getTenantsWithQueuedJobs() {
+        return tenantsWithQueuedJobs;
+    }
+
+    public Collection<Tenant> getTenantsWithDeferredJobs() {
+        return tenantsWithDeferredJobs;
+    }
+
+    public long getRefusalCount() {
+        return refusalCount;
+    }
+
+    /** Ignores a policy that is not newer than the current one or whose weight is not a positive number. */
+    public void updatePolicy(TenantPolicy policy) {
+        Tenant tenant = getTenant(policy.getTenantName());
+        if (policy.getVersion() > tenant.policy.getVersion()
+                && policy.getWeight() > 0
+                && Double.isFinite(policy.getWeight())) {
+            tenant.policy = policy;
+        }
+    }
+
+    public void updateDeferredDemand(NodeSession node, DeferredDemand demand) {
+        Tenant tenant = getTenant(demand.getTenantName());
+        DeferredDemand previous = Objects.requireNonNullElse(
+                node.deferredDemands.put(tenant, demand), DeferredDemand.getDefaultInstance());
+        tenant.deferredJobCount += demand.getJobCount() - previous.getJobCount();
+        tenant.deferredWorkSeconds += demand.getWorkSeconds() - previous.getWorkSeconds();
+        if (tenant.deferredJobCount > 0) {
+            tenantsWithDeferredJobs.add(tenant);
+        } else {
+            tenantsWithDeferredJobs.remove(tenant);
+            tenant.deferredWorkSeconds = 0;
+        }
+    }
+
+    /** @param isRunning the owner has granted an attempt that is still current */
+    public void submitJob(NodeSession node, JobDescriptor descriptor, boolean isRunning) {
+        Job existing = jobs.get(descriptor.getJobId());
+        if (existing != null) {
+            if (existing.node == node
+                    && existing.descriptor.getSubmissionNumber() == descriptor.getSubmissionNumber()) {
+                updateDescriptor(existing, descriptor);
+                return;
+            }
+            removeJob(existing);
+        }
+        Tenant tenant = getTenant(descriptor.getTenantName());
+        SlotAssignment assignment = latestAssignmentsByJobId.get(descriptor.getJobId());
+        if (assignment != null && assignment.descriptor.getSubmissionNumber() == descriptor.getSubmissionNumber()) {
+            addJob(node, tenant, descriptor).assignment = assignment;
+        } else if (isRunning) {
+            holdJob(addJob(node, tenant, descriptor), RECOVERY_HOLD);
+        } else if (!isQueueFull(tenant) || displaceLessUrgentJob(tenant, descriptor)) {
+            enqueueJob(addJob(node, tenant, descriptor));
+        } else {
+            refuseJob(node, descriptor);
+        }
+    }
+
+    public void withdrawJob(NodeSession node, String jobId) {
+        Job job = jobs.get(jobId);
+        if (job != null && job.node == node) {
+            removeJob(job);
+        }
+    }
+
+    /** Forgets the node's jobs and demand. Its running jobs keep their slots. */
+    public void removeNode(NodeSession node) {
+        List.copyOf(node.jobs).forEach(this::removeJob);
+        for (DeferredDemand demand : List.copyOf(node.deferredDemands.values())) {
+            updateDeferredDemand(
+                    node, demand.toBuilder().clearJobCount().clearWorkSeconds().build());
+        }
+    }
+
+    /** Records that {@code executor} runs {@code descriptor}, whether newly assigned or registered after a failover. */
+    public void addAssignment(
+            ExecutorSession executor, long assignmentId, JobDescriptor descriptor, long startedAtNanos) {
+        Tenant tenant = getTenant(descriptor.getTenantName());
+        SlotAssignment assignment = new SlotAssignment(assignmentId, executor, tenant, descriptor, startedAtNanos);
+        executor.assignments.put(assignmentId, assignment);
+        tenant.assignments.add(assignment);
+        Job job = jobs.get(descriptor.getJobId());
+        if (job == null) {
+            latestAssignmentsByJobId.put(descriptor.getJobId(), assignment);
+        } else if (job.assignment == null && job.descriptor.getSubmissionNumber() == descriptor.getSubmissionNumber()) {
+            dequeueJob(job);
+            heldJobs.removeJob(job);
+            job.assignment = assignment;
+            latestAssignmentsByJobId.put(descriptor.getJobId(), assignment);
+        }
+    }
+
+    /** Frees the slot of {@code assignment} early, unless a successor could take its tenant past the slot limit. */
+    public void markEnding(SlotAssignment assignment) {
+        Tenant tenant = assignment.tenant;
+        if (!assignment.isEnding && !assignment.isPreempted && tenant.getSlotLimit() == Integer.MAX_VALUE) {
+            assignment.isEnding = true;
+            assignment.executor.endingCount++;
+            tenant.assignments.remove(assignment);
+        }
+    }
+
+    public void endAssignment(SlotAssignment assignment, AssignmentEnd.Reason reason) {
+        Job job = removeAssignment(assignment);
+        if (job == null) {
+            return;
+        }
+        switch (reason) {
+            case FINISHED -> holdJob(job, FINISHED_HOLD);
+            case INTERRUPTED -> enqueueJob(job);
+            default -> {
+                job.avoidedExecutorNames = Sets.union(job.avoidedExecutorNames, Set.of(assignment.executor.name))
+                        .immutableCopy();
+                holdJob(
+                        job,
+                        MIN_UNREACHABLE_BACKOFF.multipliedBy(
+                                1L << Math.min(job.unreachableCount++, MAX_BACKOFF_DOUBLINGS)));
+            }
+        }
+    }
+
+    public void removeExecutor(ExecutorSession executor) {
+        for (SlotAssignment assignment : List.copyOf(executor.assignments.values())) {
+            Job job = removeAssignment(assignment);
+            if (job != null) {
+                holdJob(job, executor.isPeerAlive ? RECOVERY_HOLD : RECONNECTION_HOLD);
+            }
+        }
+    }
+
+    public void releaseExpiredHolds() {
+        heldJobs.removeExpiredJobs(loop.getNanoTime(), this::enqueueJob);
+    }
+
+    public Tenant getTenant(String name) {
+        return tenants.computeIfAbsent(name, _ -> new Tenant(name, loop.getNanoTime()));
+    }
+
+    private Job addJob(NodeSession node, Tenant tenant, JobDescriptor descriptor) {
+        Job job = new Job(node, tenant, nextSequence++, descriptor);
+        jobs.put(descriptor.getJobId(), job);
+        node.jobs.add(job);
+        return job;
+    }
+
+    public int getQueueLimit(Tenant tenant) {
+        int policyLimit = tenant.policy.getMaxQueuedJobCount();
+        return policyLimit > 0 ? policyLimit : defaultMaxQueuedJobCount;
+    }
+
+    private boolean isQueueFull(Tenant tenant) {
+        return tenant.queue.size() >= getQueueLimit(tenant)
+                || (queuedJobCount >= MAX_QUEUED_JOB_COUNT && !tenant.queue.isEmpty());
+    }
+
+    /** Refuses the last job of a non-empty queue if {@code descriptor} is more urgent, and returns whether it did. */
+    private boolean displaceLessUrgentJob(Tenant tenant, JobDescriptor descriptor) {
+        Job lastJob = tenant.queue.last();
+        if (descriptor.getUrgency() <= lastJob.descriptor.getUrgency()) {
+            return false;
+        }
+        removeJob(lastJob);
+        refuseJob(lastJob.node, lastJob.descriptor);
+        return true;
+    }
+
+    private void refuseJob(NodeSession node, JobDescriptor descriptor) {
+        refusalCount++;
+        node.refusedJobIds.add(descriptor.getJobId());
+        refusalListener.accept(node);
+    }
+
+    private void updateDescriptor(Job job, JobDescriptor descriptor) {
+        boolean isQueued = dequeueJob(job);
+        job.descriptor = descriptor;
+        if (isQueued) {
+            insertIntoQueue(job);
+        } else if (job.assignment != null) {
+            job.assignment.descriptor = descriptor;
+        }
+    }
+
+    /** Returns the job that {@code assignment} was running, or null if that job has been replaced or removed. */
+    private @Nullable Job removeAssignment(SlotAssignment assignment) {
+        assignment.executor.assignments.remove(assignment.id);
+        assignment.executor.endingCount -= assignment.isEnding ? 1 : 0;
+        assignment.tenant.assignments.remove(assignment);
+        assignment.tenant.stoppingAssignments.remove(assignment);
+        latestAssignmentsByJobId.remove(assignment.descriptor.getJobId(), assignment);
+        Job job = jobs.get(assignment.descriptor.getJobId());
+        if (job == null || job.assignment != assignment) {
+            return null;
+        }
+        job.assignment = null;
+        return job;
+    }
+
+    private void removeJob(Job job) {
+        dequeueJob(job);
+        heldJobs.removeJob(job);
+        jobs.remove(job.descriptor.getJobId());
+        job.node.jobs.remove(job);
+    }
+
+    private void holdJob(Job job, Duration duration) {
+        heldJobs.addJob(job, duration, loop.getNanoTime());
+    }
+
+    private void enqueueJob(Job job) {
+        job.queuedAtNanos = loop.getNanoTime();
+        insertIntoQueue(job);
+    }
+
+    private void insertIntoQueue(Job job) {
+        job.tenant.queue.add(job);
+        job.tenant.queuedWorkSeconds += job.descriptor.getEstimatedWorkSeconds();
+        tenantsWithQueuedJobs.add(job.tenant);
+        queuedJobCount++;
+    }
+
+    /** Returns whether the job was queued. */
+    private boolean dequeueJob(Job job) {
+        if (!job.tenant.queue.remove(job)) {
+            return false;
+        }
+        queuedJobCount--;
+        job.tenant.queuedWorkSeconds -= job.descriptor.getEstimatedWorkSeconds();
+        if (job.tenant.queue.isEmpty()) {
+            job.tenant.queuedWorkSeconds = 0;
+            tenantsWithQueuedJobs.remove(job.tenant);
+        }
+        return true;
+    }
+}

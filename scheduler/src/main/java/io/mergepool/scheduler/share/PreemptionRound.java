@@ -1,0 +1,222 @@
+package io.mergepool.scheduler.share;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.stream.Collectors;
+
+/**
+ * Selects the assignments to preempt at one instant. The freed slots are not reserved: {@link FairShare#selectTenant}
+ * gives them to the tenants for which they were freed, because it ranks those first.
+ */
+public final class PreemptionRound {
+    /** Most merges finish sooner than this, and interrupting one would save nothing. */
+    public static final long MIN_RUN_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** In a pool of short jobs, a slot falls idle within this time without any preemption. */
+    private static final long MIN_WAIT_NANOS = Duration.ofMillis(150).toNanos();
+
+    /** A preempted job that has not stopped after this time is no longer expected to free its slot. */
+    private static final long CHECKPOINT_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
+    /** A time-shared slot changes tenant when their lags differ by this much. */
+    private static final double ROTATION_LAG_SLOT_SECONDS = 4;
+
+    /** A tenant that holds this fraction of its share does not preempt for the rest. */
+    private static final double SUFFICIENT_SHARE_FRACTION = 0.95;
+
+    /** A queued job preempts a job of its own tenant whose urgency is lower by this much. */
+    private static final double MIN_URGENCY_DIFFERENCE = 0.5;
+
+    private static final double MIN_DELAY_FRACTION = 0.2;
+
+    /** Least urgent first, then most recently started, so that the oldest jobs run to completion. */
+    private static final Comparator<SlotAssignment> VICTIM_ORDER = Comparator.comparingDouble(
+                    (SlotAssignment assignment) -> assignment.descriptor.getUrgency())
+            .thenComparingLong(assignment -> -assignment.startedAtNanos);
+
+    private final Collection<Tenant> tenants;
+    private final FairShare fairShare;
+    private final Duration preemptionDelay;
+    private final long nowNanos;
+    private final Map<Tenant, Deque<SlotAssignment>> candidatesByTenant = new HashMap<>();
+    private final List<SlotAssignment> victims = new ArrayList<>();
+
+    /** Slots that earlier preemptions will free and that no waiting tenant has been matched with. */
+    private int pendingSlotCount;
+
+    private PreemptionRound(Collection<Tenant> tenants, FairShare fairShare, Duration preemptionDelay, long nowNanos) {
+        this.tenants = tenants;
+        this.fairShare = fairShare;
+        this.preemptionDelay = preemptionDelay;
+        this.nowNanos = nowNanos;
+    }
+
+    /** Marks the selected assignments as preempted and returns them. Call it only after filling the free slots. */
+    public static List<SlotAssignment> selectVictims(
+            Collection<Tenant> tenants, FairShare fairShare, Duration preemptionDelay, long nowNanos) {
+        PreemptionRound round = new PreemptionRound(tenants, fairShare, preemptionDelay, nowNanos);
+        round.enforceSlotLimits();
+        round.countPendingSlots();
+        round.restoreShareFloors();
+        round.rotateSharedSlots();
+        round.promoteUrgentJobs();
+        return round.victims;
+    }
+
+    private void enforceSlotLimits() {
+        for (Tenant tenant : tenants) {
+            while (tenant.getRetainedCount() > tenant.getSlotLimit() && hasCandidate(tenant)) {
+                preemptCandidate(tenant);
+            }
+        }
+    }
+
+    private void countPendingSlots() {
+        for (Tenant tenant : tenants) {
+            tenant.stoppingAssignments.removeIf(
+                    assignment -> nowNanos - assignment.preemptedAtNanos >= CHECKPOINT_TIMEOUT_NANOS);
+            pendingSlotCount += tenant.stoppingAssignments.size();
+        }
+    }
+
+    /** Takes slots from the tenants furthest above their shares. */
+    private void restoreShareFloors() {
+        int missingSlotCount = 0;
+        for (Tenant tenant : tenants) {
+            if (hasWaited(tenant, tenant.floorMetAtNanos) || hasWaitedRepeatedly(tenant)) {
+                missingSlotCount += Math.clamp(
+                        fairShare.getShareFloor(tenant) - (long) tenant.getRunningCount(), 0, tenant.queue.size());
+            }
+        }
+        int victimCount = missingSlotCount - claimPendingSlots(missingSlotCount);
+        if (victimCount == 0) {
+            return;
+        }
+        PriorityQueue<Tenant> donors = new PriorityQueue<>(
+                Comparator.comparingDouble(tenant -> fairShare.getShare(tenant) - tenant.getRetainedCount()));
+        tenants.stream().filter(this::canDonateSlot).forEach(donors::add);
+        for (; victimCount > 0 && !donors.isEmpty(); victimCount--) {
+            Tenant donor = donors.remove();
+            preemptCandidate(donor);
+            if (canDonateSlot(donor)) {
+                donors.add(donor);
+            }
+        }
+    }
+
+    /** Pairs the tenants most behind on a fractional share with those most ahead. */
+    private void rotateSharedSlots() {
+        List<Tenant> recipients = tenants.stream()
+                .filter(tenant -> hasWaited(tenant, tenant.shareMetAtNanos)
+                        && tenant.getRunningCount() == fairShare.getShareFloor(tenant)
+                        && tenant.getRunningCount() < SUFFICIENT_SHARE_FRACTION * fairShare.getShare(tenant))
+                .sorted(Comparator.comparingDouble(tenant -> -tenant.lagSlotSeconds))
+                .toList();
+        int firstIndex = claimPendingSlots(recipients.size());
+        if (firstIndex == recipients.size()) {
+            return;
+        }
+        Iterator<Tenant> donors = tenants.stream()
+                .filter(this::canDonateSlot)
+                .sorted(Comparator.comparingDouble(tenant -> tenant.lagSlotSeconds))
+                .toList()
+                .iterator();
+        for (int index = firstIndex; index < recipients.size() && donors.hasNext(); index++) {
+            Tenant donor = donors.next();
+            if (recipients.get(index).lagSlotSeconds - donor.lagSlotSeconds < ROTATION_LAG_SLOT_SECONDS) {
+                return;
+            }
+            preemptCandidate(donor);
+        }
+    }
+
+    /** Preempts within a tenant, one batch at a time. */
+    private void promoteUrgentJobs() {
+        for (Tenant tenant : tenants) {
+            if (!tenant.stoppingAssignments.isEmpty()) {
+                continue;
+            }
+            for (Job job : tenant.queue) {
+                if (nowNanos - job.queuedAtNanos < getDelayNanos(job) || !hasLessUrgentCandidate(tenant, job)) {
+                    break;
+                }
+                preemptCandidate(tenant);
+            }
+        }
+    }
+
+    private boolean hasLessUrgentCandidate(Tenant tenant, Job job) {
+        for (SlotAssignment assignment : tenant.assignments) {
+            if (job.descriptor.getUrgency() - assignment.descriptor.getUrgency() >= MIN_URGENCY_DIFFERENCE
+                    && isPreemptible(assignment)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private int claimPendingSlots(int maxSlotCount) {
+        int slotCount = Math.min(pendingSlotCount, maxSlotCount);
+        pendingSlotCount -= slotCount;
+        return slotCount;
+    }
+
+    private boolean hasWaited(Tenant tenant, long sinceNanos) {
+        return tenant.canStartJob() && nowNanos - sinceNanos >= getDelayNanos(tenant.queue.first());
+    }
+
+    /**
+     * A tenant with short jobs is below its share after each of them, because long jobs take every slot that falls idle.
+     * No single wait reaches the delay, so the waits are added up.
+     */
+    private boolean hasWaitedRepeatedly(Tenant tenant) {
+        return tenant.canStartJob()
+                && fairShare.getRemainingToleranceSeconds(tenant) <= 0
+                && nowNanos - tenant.floorMetAtNanos >= MIN_WAIT_NANOS;
+    }
+
+    /** The delay shortens as the job's node approaches its backlog bound. */
+    private long getDelayNanos(Job job) {
+        return (long) (preemptionDelay.toNanos() * Math.clamp(1 - job.descriptor.getUrgency(), MIN_DELAY_FRACTION, 1));
+    }
+
+    private boolean canDonateSlot(Tenant tenant) {
+        return tenant.getRetainedCount() > fairShare.getShareFloor(tenant) && hasCandidate(tenant);
+    }
+
+    private boolean hasCandidate(Tenant tenant) {
+        return !getCandidates(tenant).isEmpty();
+    }
+
+    private Deque<SlotAssignment> getCandidates(Tenant tenant) {
+        return candidatesByTenant.computeIfAbsent(
+                tenant,
+                _ -> tenant.assignments.stream()
+                        .filter(this::isPreemptible)
+                        .sorted(VICTIM_ORDER)
+                        .collect(Collectors.toCollection(ArrayDeque::new)));
+    }
+
+    private boolean isPreemptible(SlotAssignment assignment) {
+        return !assignment.isPreempted
+                && !assignment.executor.isDraining
+                && nowNanos - assignment.startedAtNanos >= MIN_RUN_NANOS;
+    }
+
+    private void preemptCandidate(Tenant tenant) {
+        SlotAssignment victim = getCandidates(tenant).removeFirst();
+        victim.isPreempted = true;
+        victim.preemptedAtNanos = nowNanos;
+        tenant.stoppingAssignments.add(victim);
+        victims.add(victim);
+    }
+}

@@ -1,0 +1,27 @@
+package io.mergepool.scheduler.share;
+
+import io.mergepool.protocol.JobDescriptor;
+import io.mergepool.scheduler.session.ExecutorSession;
+
+/** An occupied slot. It outlives its job if the node withdraws the job or disconnects. */
+public final class SlotAssignment {
+    public final long id;
+    public final ExecutorSession executor;
+    final Tenant tenant;
+    final long startedAtNanos;
+
+    public JobDescriptor descriptor;
+    /** Its slot is already available to a successor. */
+    boolean isEnding;
+
+    boolean isPreempted;
+    long preemptedAtNanos;
+
+    SlotAssignment(long id, ExecutorSession executor, Tenant tenant, JobDescriptor descriptor, long startedAtNanos) {
+        this.id = id;
+        this.executor = executor;
+        this.tenant = tenant;
+        this.descriptor = descriptor;
+        this.startedAtNanos = startedAtNanos;
+    }
+}

@@ -1,0 +1,139 @@
+package io.mergepool.shard.compaction;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.mergepool.protocol.FileKind;
+import io.mergepool.protocol.FileMetadata;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Pure functions over the key ranges of a shard's files. */
+public final class KeyRanges {
+    private static final Comparator<ByteString> KEY_ORDER = ByteString.unsignedLexicographicalComparator();
+
+    private KeyRanges() {}
+
+    public static long sumRows(Collection<FileMetadata> files) {
+        return files.stream().mapToLong(FileMetadata::getRowCount).sum();
+    }
+
+    public static long sumBytes(Collection<FileMetadata> files) {
+        return files.stream().mapToLong(FileMetadata::getSizeBytes).sum();
+    }
+
+    static long sumTombstones(Collection<FileMetadata> files) {
+        return files.stream().mapToLong(FileMetadata::getTombstoneCount).sum();
+    }
+
+    static long findMaxSequence(Collection<FileMetadata> files) {
+        return files.stream().mapToLong(FileMetadata::getMaxSequence).max().orElseThrow();
+    }
+
+    public static List<FileMetadata> selectFiles(List<FileMetadata> files, FileKind kind) {
+        return files.stream().filter(file -> file.getKind() == kind).toList();
+    }
+
+    public static Set<String> getNames(Collection<FileMetadata> files) {
+        return files.stream().map(FileMetadata::getName).collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+
+    /** Groups base files by run, from the run with the fewest rows to the one with the most. */
+    static List<List<FileMetadata>> groupByRun(List<FileMetadata> files) {
+        return files.stream()
+                .collect(Collectors.groupingBy(FileMetadata::getRunId, TreeMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .sorted(Comparator.comparingLong(KeyRanges::sumRows))
+                .toList();
+    }
+
+    /** Returns the connected components of overlapping base files. Components and their files are in key order. */
+    private static List<List<FileMetadata>> findComponents(List<FileMetadata> files) {
+        List<FileMetadata> sortedFiles = new ArrayList<>(selectFiles(files, FileKind.BASE));
+        sortedFiles.sort(Comparator.comparing(FileMetadata::getMinKey, KEY_ORDER));
+        List<List<FileMetadata>> components = new ArrayList<>();
+        ByteString maxKey = ByteString.EMPTY;
+        for (FileMetadata file : sortedFiles) {
+            if (components.isEmpty() || KEY_ORDER.compare(file.getMinKey(), maxKey) > 0) {
+                components.add(new ArrayList<>());
+            }
+            components.getLast().add(file);
+            maxKey = Comparators.max(maxKey, file.getMaxKey(), KEY_ORDER);
+        }
+        return components;
+    }
+
+    /**
+     * Returns disjoint key ranges of base files in key order, each of at most {@code rangeBytes} unless its files
+     * overlap. A component that {@code isExcluded} accepts belongs to no range and ends the one before it.
+     */
+    static List<List<FileMetadata>> findRanges(
+            List<FileMetadata> files, long rangeBytes, Predicate<List<FileMetadata>> isExcluded) {
+        List<List<FileMetadata>> ranges = new ArrayList<>();
+        long remainingBytes = -1;
+        for (List<FileMetadata> component : findComponents(files)) {
+            if (isExcluded.test(component)) {
+                remainingBytes = -1;
+                continue;
+            }
+            long componentBytes = sumBytes(component);
+            if (componentBytes > remainingBytes) {
+                ranges.add(new ArrayList<>());
+                remainingBytes = rangeBytes;
+            }
+            ranges.getLast().addAll(component);
+            remainingBytes -= componentBytes;
+        }
+        return ranges;
+    }
+
+    /**
+     * Returns the keys at which new files must end so that ranges stay disjoint. A range that has grown to twice {@code
+     * rangeBytes} is also cut at file boundaries of its largest run, and separates at its next whole merge.
+     */
+    static List<ByteString> computeSplitKeys(List<FileMetadata> files, long rangeBytes) {
+        NavigableSet<ByteString> splitKeys = new TreeSet<>(KEY_ORDER);
+        for (List<FileMetadata> range : findRanges(files, rangeBytes, component -> false)) {
+            splitKeys.add(range.getFirst().getMinKey());
+            if (sumBytes(range) >= 2 * rangeBytes) {
+                findRanges(groupByRun(range).getLast(), rangeBytes, component -> false).stream()
+                        .skip(1)
+                        .forEach(part -> splitKeys.add(part.getFirst().getMinKey()));
+            }
+        }
+        splitKeys.pollFirst();
+        return List.copyOf(splitKeys);
+    }
+
+    /**
+     * Returns the lowest sequence that a live file outside {@code inputs} may hold for one of their keys, or
+     * Long.MAX_VALUE if there is none. A tombstone below it has nothing left to hide. Unflushed rows are all newer.
+     */
+    static long computeTombstoneLimit(List<FileMetadata> liveFiles, List<FileMetadata> inputs) {
+        Set<String> inputNames = getNames(inputs);
+        // A delta file has no key bounds and may hold any key.
+        boolean hasDeltaInput = !selectFiles(inputs, FileKind.DELTA).isEmpty();
+        ByteString minKey = Collections.min(Lists.transform(inputs, FileMetadata::getMinKey), KEY_ORDER);
+        ByteString maxKey = Collections.max(Lists.transform(inputs, FileMetadata::getMaxKey), KEY_ORDER);
+        return liveFiles.stream()
+                .filter(file -> !inputNames.contains(file.getName())
+                        && (hasDeltaInput
+                                || file.getKind() == FileKind.DELTA
+                                || (KEY_ORDER.compare(file.getMinKey(), maxKey) <= 0
+                                        && KEY_ORDER.compare(file.getMaxKey(), minKey) >= 0)))
+                .mapToLong(FileMetadata::getMinSequence)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+}

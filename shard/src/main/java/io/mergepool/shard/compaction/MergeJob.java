@@ -1,0 +1,125 @@
+package io.mergepool.shard.compaction;
+
+import io.mergepool.protocol.AttemptToken;
+import io.mergepool.protocol.Checkpoint;
+import io.mergepool.protocol.FileKind;
+import io.mergepool.protocol.FileMetadata;
+import io.mergepool.protocol.JobDescriptor;
+import io.mergepool.protocol.JobStatus;
+import io.mergepool.protocol.MergeSpecification;
+import io.mergepool.shard.BucketLayout;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owner's record of one job. Transitions: QUEUED and RUNNING to each other, RUNNING to INSTALLING, RUNNING or
+ * INSTALLING to BACKOFF or QUARANTINED, and those two to QUEUED. The job pins its inputs and its checkpoint's outputs.
+ */
+public final class MergeJob {
+    /** One executor's term of a job. It pins {@code inputNames} and {@code outputPrefix} until it has stopped. */
+    static final class Attempt {
+        final AttemptToken token;
+        final String outputPrefix;
+        final Set<String> inputNames;
+        final Checkpoint initialCheckpoint;
+        long renewalNanos;
+        long progressNanos;
+        /** The grant, or the latest renewal that advanced the checkpoint. */
+        long checkpointNanos;
+
+        long progressCounter;
+
+        Attempt(AttemptToken token, Set<String> inputNames, Checkpoint initialCheckpoint, long startNanos) {
+            this.token = token;
+            this.outputPrefix = BucketLayout.getEpochPrefix(token.getShard(), token.getEpoch()) + token.getJobId() + "/"
+                    + token.getAttemptNumber() + "/";
+            this.inputNames = inputNames;
+            this.initialCheckpoint = initialCheckpoint;
+            this.renewalNanos = startNanos;
+            this.progressNanos = startNanos;
+            this.checkpointNanos = startNanos;
+        }
+
+        /** Returns why {@code checkpoint} cannot come from this attempt, or nothing if it can. */
+        Optional<String> findCheckpointProblem(Checkpoint checkpoint) {
+            Set<String> names = new HashSet<>();
+            for (FileMetadata output : checkpoint.getOutputsList()) {
+                boolean isOwnFile = output.getName().startsWith(outputPrefix)
+                        || initialCheckpoint.getOutputsList().contains(output);
+                if (!isOwnFile || !names.add(output.getName()) || output.getKind() != FileKind.BASE) {
+                    return Optional.of("output " + output.getName() + " is repeated or is not a base file of this job");
+                }
+            }
+            long outputRowCount = KeyRanges.sumRows(checkpoint.getOutputsList());
+            if (checkpoint.getInputRowCount()
+                    != outputRowCount + checkpoint.getSupersededRowCount() + checkpoint.getDroppedTombstoneCount()) {
+                return Optional.of("%d input rows are not %d output rows + %d superseded rows + %d dropped tombstones"
+                        .formatted(
+                                checkpoint.getInputRowCount(),
+                                outputRowCount,
+                                checkpoint.getSupersededRowCount(),
+                                checkpoint.getDroppedTombstoneCount()));
+            }
+            return Optional.empty();
+        }
+    }
+
+    final String id;
+    final MergePolicy.Trigger trigger;
+    final boolean isDeltaMerge;
+    List<FileMetadata> inputs;
+    /** Null until the first attempt fixes the inputs. */
+    @Nullable
+    MergeSpecification specification;
+
+    Checkpoint checkpoint = Checkpoint.getDefaultInstance();
+    JobStatus.State state = JobStatus.State.QUEUED;
+    /** Not null exactly while the job is RUNNING. */
+    @Nullable
+    Attempt runningAttempt;
+
+    JobDescriptor descriptor = JobDescriptor.getDefaultInstance();
+    long submissionNanos;
+    int submissionNumber;
+    int attemptNumber;
+    int failureCount;
+    /** Attempts that vanished without a report since the checkpoint last advanced. */
+    int lostAttemptCount;
+
+    long retryNanos;
+    String failureCause = "";
+    String executorName = "";
+    double progressFraction;
+
+    MergeJob(String id, MergePolicy.Plan plan) {
+        this.id = id;
+        this.trigger = plan.trigger();
+        this.inputs = plan.inputs();
+        this.isDeltaMerge = inputs.getFirst().getKind() == FileKind.DELTA;
+    }
+
+    /** Stores a valid checkpoint, unless it was overtaken in transit by a later one. */
+    void advanceCheckpoint(Checkpoint reported) {
+        if (reported.getInputRowCount() > checkpoint.getInputRowCount()) {
+            checkpoint = reported;
+            lostAttemptCount = 0;
+        }
+    }
+
+    public JobStatus getStatus() {
+        return JobStatus.newBuilder()
+                .setJob(descriptor)
+                .setState(state)
+                .setTrigger(trigger.name().toLowerCase(Locale.ROOT))
+                .setAttemptNumber(attemptNumber)
+                .setFailureCount(failureCount)
+                .setFailureCause(failureCause)
+                .setExecutorName(executorName)
+                .setProgressFraction(progressFraction)
+                .build();
+    }
+}

@@ -1,0 +1,177 @@
+package io.mergepool.shard.compaction;
+
+import io.mergepool.protocol.FileKind;
+import io.mergepool.protocol.FileMetadata;
+import io.mergepool.protocol.JobStatus;
+import io.mergepool.protocol.Manifest;
+import io.mergepool.protocol.MergeSpecification;
+import io.mergepool.shard.HostContext;
+import io.mergepool.shard.ownership.OwnedShard;
+import io.mergepool.shard.write.Backlog;
+import io.mergepool.shard.write.ShardFlusher;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Gathers the inputs of {@link MergePolicy} for one shard and turns its plans into jobs. */
+public final class MergePlanner {
+    private static final int MAX_DELTA_JOB_COUNT = 4;
+    private static final int MAX_RUN_JOB_COUNT = 2;
+    /** On a node without backlog, deltas are merged at this fraction of their shard's equal share of the bound. */
+    private static final double DELTA_SHARE_FRACTION = 0.4;
+    /** The threshold falls linearly to zero at this fraction of the bound. */
+    private static final double EAGER_BACKLOG_FRACTION = 0.7;
+    /** From this fraction of the file bound on, runs are merged whatever that costs. */
+    private static final double EAGER_FILE_FRACTION = 0.5;
+
+    private static final Duration PLANNING_INTERVAL = Duration.ofSeconds(1);
+    /** Runs change only at an install, which plans at once. This interval serves the dead-row and idle triggers. */
+    private static final Duration RUN_PLANNING_INTERVAL = Duration.ofSeconds(5);
+
+    private static final Duration CANCELLATION_DELAY = Duration.ofSeconds(10);
+
+    private final HostContext context;
+    private final MergePolicyConfiguration configuration;
+    private final OwnedShard shard;
+    private final ShardJobs jobs;
+    private final Backlog backlog;
+    private final MergePolicy policy;
+    private final Map<String, Long> flushNanosByDeltaName = new HashMap<>();
+    private long deltaTargetSequence;
+    private long fullTargetSequence;
+    private long lastPlanningNanos;
+    private long lastRunPlanningNanos;
+    private long resumeNanos;
+
+    MergePlanner(HostContext context, OwnedShard shard, ShardJobs jobs, Backlog backlog) {
+        this.context = context;
+        this.configuration = context.configuration.mergePolicy();
+        this.shard = shard;
+        this.jobs = jobs;
+        this.backlog = backlog;
+        this.policy = new MergePolicy(
+                configuration, shard.getSchema().partitionColumnIndex().isPresent());
+        this.lastPlanningNanos = context.loop.getNanoTime();
+        this.lastRunPlanningNanos = lastPlanningNanos;
+        this.resumeNanos = lastPlanningNanos;
+    }
+
+    public int countExtraRuns() {
+        return policy.countExtraRuns(shard.getManifest().getFilesList());
+    }
+
+    void handleTick() {
+        if (context.hasElapsed(lastPlanningNanos, PLANNING_INTERVAL)) {
+            planDueMerges();
+        }
+    }
+
+    /** Plans merges of delta files, and of runs if those were last planned {@link #RUN_PLANNING_INTERVAL} ago. */
+    public void planDueMerges() {
+        planMerges(context.hasElapsed(lastRunPlanningNanos, RUN_PLANNING_INTERVAL));
+    }
+
+    /** Keeps the policy from selecting a cancelled job's inputs again at once. */
+    void suspendPlanning() {
+        resumeNanos = context.loop.getNanoTime() + CANCELLATION_DELAY.toNanos();
+        deltaTargetSequence = 0;
+        fullTargetSequence = 0;
+    }
+
+    void planMerges() {
+        planMerges(/* includesRuns= */ true);
+    }
+
+    private void planMerges(boolean includesRuns) {
+        lastPlanningNanos = context.loop.getNanoTime();
+        if (!shard.isServing() || lastPlanningNanos - resumeNanos < 0) {
+            return;
+        }
+        if (shard.getManifest().getFlushedSequence() < deltaTargetSequence) {
+            shard.getFlusher().startFlush();
+        }
+        // A delta merge that has not started takes the newer deltas when it does.
+        if (countJobs(true) < MAX_DELTA_JOB_COUNT
+                && jobs.getJobs().stream().noneMatch(job -> job.isDeltaMerge && job.specification == null)) {
+            policy.selectDeltaMerge(captureState()).ifPresent(jobs::addJob);
+        }
+        long freeRunJobCount = MAX_RUN_JOB_COUNT - countJobs(false);
+        if (includesRuns && freeRunJobCount > 0) {
+            lastRunPlanningNanos = lastPlanningNanos;
+            policy.selectRunMerges(captureState()).stream()
+                    .limit(freeRunJobCount)
+                    .forEach(jobs::addJob);
+        }
+    }
+
+    private long countJobs(boolean isDeltaMerge) {
+        return jobs.getJobs().stream()
+                .filter(job -> job.isDeltaMerge == isDeltaMerge && job.state != JobStatus.State.QUARANTINED)
+                .count();
+    }
+
+    /** Lets {@code job} grow one last time and returns its specification. */
+    MergeSpecification fixInputs(MergeJob job) {
+        if (job.isDeltaMerge) {
+            job.inputs = policy.extendDeltaMerge(captureState(), job.inputs);
+        }
+        return policy.createSpecification(shard.getManifest(), job.inputs);
+    }
+
+    public ShardCompaction requestCompaction(boolean isFull, long targetSequence) {
+        Manifest manifest = shard.getManifest();
+        if (manifest.getFlushedSequence() >= targetSequence
+                && policy.isCompacted(manifest.getFilesList(), targetSequence, isFull)) {
+            return new ShardCompaction(targetSequence, true, "");
+        }
+        deltaTargetSequence = Math.max(deltaTargetSequence, targetSequence);
+        if (isFull) {
+            fullTargetSequence = Math.max(fullTargetSequence, targetSequence);
+        }
+        planMerges();
+        String failureCause = jobs.getJobs().stream()
+                .filter(job -> job.state == JobStatus.State.QUARANTINED
+                        && (isFull || job.isDeltaMerge)
+                        && job.inputs.stream().anyMatch(input -> input.getMinSequence() <= targetSequence))
+                .map(job -> "Job " + job.id + " is quarantined: " + job.failureCause)
+                .findFirst()
+                .orElse("");
+        return new ShardCompaction(targetSequence, false, failureCause);
+    }
+
+    private MergePolicy.ShardState captureState() {
+        Manifest manifest = shard.getManifest();
+        List<FileMetadata> files = manifest.getFilesList();
+        boolean isTargetFlushed = manifest.getFlushedSequence() >= fullTargetSequence;
+        if (fullTargetSequence > 0 && isTargetFlushed && policy.isCompacted(files, fullTargetSequence, true)) {
+            fullTargetSequence = 0;
+        }
+        Set<String> busyNames = jobs.getJobFileNames();
+        Set<String> freeDeltaNames = KeyRanges.getNames(KeyRanges.selectFiles(files, FileKind.DELTA));
+        freeDeltaNames.removeAll(busyNames);
+        flushNanosByDeltaName.keySet().retainAll(freeDeltaNames);
+        freeDeltaNames.forEach(name -> flushNanosByDeltaName.putIfAbsent(name, context.loop.getNanoTime()));
+        Map<String, Long> deadRowCounts = shard.getTable().getDeadRowCounts();
+        return new MergePolicy.ShardState(
+                files,
+                busyNames,
+                name -> deadRowCounts.getOrDefault(name, 0L),
+                this::reachesDeltaThreshold,
+                flushNanosByDeltaName.values().stream()
+                        .anyMatch(nanos -> context.hasElapsed(nanos, configuration.maxDeltaAge())),
+                context.hasElapsed(shard.getWriter().getLastWriteNanos(), configuration.idleDuration()),
+                backlog.getFileFraction() >= EAGER_FILE_FRACTION,
+                deltaTargetSequence,
+                isTargetFlushed ? fullTargetSequence : 0);
+    }
+
+    private boolean reachesDeltaThreshold(List<FileMetadata> deltas) {
+        long bytes = KeyRanges.sumBytes(deltas);
+        double threshold =
+                DELTA_SHARE_FRACTION / shard.getHostShardCount() * (1 - backlog.getFraction() / EAGER_BACKLOG_FRACTION);
+        return bytes >= ShardFlusher.TARGET_DELTA_BYTES
+                || shard.computeBacklogFraction(KeyRanges.sumRows(deltas), bytes) >= threshold;
+    }
+}

@@ -1,0 +1,180 @@
+package io.mergepool.shard.compaction;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.Checkpoint;
+import io.mergepool.protocol.FileMetadata;
+import io.mergepool.protocol.JobStatus;
+import io.mergepool.protocol.Manifest;
+import io.mergepool.protocol.ReportAttemptResponse;
+import io.mergepool.shard.HostContext;
+import io.mergepool.shard.ownership.OwnedShard;
+import io.mergepool.storage.PreparedInstall;
+import io.mergepool.store.ObjectStore.ObjectAttributes;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes a completed attempt through its checks, preparation, the manifest swap and publication. */
+final class ResultInstaller {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ResultInstaller.class);
+    private static final Duration PREPARATION_RETRY_DELAY = Duration.ofSeconds(1);
+
+    private final HostContext context;
+    private final OwnedShard shard;
+    private final ShardJobs jobs;
+    private long lastRunId;
+
+    ResultInstaller(HostContext context, OwnedShard shard, ShardJobs jobs) {
+        this.context = context;
+        this.shard = shard;
+        this.jobs = jobs;
+        this.lastRunId = shard.getManifest().getLastRunId();
+    }
+
+    /** The caller has checked the attempt's token and checkpoint. The answer does not wait for the swap. */
+    CompletableFuture<ReportAttemptResponse> installResult(MergeJob job, Checkpoint result) {
+        long inputRowCount = KeyRanges.sumRows(job.inputs);
+        if (!result.getIsComplete() || result.getInputRowCount() != inputRowCount) {
+            jobs.discardResult(
+                    job, "the result covers %d of %d input rows".formatted(result.getInputRowCount(), inputRowCount));
+            return JobDirectory.rejectReport(job.failureCause);
+        }
+        Optional<String> conflict = findManifestConflict(job, result);
+        if (conflict.isPresent()) {
+            LOGGER.warn("Rejected {}: {}", jobs.describeJob(job), conflict.get());
+            jobs.removeJob(job);
+            shard.getCollector().requestSweep();
+            jobs.getPlanner().planMerges();
+            return JobDirectory.rejectReport(conflict.get());
+        }
+        job.checkpoint = result;
+        job.state = JobStatus.State.INSTALLING;
+        context.environment.jobQueue().withdrawJob(job.id);
+        long startNanos = context.loop.getNanoTime();
+        return context.continueOnLoop(findDamagedOutput(result)).thenCompose(problem -> {
+            if (!jobs.hasJob(job)) {
+                return JobDirectory.rejectReport("the shard has left this node");
+            }
+            if (problem.isPresent()) {
+                jobs.discardResult(job, problem.get());
+                return JobDirectory.rejectReport(problem.get());
+            }
+            prepareOutputs(job, startNanos);
+            return JobDirectory.acceptReport();
+        });
+    }
+
+    /** Until the swap, other edits only add newer rows or rewrite other files, so this check stays true. */
+    private Optional<String> findManifestConflict(MergeJob job, Checkpoint result) {
+        List<FileMetadata> liveFiles = shard.getManifest().getFilesList();
+        if (!KeyRanges.getNames(liveFiles).containsAll(KeyRanges.getNames(job.inputs))) {
+            return Optional.of("an input is no longer live");
+        }
+        if (result.getDroppedTombstoneCount() > 0
+                && KeyRanges.computeTombstoneLimit(liveFiles, job.inputs)
+                        < requireNonNull(job.specification).getDropTombstonesBelowSequence()) {
+            return Optional.of("a file outside the job may hold a row that a dropped tombstone hides");
+        }
+        return Optional.empty();
+    }
+
+    private CompletableFuture<Optional<String>> findDamagedOutput(Checkpoint result) {
+        List<CompletableFuture<Optional<String>>> checks = result.getOutputsList().stream()
+                .map(output -> context.store
+                        .getAttributes(output.getName())
+                        .thenApply(attributes -> attributes.equals(
+                                        Optional.of(new ObjectAttributes(output.getSizeBytes(), output.getChecksum())))
+                                ? Optional.<String>empty()
+                                : Optional.of("output " + output.getName() + " is missing or differs from the report")))
+                .toList();
+        return HostContext.combineFutures(checks)
+                .thenApply(_ ->
+                        checks.stream().flatMap(check -> check.join().stream()).findFirst());
+    }
+
+    private void prepareOutputs(MergeJob job, long startNanos) {
+        if (!jobs.hasJob(job)) {
+            return;
+        }
+        long runId = ++lastRunId;
+        boolean isSinglePartition = requireNonNull(job.specification).getSplitByPartition();
+        List<FileMetadata> inputs = job.inputs;
+        List<FileMetadata> outputs = job.checkpoint.getOutputsList().stream()
+                .map(output -> output.toBuilder()
+                        .setRunId(runId)
+                        .setIsSinglePartition(isSinglePartition)
+                        .build())
+                .toList();
+        context.handleResult(
+                context.computeInBackground(() -> shard.getTable().prepareInstall(inputs, outputs)),
+                prepared -> {
+                    if (jobs.hasJob(job)) {
+                        shard.getManifestWriter()
+                                .editManifest(
+                                        manifest -> replaceFiles(manifest, inputs, outputs, runId),
+                                        () -> publishOutputs(job, prepared, startNanos));
+                    } else {
+                        prepared.close();
+                    }
+                },
+                error -> {
+                    if (!jobs.hasJob(job)) {
+                        return;
+                    }
+                    LOGGER.warn("Cannot prepare the outputs of {}", jobs.describeJob(job), error);
+                    if (MergepoolException.hasCode(error, ErrorCode.UNAVAILABLE)) {
+                        // A store outage says nothing about the result, which may have taken minutes to compute.
+                        context.scheduleTask(PREPARATION_RETRY_DELAY, () -> prepareOutputs(job, startNanos));
+                    } else {
+                        jobs.discardResult(job, "the outputs cannot be prepared for reading: " + error);
+                    }
+                });
+    }
+
+    private static Manifest replaceFiles(
+            Manifest manifest, List<FileMetadata> inputs, List<FileMetadata> outputs, long runId) {
+        Set<String> inputNames = KeyRanges.getNames(inputs);
+        List<FileMetadata> otherFiles = manifest.getFilesList().stream()
+                .filter(file -> !inputNames.contains(file.getName()))
+                .toList();
+        checkState(
+                otherFiles.size() + inputs.size() == manifest.getFilesCount(),
+                "Inputs %s are not all live",
+                inputNames);
+        return manifest.toBuilder()
+                .clearFiles()
+                .addAllFiles(otherFiles)
+                .addAllFiles(outputs)
+                .setLastRunId(Math.max(runId, manifest.getLastRunId()))
+                .build();
+    }
+
+    private void publishOutputs(MergeJob job, PreparedInstall prepared, long startNanos) {
+        context.metrics.installedJobs.increment();
+        context.metrics.mergeInputRows.increment((double) job.checkpoint.getInputRowCount());
+        context.metrics.mergeOutputRows.increment((double) KeyRanges.sumRows(job.checkpoint.getOutputsList()));
+        context.handleResult(
+                CompletableFuture.runAsync(() -> shard.getTable().commitInstall(prepared), shard::executeSerially),
+                _ -> {
+                    context.metrics.installDuration.record(
+                            context.loop.getNanoTime() - startNanos, TimeUnit.NANOSECONDS);
+                    LOGGER.debug("Installed {}", jobs.describeJob(job));
+                    jobs.removeJob(job);
+                    shard.getCollector().addCandidates(KeyRanges.getNames(job.inputs));
+                    jobs.getPlanner().planMerges();
+                },
+                error -> {
+                    prepared.close();
+                    shard.handleTableError(error);
+                });
+    }
+}

@@ -1,0 +1,341 @@
+package io.mergepool.shard.compaction;
+
+import static java.util.Objects.requireNonNull;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.AttemptGrant;
+import io.mergepool.protocol.AttemptToken;
+import io.mergepool.protocol.BeginAttemptRequest;
+import io.mergepool.protocol.Checkpoint;
+import io.mergepool.protocol.JobDescriptor;
+import io.mergepool.protocol.JobStatus;
+import io.mergepool.protocol.RenewAttemptRequest;
+import io.mergepool.protocol.RenewAttemptResponse;
+import io.mergepool.protocol.ReportAttemptRequest;
+import io.mergepool.protocol.ReportAttemptResponse;
+import io.mergepool.shard.HostContext;
+import io.mergepool.shard.ownership.OwnedShard;
+import io.mergepool.shard.ownership.StoredManifest;
+import io.mergepool.shard.write.Backlog;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The authority over one shard's jobs: it grants, renews and fences attempts, and decides on their results. */
+public final class ShardJobs {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardJobs.class);
+    /** Executors die for reasons of their own, so only further losses without progress count as the job's failures. */
+    private static final int MAX_LOST_ATTEMPT_COUNT = 3;
+
+    private static final int MAX_BACKOFF_DOUBLING_COUNT = 6;
+    private static final Duration DESCRIPTOR_UPDATE_INTERVAL = Duration.ofSeconds(1);
+    private static final double JOB_OVERHEAD_SECONDS = 0.08;
+    private static final double MERGED_BYTES_PER_SECOND = 100e6;
+
+    private final HostContext context;
+    private final JobConfiguration configuration;
+    private final OwnedShard shard;
+    private final JobDirectory directory;
+    private final Backlog backlog;
+    private final MergePlanner planner;
+    private final ResultInstaller installer;
+    private final Map<String, MergeJob> jobs = new LinkedHashMap<>();
+    /** Running attempts, and fenced ones that may still be reading or uploading. */
+    private final List<MergeJob.Attempt> pinningAttempts = new ArrayList<>();
+
+    public ShardJobs(HostContext context, OwnedShard shard, JobDirectory directory, Backlog backlog) {
+        this.context = context;
+        this.configuration = context.configuration.jobs();
+        this.shard = shard;
+        this.directory = directory;
+        this.backlog = backlog;
+        this.planner = new MergePlanner(context, shard, this, backlog);
+        this.installer = new ResultInstaller(context, shard, this);
+    }
+
+    public MergePlanner getPlanner() {
+        return planner;
+    }
+
+    public Collection<MergeJob> getJobs() {
+        return jobs.values();
+    }
+
+    /** Returns the inputs and finished outputs of all jobs. */
+    public Set<String> getJobFileNames() {
+        Set<String> names = new HashSet<>();
+        for (MergeJob job : jobs.values()) {
+            names.addAll(KeyRanges.getNames(job.inputs));
+            names.addAll(KeyRanges.getNames(job.checkpoint.getOutputsList()));
+        }
+        return names;
+    }
+
+    public boolean isPinnedByAttempt(String name) {
+        return pinningAttempts.stream()
+                .anyMatch(attempt -> attempt.inputNames.contains(name) || name.startsWith(attempt.outputPrefix));
+    }
+
+    void addJob(MergePolicy.Plan plan) {
+        MergeJob job = new MergeJob(context.createUniqueName(), plan);
+        jobs.put(job.id, job);
+        directory.addJob(job.id, this);
+        queueJob(job);
+    }
+
+    private void queueJob(MergeJob job) {
+        job.state = JobStatus.State.QUEUED;
+        job.runningAttempt = null;
+        job.submissionNumber++;
+        submitDescriptor(job);
+    }
+
+    private void submitDescriptor(MergeJob job) {
+        long inputBytes = KeyRanges.sumBytes(job.inputs);
+        // Only delta merges relieve the row and byte bounds. Hundredths keep small changes from causing updates.
+        double urgency = job.isDeltaMerge
+                ? backlog.getFraction()
+                : Math.max(backlog.getFraction() / 2, backlog.getFileFraction());
+        JobDescriptor descriptor = JobDescriptor.newBuilder()
+                .setJobId(job.id)
+                .setTenantName(shard.getTenantName())
+                .setTableName(shard.getManifest().getTableName())
+                .setShardIndex(shard.getId().getShardIndex())
+                .setSubmissionNumber(job.submissionNumber)
+                .setUrgency(Math.ceil(urgency * 100) / 100)
+                .setInputRowCount(KeyRanges.sumRows(job.inputs))
+                .setInputBytes(inputBytes)
+                .setEstimatedWorkSeconds(JOB_OVERHEAD_SECONDS + inputBytes / MERGED_BYTES_PER_SECOND)
+                .build();
+        job.submissionNanos = context.loop.getNanoTime();
+        if (!descriptor.equals(job.descriptor)) {
+            job.descriptor = descriptor;
+            context.environment.jobQueue().submitJob(descriptor);
+        }
+    }
+
+    AttemptGrant beginAttempt(BeginAttemptRequest request) {
+        MergeJob job = requireNonNull(jobs.get(request.getJobId()));
+        if (job.runningAttempt != null) {
+            recordLostAttempt(job, "another executor was assigned the job");
+        }
+        if (job.state != JobStatus.State.QUEUED) {
+            throw new MergepoolException(ErrorCode.FENCED, "Job %s is %s".formatted(job.id, job.state));
+        }
+        AttemptGrant.Builder grant = AttemptGrant.newBuilder();
+        if (job.specification == null) {
+            job.specification = planner.fixInputs(job);
+            grant.setMinimumDurationMillis(directory.takeDelayMillis());
+        }
+        AttemptToken token = AttemptToken.newBuilder()
+                .setShard(shard.getId())
+                .setEpoch(shard.getManifest().getEpoch())
+                .setJobId(job.id)
+                .setAttemptNumber(++job.attemptNumber)
+                .build();
+        MergeJob.Attempt attempt =
+                new MergeJob.Attempt(token, KeyRanges.getNames(job.inputs), job.checkpoint, context.loop.getNanoTime());
+        pinningAttempts.add(attempt);
+        job.runningAttempt = attempt;
+        job.state = JobStatus.State.RUNNING;
+        job.executorName = request.getExecutorName();
+        LOGGER.debug("Began {} on executor {}", describeJob(job), job.executorName);
+        return grant.setToken(token)
+                .setLeaseMillis(configuration.attemptLease().toMillis())
+                .setStore(context.configuration.storeLocation())
+                .setSpecification(job.specification)
+                .setCheckpoint(job.checkpoint)
+                .setOutputPrefix(attempt.outputPrefix)
+                .build();
+    }
+
+    /** Returns the job if {@code token} is its latest attempt and has not expired. */
+    private Optional<MergeJob> findRunningJob(AttemptToken token) {
+        MergeJob job = jobs.get(token.getJobId());
+        if (job == null) {
+            return Optional.empty();
+        }
+        expireAttempt(job);
+        return job.runningAttempt != null && job.runningAttempt.token.equals(token)
+                ? Optional.of(job)
+                : Optional.empty();
+    }
+
+    RenewAttemptResponse renewAttempt(RenewAttemptRequest request) {
+        MergeJob job = findRunningJob(request.getToken())
+                .orElseThrow(() -> JobDirectory.createFencedError(request.getToken()));
+        MergeJob.Attempt attempt = requireNonNull(job.runningAttempt);
+        if (request.getCheckpoint().getInputRowCount() > job.checkpoint.getInputRowCount()) {
+            attempt.checkpointNanos = context.loop.getNanoTime();
+        }
+        if (!acceptCheckpoint(job, attempt, request.getCheckpoint())) {
+            throw JobDirectory.createFencedError(request.getToken());
+        }
+        attempt.renewalNanos = context.loop.getNanoTime();
+        if (request.getProgressCounter() > attempt.progressCounter) {
+            attempt.progressCounter = request.getProgressCounter();
+            attempt.progressNanos = attempt.renewalNanos;
+            job.progressFraction = request.getProgressFraction();
+        }
+        return RenewAttemptResponse.newBuilder()
+                .setLeaseMillis(configuration.attemptLease().toMillis())
+                .build();
+    }
+
+    private boolean acceptCheckpoint(MergeJob job, MergeJob.Attempt attempt, Checkpoint checkpoint) {
+        Optional<String> problem = attempt.findCheckpointProblem(checkpoint);
+        problem.ifPresentOrElse(cause -> discardResult(job, cause), () -> job.advanceCheckpoint(checkpoint));
+        return problem.isEmpty();
+    }
+
+    CompletableFuture<ReportAttemptResponse> reportAttempt(ReportAttemptRequest request) {
+        Optional<MergeJob> runningJob = findRunningJob(request.getToken());
+        pinningAttempts.removeIf(attempt -> attempt.token.equals(request.getToken()));
+        if (runningJob.isEmpty() || request.getOutcome() != ReportAttemptRequest.Outcome.COMPLETED) {
+            shard.getCollector().requestSweep();
+        }
+        if (runningJob.isEmpty()) {
+            return JobDirectory.rejectReport(
+                    JobDirectory.createFencedError(request.getToken()).getMessage());
+        }
+        MergeJob job = runningJob.get();
+        if (!acceptCheckpoint(job, requireNonNull(job.runningAttempt), request.getCheckpoint())) {
+            return JobDirectory.rejectReport(job.failureCause);
+        }
+        job.runningAttempt = null;
+        switch (request.getOutcome()) {
+            case COMPLETED -> {
+                return installer.installResult(job, request.getCheckpoint());
+            }
+            // The pool assigns an interrupted job again by itself.
+            case INTERRUPTED -> job.state = JobStatus.State.QUEUED;
+            default -> failJob(job, request.getFailureCause());
+        }
+        return JobDirectory.acceptReport();
+    }
+
+    public void handleTick() {
+        for (MergeJob job : List.copyOf(jobs.values())) {
+            expireAttempt(job);
+            if (isSuspended(job) && context.loop.getNanoTime() - job.retryNanos >= 0) {
+                queueJob(job);
+            } else if (job.state == JobStatus.State.QUEUED
+                    && context.hasElapsed(job.submissionNanos, DESCRIPTOR_UPDATE_INTERVAL)) {
+                submitDescriptor(job);
+            }
+        }
+        if (pinningAttempts.removeIf(
+                attempt -> context.hasElapsed(attempt.renewalNanos, configuration.getPinDuration()))) {
+            shard.getCollector().requestSweep();
+        }
+        planner.handleTick();
+    }
+
+    private static boolean isSuspended(MergeJob job) {
+        return job.state == JobStatus.State.BACKOFF || job.state == JobStatus.State.QUARANTINED;
+    }
+
+    private void expireAttempt(MergeJob job) {
+        MergeJob.Attempt attempt = job.runningAttempt;
+        if (attempt == null) {
+            return;
+        }
+        if (context.hasElapsed(attempt.renewalNanos, configuration.attemptLease())) {
+            recordLostAttempt(job, "its lease expired");
+            if (job.state == JobStatus.State.QUEUED) {
+                queueJob(job);
+            }
+        } else if (context.hasElapsed(attempt.progressNanos, configuration.progressTimeout())) {
+            failJob(
+                    job,
+                    "the attempt made no progress for "
+                            + configuration.progressTimeout().toSeconds() + " s");
+        }
+    }
+
+    private void recordLostAttempt(MergeJob job, String cause) {
+        long lostMillis = (context.loop.getNanoTime() - requireNonNull(job.runningAttempt).checkpointNanos) / 1_000_000;
+        LOGGER.info(
+                "Fenced {} on executor {}, lostMillis={}: {}", describeJob(job), job.executorName, lostMillis, cause);
+        job.runningAttempt = null;
+        job.state = JobStatus.State.QUEUED;
+        if (++job.lostAttemptCount > MAX_LOST_ATTEMPT_COUNT) {
+            failJob(job, job.lostAttemptCount + " attempts in a row ended without a report; in the last, " + cause);
+        }
+    }
+
+    /** Fails the job and makes its next attempt start from the beginning. */
+    void discardResult(MergeJob job, String cause) {
+        job.checkpoint = Checkpoint.getDefaultInstance();
+        shard.getCollector().requestSweep();
+        failJob(job, cause);
+    }
+
+    private void failJob(MergeJob job, String cause) {
+        context.metrics.failedAttempts.increment();
+        context.environment.jobQueue().withdrawJob(job.id);
+        job.runningAttempt = null;
+        job.failureCause = cause;
+        boolean isQuarantined = ++job.failureCount >= configuration.maxFailureCount();
+        job.state = isQuarantined ? JobStatus.State.QUARANTINED : JobStatus.State.BACKOFF;
+        long delayNanos = isQuarantined
+                ? configuration.quarantineDuration().toNanos()
+                : configuration.initialBackoff().toNanos()
+                        << Math.min(job.failureCount - 1, MAX_BACKOFF_DOUBLING_COUNT);
+        job.retryNanos = context.loop.getNanoTime()
+                + delayNanos
+                + context.environment.random().nextLong(delayNanos / 4 + 1);
+        LOGGER.warn("Failure {} puts {} in {}: {}", job.failureCount, describeJob(job), job.state, cause);
+    }
+
+    public void retryJob(String jobId) {
+        MergeJob job = requireNonNull(jobs.get(jobId));
+        if (isSuspended(job)) {
+            job.failureCount = 0;
+            job.lostAttemptCount = 0;
+            queueJob(job);
+        }
+    }
+
+    public void cancelJob(String jobId) {
+        MergeJob job = requireNonNull(jobs.get(jobId));
+        if (job.state == JobStatus.State.INSTALLING) {
+            throw new MergepoolException(
+                    ErrorCode.INVALID_ARGUMENT, "Job " + jobId + " is already installing and cannot be cancelled");
+        }
+        LOGGER.info("Cancelled {}", describeJob(job));
+        planner.suspendPlanning();
+        removeJob(job);
+        shard.getCollector().requestSweep();
+    }
+
+    void removeJob(MergeJob job) {
+        jobs.remove(job.id);
+        directory.removeJob(job.id);
+        context.environment.jobQueue().withdrawJob(job.id);
+    }
+
+    boolean hasJob(MergeJob job) {
+        return jobs.containsKey(job.id);
+    }
+
+    /** Fences every job. An install whose manifest edit is already queued still completes. */
+    public void removeAllJobs() {
+        List.copyOf(jobs.values()).forEach(this::removeJob);
+    }
+
+    String describeJob(MergeJob job) {
+        return "%s job=%s attempt=%d"
+                .formatted(StoredManifest.describeShard(shard.getManifest()), job.id, job.attemptNumber);
+    }
+}

@@ -1,0 +1,92 @@
+package io.mergepool.shard.gc;
+
+import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.HostContext;
+import io.mergepool.shard.compaction.KeyRanges;
+import io.mergepool.shard.ownership.GroupLeases;
+import io.mergepool.shard.ownership.OwnedShard;
+import io.mergepool.store.ObjectStore.ObjectSummary;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds a shard's deletable files. A candidate is an installed job's input, or any file that a sweep listed. It becomes
+ * garbage when nothing refers to it any more, and nothing can then refer to it again.
+ */
+public final class ShardCollector {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardCollector.class);
+    private static final Duration MIN_SWEEP_INTERVAL = Duration.ofSeconds(5);
+
+    private final HostContext context;
+    private final OwnedShard shard;
+    private final String filePrefix;
+    private final PreviousEpochPins previousEpochPins;
+    private final Set<String> candidates = new LinkedHashSet<>();
+    private long lastSweepNanos;
+    private boolean isSweepRequested;
+    private boolean isSweeping;
+
+    public ShardCollector(HostContext context, OwnedShard shard, GroupLeases membership) {
+        this.context = context;
+        this.shard = shard;
+        this.filePrefix = BucketLayout.getFilePrefix(shard.getId());
+        this.previousEpochPins = new PreviousEpochPins(context, membership, shard.getId());
+        this.lastSweepNanos = context.loop.getNanoTime();
+        // Earlier owners may have left files that they had not yet deleted.
+        this.isSweepRequested = shard.getManifest().getEpoch() > 1;
+    }
+
+    public void addCandidates(Collection<String> names) {
+        candidates.addAll(names);
+    }
+
+    public void requestSweep() {
+        isSweepRequested = true;
+    }
+
+    /** Starts a sweep if one is due, and returns the files that the caller must now delete. */
+    public List<String> takeGarbage() {
+        if (!isSweeping
+                && (context.hasElapsed(lastSweepNanos, context.configuration.sweepInterval())
+                        || (isSweepRequested && context.hasElapsed(lastSweepNanos, MIN_SWEEP_INTERVAL)))) {
+            startSweep();
+        }
+        if (candidates.isEmpty()) {
+            return List.of();
+        }
+        candidates.removeAll(KeyRanges.getNames(shard.getManifest().getFilesList()));
+        Set<String> jobFileNames = shard.getJobs().getJobFileNames();
+        Set<String> snapshotFileNames = shard.getTable().getPinnedFileNames();
+        long epoch = shard.getManifest().getEpoch();
+        List<String> garbage = candidates.stream()
+                .filter(name -> !jobFileNames.contains(name))
+                .filter(name -> !snapshotFileNames.contains(name))
+                .filter(name -> !shard.getJobs().isPinnedByAttempt(name))
+                .filter(name -> !shard.getFlusher().isUploading(name))
+                .filter(name -> BucketLayout.parseEpoch(filePrefix, name) >= epoch || previousEpochPins.checkOpen())
+                .toList();
+        garbage.forEach(candidates::remove);
+        return garbage;
+    }
+
+    private void startSweep() {
+        isSweeping = true;
+        isSweepRequested = false;
+        LOGGER.debug("Sweeping {}", filePrefix);
+        long epoch = shard.getManifest().getEpoch();
+        context.handleResult(context.store.list(filePrefix), objects -> {
+            isSweeping = false;
+            lastSweepNanos = context.loop.getNanoTime();
+            // A newer epoch's file belongs to a successor of which this node does not know yet.
+            objects.stream()
+                    .map(ObjectSummary::key)
+                    .filter(name -> BucketLayout.parseEpoch(filePrefix, name) <= epoch)
+                    .forEach(candidates::add);
+        });
+    }
+}

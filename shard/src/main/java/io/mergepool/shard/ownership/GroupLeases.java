@@ -1,0 +1,182 @@
+package io.mergepool.shard.ownership;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.LeaseRecord;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.HostContext;
+import io.mergepool.store.LeaseObserver;
+import io.mergepool.store.LeaseObserver.Observation;
+import io.mergepool.store.ObjectStore.ObjectSummary;
+import io.mergepool.store.StoredMessages;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Watches the leases of a node group and revokes those that expire. Revoked leases are final and never deleted. */
+public final class GroupLeases {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GroupLeases.class);
+    /** In a larger group, leases that were last seen changing are read in rotation. */
+    private static final int MAX_ROUTINE_READS_PER_POLL = 16;
+    /** Jitter alone can hide one renewal from a poll. */
+    private static final double OVERDUE_RENEWAL_COUNT = 1.5;
+
+    private final HostContext context;
+    private final String leasePrefix;
+    private final Map<String, LeaseObserver> observers = new HashMap<>();
+    /** Least recently read first. */
+    private final SequencedMap<String, Observation> unrevokedLeases = new LinkedHashMap<>();
+
+    private final Map<String, LeaseRecord> revokedLeases = new TreeMap<>();
+    private volatile List<NodeMember> liveNodes = List.of();
+
+    GroupLeases(HostContext context) {
+        this.context = context;
+        this.leasePrefix = BucketLayout.getLeasePrefix(context.configuration.groupName());
+    }
+
+    /** Thread-safe. */
+    public List<NodeMember> getLiveNodes() {
+        return liveNodes;
+    }
+
+    public Collection<LeaseRecord> getRevokedLeases() {
+        return revokedLeases.values();
+    }
+
+    public void pollPeriodically() {
+        long startNanos = context.loop.getNanoTime();
+        Runnable scheduleNextPoll = () -> context.scheduleTask(
+                context.configuration.lease().renewalInterval().minusNanos(context.loop.getNanoTime() - startNanos),
+                this::pollPeriodically);
+        context.handleResult(readLeases(MAX_ROUTINE_READS_PER_POLL), _ -> scheduleNextPoll.run(), error -> {
+            LOGGER.error("Cannot read the leases under {}", leasePrefix, error);
+            scheduleNextPoll.run();
+        });
+    }
+
+    /** Reads every lease that is not known to be revoked. */
+    public CompletableFuture<Void> readAllLeases() {
+        return readLeases(Integer.MAX_VALUE);
+    }
+
+    /** Returns the shards that some unrevoked lease lists as draining, from reads that start now. */
+    public CompletableFuture<Set<ShardId>> readDrainingShards() {
+        return readAllLeases()
+                .thenApply(_ -> unrevokedLeases.values().stream()
+                        .flatMap(observation -> observation.lease().getNode().getDrainingShardsList().stream())
+                        .collect(Collectors.toSet()));
+    }
+
+    /** Returns the lease of {@code nodeId} if it is revoked, after revoking it if it has expired. */
+    CompletableFuture<Optional<LeaseRecord>> findRevokedLease(String nodeId) {
+        return readLease(nodeId, false).thenApply(_ -> Optional.ofNullable(revokedLeases.get(nodeId)));
+    }
+
+    /** Returns the lease as read now, if it is not revoked, after revoking it if that is due. */
+    public CompletableFuture<Optional<LeaseRecord>> checkLease(String nodeId, boolean isHolderStopped) {
+        return readLease(nodeId, isHolderStopped)
+                .thenApply(_ -> Optional.ofNullable(unrevokedLeases.get(nodeId)).map(Observation::lease));
+    }
+
+    private CompletableFuture<Void> readLeases(int maxRoutineReadCount) {
+        return context.store.list(leasePrefix).thenCompose(objects -> {
+            Set<String> nodeIds = new LinkedHashSet<>();
+            unrevokedLeases.keySet().stream().limit(maxRoutineReadCount).forEach(nodeIds::add);
+            for (ObjectSummary object : objects) {
+                String nodeId = object.key().substring(leasePrefix.length());
+                Observation observation = unrevokedLeases.get(nodeId);
+                if (observation == null || observation.unchangedNanos() > 0) {
+                    nodeIds.add(nodeId);
+                }
+            }
+            return HostContext.combineFutures(
+                    nodeIds.stream().map(nodeId -> readLease(nodeId, false)).toList());
+        });
+    }
+
+    private CompletableFuture<Void> readLease(String nodeId, boolean isHolderStopped) {
+        if (revokedLeases.containsKey(nodeId)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        LeaseObserver observer = observers.computeIfAbsent(
+                nodeId,
+                _ -> new LeaseObserver(
+                        context.store, context.loop, leasePrefix + nodeId, context.configuration.lease()));
+        return observer.readLease().thenCompose(result -> {
+            Observation observation = result.orElseThrow(() ->
+                    new MergepoolException(ErrorCode.CORRUPT_DATA, "Lease " + leasePrefix + nodeId + " is missing"));
+            recordObservation(nodeId, observation);
+            boolean isDue = isHolderStopped ? observation.isExpired() : observation.isAbandoned();
+            return isDue && !revokedLeases.containsKey(nodeId) && !nodeId.equals(context.nodeId)
+                    ? revokeLease(nodeId, observation)
+                    : CompletableFuture.completedFuture(null);
+        });
+    }
+
+    private CompletableFuture<Void> revokeLease(String nodeId, Observation observation) {
+        LeaseRecord revoked = observation.lease().toBuilder()
+                .setVersion(observation.lease().getVersion() + 1)
+                .setIsRevoked(true)
+                .build();
+        return context.store
+                .writeConditionally(leasePrefix + nodeId, StoredMessages.encodeMessage(revoked), observation.etag())
+                .thenAccept(result -> {
+                    if (result.isApplied()) {
+                        LOGGER.warn("Revoked the expired lease of node {}", nodeId);
+                        recordObservation(nodeId, new Observation(revoked, "", 0, true, true));
+                    }
+                });
+    }
+
+    private void recordObservation(String nodeId, Observation observation) {
+        Observation previous = unrevokedLeases.get(nodeId);
+        if (revokedLeases.containsKey(nodeId)
+                || (previous != null
+                        && previous.lease().getVersion() > observation.lease().getVersion())) {
+            return;
+        }
+        boolean isRevoked = observation.lease().getIsRevoked();
+        if (isRevoked) {
+            revokedLeases.put(nodeId, observation.lease());
+            unrevokedLeases.remove(nodeId);
+            observers.remove(nodeId);
+        } else {
+            unrevokedLeases.putLast(nodeId, observation);
+        }
+        if (isRevoked || previous == null || !toMember(previous).equals(toMember(observation))) {
+            liveNodes = unrevokedLeases.values().stream()
+                    .map(this::toMember)
+                    .sorted(Comparator.comparing(NodeMember::nodeId))
+                    .toList();
+        }
+    }
+
+    private NodeMember toMember(Observation observation) {
+        LeaseRecord lease = observation.lease();
+        return new NodeMember(
+                lease.getHolderId(),
+                lease.getNode().getNodeName(),
+                lease.getAddress(),
+                lease.getNode().getIsDraining(),
+                observation.unchangedNanos()
+                        > OVERDUE_RENEWAL_COUNT
+                                * context.configuration
+                                        .lease()
+                                        .renewalInterval()
+                                        .toNanos());
+    }
+}

@@ -1,0 +1,72 @@
+package io.mergepool.shard.ownership;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.LeaseRecord;
+import io.mergepool.protocol.NodeLeaseState;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.HostContext;
+import io.mergepool.shard.ShardHostConfiguration;
+import io.mergepool.store.Lease;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** This node's lease and the state that it publishes there. */
+public final class NodeLease {
+    private final Lease lease;
+    private final NodeLeaseState.Builder state;
+
+    NodeLease(HostContext context) {
+        ShardHostConfiguration configuration = context.configuration;
+        state = NodeLeaseState.newBuilder().setNodeName(configuration.nodeName());
+        lease = new Lease(
+                context.store,
+                context.loop,
+                BucketLayout.getLeasePrefix(configuration.groupName()) + context.nodeId,
+                configuration.lease(),
+                LeaseRecord.newBuilder()
+                        .setHolderId(context.nodeId)
+                        .setAddress(configuration.address())
+                        .setNode(state)
+                        .build(),
+                () -> context.termination.complete(true));
+    }
+
+    public Lease getLease() {
+        return lease;
+    }
+
+    /** Throws UNAVAILABLE unless no other node can have taken this node's shards. Thread-safe. */
+    public void checkValid() {
+        if (!lease.isValid()) {
+            throw new MergepoolException(
+                    ErrorCode.UNAVAILABLE, "The storage node's lease is not valid: its renewal is overdue");
+        }
+    }
+
+    boolean isDraining() {
+        return state.getIsDraining();
+    }
+
+    public CompletableFuture<Void> markDraining() {
+        return lease.storeNodeState(state.setIsDraining(true).build(), true);
+    }
+
+    public CompletableFuture<Void> storeLogStartSlot(long slot, boolean isUrgent) {
+        return lease.storeNodeState(state.setLogStartSlot(slot).build(), isUrgent);
+    }
+
+    /** A shard that this node released several times may be listed once for each release. */
+    CompletableFuture<Void> addDrainingShard(ShardId shard) {
+        return lease.storeNodeState(state.addDrainingShards(shard).build(), true);
+    }
+
+    void removeDrainingShard(ShardId shard) {
+        List<ShardId> shards = new ArrayList<>(state.getDrainingShardsList());
+        shards.remove(shard);
+        var _ = lease.storeNodeState(
+                state.clearDrainingShards().addAllDrainingShards(shards).build(), false);
+    }
+}

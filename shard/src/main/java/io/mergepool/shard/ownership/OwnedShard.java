@@ -1,0 +1,242 @@
+package io.mergepool.shard.ownership;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.TableSchema;
+import io.mergepool.protocol.FileKind;
+import io.mergepool.protocol.FileMetadata;
+import io.mergepool.protocol.Manifest;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.HostContext;
+import io.mergepool.shard.compaction.KeyRanges;
+import io.mergepool.shard.compaction.ShardJobs;
+import io.mergepool.shard.gc.ShardCollector;
+import io.mergepool.shard.wal.Commit;
+import io.mergepool.shard.wal.WriteAheadLog;
+import io.mergepool.shard.write.Backlog;
+import io.mergepool.shard.write.MutationSequencer;
+import io.mergepool.shard.write.ShardFlusher;
+import io.mergepool.shard.write.ShardWriter;
+import io.mergepool.storage.ShardSnapshot;
+import io.mergepool.storage.ShardTable;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One term of a shard on this node, from its opening to its release. It connects the shard's state machines. */
+public final class OwnedShard {
+    private record ManifestBacklog(long rowCount, long bytes, long fileCount) {}
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(OwnedShard.class);
+
+    private final HostContext context;
+    private final ShardSet shardSet;
+    private final Backlog backlog;
+    private final ShardId id;
+    private final String tenantName;
+    private final TableSchema schema;
+    private final ShardTable table;
+    private final Executor serialExecutor;
+    private final ManifestWriter manifestWriter;
+    private final ShardWriter writer;
+    private final MutationSequencer mutationSequencer;
+    private final ShardFlusher flusher;
+    private final ShardJobs jobs;
+    private final ShardCollector collector;
+    private final CompletableFuture<Void> release = new CompletableFuture<>();
+    private ManifestBacklog manifestBacklog = new ManifestBacklog(0, 0, 0);
+    private volatile boolean isServing = true;
+    private boolean isReleasing;
+
+    OwnedShard(HostContext context, ShardSet shardSet, StoredManifest claimed, ShardTable table) {
+        this.context = context;
+        this.shardSet = shardSet;
+        this.backlog = shardSet.backlog;
+        this.id = claimed.manifest().getShard();
+        this.tenantName = claimed.manifest().getTenantName();
+        this.schema = TableSchema.fromMessage(claimed.manifest().getSchema());
+        this.table = table;
+        this.serialExecutor = MoreExecutors.newSequentialExecutor(context.environment.workers());
+        this.manifestWriter = new ManifestWriter(context, claimed, this::handleManifestChange);
+        this.writer = new ShardWriter(context, this, shardSet.log, backlog);
+        this.mutationSequencer = new MutationSequencer(context, this, writer);
+        this.flusher = new ShardFlusher(context, this);
+        this.jobs = new ShardJobs(context, this, shardSet.jobDirectory, backlog);
+        this.collector = new ShardCollector(context, this, shardSet.membership);
+        backlog.recordInheritedRows(
+                KeyRanges.sumRows(KeyRanges.selectFiles(claimed.manifest().getFilesList(), FileKind.DELTA)));
+    }
+
+    public ShardId getId() {
+        return id;
+    }
+
+    public String getTenantName() {
+        return tenantName;
+    }
+
+    public TableSchema getSchema() {
+        return schema;
+    }
+
+    public ShardTable getTable() {
+        return table;
+    }
+
+    public Manifest getManifest() {
+        return manifestWriter.getManifest();
+    }
+
+    public ManifestWriter getManifestWriter() {
+        return manifestWriter;
+    }
+
+    public ShardWriter getWriter() {
+        return writer;
+    }
+
+    public MutationSequencer getConditionalWrites() {
+        return mutationSequencer;
+    }
+
+    public ShardFlusher getFlusher() {
+        return flusher;
+    }
+
+    public ShardJobs getJobs() {
+        return jobs;
+    }
+
+    public ShardCollector getCollector() {
+        return collector;
+    }
+
+    public int getHostShardCount() {
+        return shardSet.getShardCount();
+    }
+
+    /** Returns the heap size of rows in the backlog, which is what the byte bound counts. */
+    private long estimateHeapBytes(long rowCount, long encodedBytes) {
+        return ShardTable.estimateMemoryBytes(schema, rowCount, encodedBytes);
+    }
+
+    public void addBacklog(long rowCount, long encodedBytes, long fileCount) {
+        backlog.addUsage(tenantName, rowCount, estimateHeapBytes(rowCount, encodedBytes), fileCount);
+    }
+
+    /** Returns the fraction of the node's row or byte bound, whichever is higher, that the given rows make up. */
+    public double computeBacklogFraction(long rowCount, long encodedBytes) {
+        return backlog.computeFraction(rowCount, estimateHeapBytes(rowCount, encodedBytes));
+    }
+
+    /** Thread-safe. Once false, it stays false. */
+    public boolean isServing() {
+        return isServing;
+    }
+
+    /** Runs the tasks that change the table one at a time, in order. A task that throws ends the process. */
+    public void executeSerially(Runnable task) {
+        serialExecutor.execute(() -> {
+            try {
+                task.run();
+            } catch (RuntimeException | Error error) {
+                context.loop.execute(() -> {
+                    throw new IllegalStateException(
+                            "A task of shard " + BucketLayout.formatShard(id) + " failed", error);
+                });
+            }
+        });
+    }
+
+    /** Thread-safe. Checks after taking the snapshot, so that a release cannot overlook its pins. */
+    public ShardSnapshot acquireSnapshot() {
+        ShardSnapshot snapshot;
+        try {
+            snapshot = table.acquireSnapshot();
+        } catch (RuntimeException error) {
+            throw isServing ? error : context.createNotOwnerError(id);
+        }
+        if (!isServing) {
+            snapshot.close();
+            throw context.createNotOwnerError(id);
+        }
+        return snapshot;
+    }
+
+    /** Thread-safe. The table may now lack committed rows, so the shard is released and placement opens it again. */
+    public void handleTableError(Throwable error) {
+        isServing = false;
+        context.executeOnLoop(() -> {
+            LOGGER.error(
+                    "Releasing {} after an error in its table", StoredManifest.describeShard(getManifest()), error);
+            var _ = releaseShard(false);
+        });
+    }
+
+    public void handleCommit(Commit commit) {
+        if (commit.rowCount() > 0) {
+            shardSet.flushLargestShard();
+        }
+    }
+
+    void handleManifestChange() {
+        List<FileMetadata> deltas = KeyRanges.selectFiles(getManifest().getFilesList(), FileKind.DELTA);
+        setManifestBacklog(
+                release.isDone()
+                        ? new ManifestBacklog(0, 0, 0)
+                        : new ManifestBacklog(
+                                KeyRanges.sumRows(deltas),
+                                KeyRanges.sumBytes(deltas),
+                                deltas.size() + jobs.getPlanner().countExtraRuns()));
+        jobs.getPlanner().planDueMerges();
+    }
+
+    private void setManifestBacklog(ManifestBacklog next) {
+        addBacklog(
+                next.rowCount() - manifestBacklog.rowCount(),
+                next.bytes() - manifestBacklog.bytes(),
+                next.fileCount() - manifestBacklog.fileCount());
+        manifestBacklog = next;
+    }
+
+    /** Returns Long.MAX_VALUE if the shard needs no WAL slot. */
+    long getOldestUnflushedSlot() {
+        return flusher.findOldestPosition().map(WriteAheadLog.Position::slot).orElseGet(writer::getOldestSlot);
+    }
+
+    /** The graceful move. If a release is already in progress, it continues and {@code isDropped} is ignored. */
+    CompletableFuture<Void> releaseShard(boolean isDropped) {
+        if (!isReleasing) {
+            isReleasing = true;
+            isServing = false;
+            jobs.removeAllJobs();
+            writer.runAfterWrites(() -> context.handleResult(
+                    flusher.flushAll(), _ -> manifestWriter.runAfterEdits(() -> closeTable(isDropped))));
+        }
+        return release;
+    }
+
+    private void closeTable(boolean isDropped) {
+        context.handleResult(
+                context.continueOnLoop(CompletableFuture.runAsync(table::close, serialExecutor))
+                        .thenCompose(_ -> shardSet.listAsDraining(id, table)),
+                _ -> manifestWriter.editManifest(manifest -> StoredManifest.removeOwner(manifest, isDropped), () -> {
+                    LOGGER.info(
+                            "{} {}", isDropped ? "Dropped" : "Released", StoredManifest.describeShard(getManifest()));
+                    shardSet.removeShard(id);
+                    release.complete(null);
+                }));
+    }
+
+    /** Ends the term without any write, because the node has been fenced. */
+    void abandonShard(MergepoolException error) {
+        isServing = false;
+        jobs.removeAllJobs();
+        writer.failWrites(error);
+        mutationSequencer.failRequests(error);
+        executeSerially(table::close);
+    }
+}

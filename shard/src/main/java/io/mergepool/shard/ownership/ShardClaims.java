@@ -1,0 +1,177 @@
+package io.mergepool.shard.ownership;
+
+import com.google.protobuf.ByteString;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.LeaseRecord;
+import io.mergepool.protocol.Manifest;
+import io.mergepool.protocol.ProducerState;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.protocol.WalBatch;
+import io.mergepool.protocol.WalSection;
+import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.HostContext;
+import io.mergepool.shard.wal.LogRecovery;
+import io.mergepool.shard.write.ProducerTable;
+import io.mergepool.shard.write.ShardFlusher;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The manifest swaps of a node that does not own the shard: claim, takeover and drop. */
+final class ShardClaims {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardClaims.class);
+
+    private final HostContext context;
+    private final GroupLeases membership;
+    private final LogRecovery recovery;
+
+    ShardClaims(HostContext context, GroupLeases membership, LogRecovery recovery) {
+        this.context = context;
+        this.membership = membership;
+        this.recovery = recovery;
+    }
+
+    /** Makes this node the owner under a new epoch, with every acknowledged row in the manifest's files. */
+    CompletableFuture<StoredManifest> claimShard(ShardId shard) {
+        return StoredManifest.readManifest(context.store, shard).thenCompose(result -> {
+            StoredManifest previous = result.filter(stored -> !stored.manifest().getIsDropped())
+                    .orElseThrow(() -> new MergepoolException(
+                            ErrorCode.NOT_FOUND,
+                            "Shard " + BucketLayout.formatShard(shard) + " is dropped or was never created"));
+            return recoverRows(previous.manifest())
+                    .thenCompose(recovered -> previous.swapManifest(
+                            context.store,
+                            recovered.toBuilder()
+                                    .setEpoch(recovered.getEpoch() + 1)
+                                    .setOwnerId(context.nodeId)
+                                    .setOwnerName(context.configuration.nodeName())
+                                    .build()))
+                    .exceptionallyCompose(error -> ignoreErrorIfReplaced(previous, error))
+                    .thenCompose(claimed ->
+                            claimed.map(CompletableFuture::completedFuture).orElseGet(() -> claimShard(shard)));
+        });
+    }
+
+    /**
+     * The owner may flush and trim its log after its manifest was read, which looks like a gap in the log. That is a conflict, not damage.
+     */
+    private CompletableFuture<Optional<StoredManifest>> ignoreErrorIfReplaced(
+            StoredManifest previous, Throwable error) {
+        if (!MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA)) {
+            return CompletableFuture.failedFuture(error);
+        }
+        return StoredManifest.readManifest(context.store, previous.manifest().getShard())
+                .thenCompose(current -> current.equals(Optional.of(previous))
+                        ? CompletableFuture.failedFuture(error)
+                        : CompletableFuture.completedFuture(Optional.empty()));
+    }
+
+    /** Marks a shard dropped without opening it, so that a shard with damaged files can be dropped too. */
+    CompletableFuture<Void> dropShard(ShardId shard) {
+        return StoredManifest.readManifest(context.store, shard).thenCompose(result -> {
+            if (result.isEmpty()) {
+                return StoredManifest.createManifest(
+                                context.store,
+                                Manifest.newBuilder()
+                                        .setShard(shard)
+                                        .setIsDropped(true)
+                                        .build())
+                        .thenCompose(_ -> dropShard(shard));
+            }
+            Manifest manifest = result.get().manifest();
+            if (manifest.getIsDropped()) {
+                return CompletableFuture.completedFuture(null);
+            }
+            return findRevokedOwner(manifest)
+                    .thenCompose(
+                            lease -> lease.map(this::fenceLog).orElseGet(() -> CompletableFuture.completedFuture(null)))
+                    .thenCompose(
+                            _ -> result.get().swapManifest(context.store, StoredManifest.removeOwner(manifest, true)))
+                    .thenCompose(dropped ->
+                            dropped.isPresent() ? CompletableFuture.completedFuture(null) : dropShard(shard));
+        });
+    }
+
+    /** Keeps a paused owner from acknowledging writes to a dropped shard. A damaged log does not prevent the drop. */
+    private CompletableFuture<Void> fenceLog(LeaseRecord revokedLease) {
+        return recovery.recoverLog(revokedLease).handle((_, _) -> null);
+    }
+
+    /** Returns the owner's revoked lease, or nothing if there is no owner. Fails with NOT_OWNER if it is live. */
+    private CompletableFuture<Optional<LeaseRecord>> findRevokedOwner(Manifest manifest) {
+        if (manifest.getOwnerId().isEmpty()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return membership.findRevokedLease(manifest.getOwnerId()).thenApply(lease -> {
+            if (lease.isEmpty()) {
+                throw new MergepoolException(
+                        ErrorCode.NOT_OWNER,
+                        "Node %s still owns %s"
+                                .formatted(manifest.getOwnerName(), StoredManifest.describeShard(manifest)));
+            }
+            return lease;
+        });
+    }
+
+    /** Returns {@code manifest} with whatever its owner logged and did not flush. */
+    private CompletableFuture<Manifest> recoverRows(Manifest manifest) {
+        return findRevokedOwner(manifest)
+                .thenCompose(lease -> lease.isEmpty()
+                        ? CompletableFuture.completedFuture(manifest)
+                        : recovery.recoverLog(lease.get()).thenCompose(sections -> flushSections(manifest, sections)));
+    }
+
+    private CompletableFuture<Manifest> flushSections(Manifest manifest, List<WalSection> sections) {
+        List<ProducerState> producers = new ArrayList<>();
+        List<ByteString> encodedBatches = new ArrayList<>();
+        long nextSequence = manifest.getFlushedSequence() + 1;
+        for (WalSection section : sections) {
+            if (!section.getShard().equals(manifest.getShard())
+                    || section.getEpoch() != manifest.getEpoch()
+                    || section.getFirstSequence() <= manifest.getFlushedSequence()) {
+                continue;
+            }
+            if (section.getFirstSequence() != nextSequence) {
+                throw new MergepoolException(
+                        ErrorCode.CORRUPT_DATA,
+                        "The WAL of node %s continues at sequence %d instead of %d for %s"
+                                .formatted(
+                                        manifest.getOwnerId(),
+                                        section.getFirstSequence(),
+                                        nextSequence,
+                                        StoredManifest.describeShard(manifest)));
+            }
+            for (WalBatch batch : section.getBatchesList()) {
+                nextSequence += batch.getRowCount();
+                if (batch.getRowCount() > 0) {
+                    encodedBatches.add(batch.getRows());
+                }
+                if (batch.hasProducer()) {
+                    producers.add(batch.getProducer());
+                }
+            }
+        }
+        LOGGER.info(
+                "Taking over {} from node {} with {} unflushed rows",
+                StoredManifest.describeShard(manifest),
+                manifest.getOwnerId(),
+                nextSequence - manifest.getFlushedSequence() - 1);
+        context.metrics.takeovers.increment();
+        Manifest recovered = ProducerTable.addBatches(manifest, producers);
+        if (encodedBatches.isEmpty()) {
+            return CompletableFuture.completedFuture(recovered);
+        }
+        return ShardFlusher.uploadDeltaFile(
+                        context,
+                        ShardFlusher.createDeltaName(context, manifest.getShard(), manifest.getEpoch() + 1),
+                        manifest,
+                        () -> encodedBatches.stream()
+                                .map(ByteString::toByteArray)
+                                .toList())
+                .thenApply(file -> StoredManifest.addDeltaFile(recovered, file));
+    }
+}

@@ -1,0 +1,294 @@
+package io.mergepool.shard.ownership;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.Manifest;
+import io.mergepool.protocol.NodeStatus;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.shard.HostContext;
+import io.mergepool.shard.compaction.JobDirectory;
+import io.mergepool.shard.gc.GroupCollector;
+import io.mergepool.shard.wal.LogRecovery;
+import io.mergepool.shard.wal.WriteAheadLog;
+import io.mergepool.shard.write.Backlog;
+import io.mergepool.shard.write.FlushSchedule;
+import io.mergepool.shard.write.ShardFlusher;
+import io.mergepool.storage.ShardTable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The shards of one host: their acquisition and release, and the periodic work that spans them. */
+public final class ShardSet {
+    private record DrainingShard(ShardId id, ShardTable table) {}
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardSet.class);
+    /** The largest shard is flushed when the backlog is at this fraction of its bound, so deltas are as large as is safe. */
+    private static final double FLUSH_BACKLOG_FRACTION = 0.45;
+    /** While the pool is behind, this fraction of the bound must wait for a flush, so deltas do not become tiny. */
+    private static final double MIN_UNFLUSHED_FRACTION = 0.2;
+
+    private static final Duration DELETION_INTERVAL = Duration.ofSeconds(1);
+
+    public final NodeLease lease;
+    public final GroupLeases membership;
+    public final WriteAheadLog log;
+    final Backlog backlog;
+    public final JobDirectory jobDirectory;
+    public final GroupCollector groupCollector;
+
+    private final HostContext context;
+    private final ShardClaims claims;
+    private final LogRecovery recovery;
+    private final TableOpener tableOpener;
+    /** For other threads; {@code orderedShards} has the same shards in a deterministic order. */
+    private final Map<ShardId, OwnedShard> shardsById = new ConcurrentHashMap<>();
+
+    private final List<OwnedShard> orderedShards = new ArrayList<>();
+    /** The last acquisition, release or drop of each shard that has one in progress. The next one waits for it. */
+    private final Map<ShardId, CompletableFuture<Void>> transitions = new LinkedHashMap<>();
+
+    private final List<DrainingShard> drainingShards = new ArrayList<>();
+    private CompletableFuture<Void> deletion = CompletableFuture.completedFuture(null);
+    private long lastDeletionNanos;
+    private long lastLogSweepNanos;
+    private boolean isStopping;
+
+    public ShardSet(HostContext context) {
+        this.context = context;
+        lease = new NodeLease(context);
+        membership = new GroupLeases(context);
+        log = new WriteAheadLog(context, lease);
+        backlog = new Backlog(context.loop, context.environment.random(), context.configuration.backlogBound());
+        jobDirectory = new JobDirectory(context, lease, shardsById::get);
+        recovery = new LogRecovery(context);
+        tableOpener = new TableOpener(context);
+        claims = new ShardClaims(context, membership, recovery);
+        groupCollector = new GroupCollector(context, membership, recovery);
+        lastDeletionNanos = context.loop.getNanoTime();
+        lastLogSweepNanos = lastDeletionNanos;
+    }
+
+    /** Thread-safe. Throws NOT_OWNER. */
+    public OwnedShard getServingShard(ShardId id) {
+        OwnedShard shard = shardsById.get(id);
+        if (shard == null || !shard.isServing()) {
+            throw context.createNotOwnerError(id);
+        }
+        return shard;
+    }
+
+    /** Thread-safe. */
+    public List<ShardTable> listTables() {
+        return shardsById.values().stream().map(OwnedShard::getTable).toList();
+    }
+
+    /** Thread-safe. */
+    public Set<ShardId> getServingShardIds() {
+        return shardsById.values().stream()
+                .filter(OwnedShard::isServing)
+                .map(OwnedShard::getId)
+                .collect(Collectors.toSet());
+    }
+
+    int getShardCount() {
+        return orderedShards.size();
+    }
+
+    private CompletableFuture<Void> runTransition(ShardId id, Supplier<CompletableFuture<Void>> transition) {
+        CompletableFuture<Void> result = transitions
+                .getOrDefault(id, CompletableFuture.completedFuture(null))
+                .exceptionally(error -> null)
+                .thenCompose(_ -> transition.get());
+        transitions.put(id, result);
+        context.handleResult(result, _ -> transitions.remove(id, result), error -> transitions.remove(id, result));
+        return result;
+    }
+
+    public CompletableFuture<Void> prefetchShard(ShardId id) {
+        return shardsById.containsKey(id) || transitions.containsKey(id)
+                ? CompletableFuture.completedFuture(null)
+                : tableOpener.prefetchTable(id);
+    }
+
+    public CompletableFuture<Void> prefetchLog(String nodeId) {
+        return membership.checkLease(nodeId, false).thenAccept(current -> current.ifPresent(recovery::prefetchLog));
+    }
+
+    public CompletableFuture<Void> acquireShard(ShardId id) {
+        return runTransition(id, () -> {
+            OwnedShard shard = shardsById.get(id);
+            return shard != null && shard.isServing()
+                    ? CompletableFuture.completedFuture(null)
+                    : releaseIfOwned(id, false).thenCompose(_ -> claimAndOpenShard(id));
+        });
+    }
+
+    private CompletableFuture<Void> claimAndOpenShard(ShardId id) {
+        if (isStopping) {
+            throw new MergepoolException(
+                    ErrorCode.UNAVAILABLE, "Node " + context.configuration.nodeName() + " is stopping");
+        }
+        lease.checkValid();
+        return claims.claimShard(id).thenCompose(this::openShard);
+    }
+
+    private CompletableFuture<Void> openShard(StoredManifest claimed) {
+        Manifest manifest = claimed.manifest();
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        CompletableFuture<ShardTable> opening = tableOpener.openTable(manifest);
+        var _ = opening.whenComplete((table, error) -> context.loop.execute(() -> {
+            if (context.termination.isDone()) {
+                Optional.ofNullable(table).ifPresent(ShardTable::close);
+            } else if (error == null) {
+                OwnedShard shard = new OwnedShard(context, this, claimed, table);
+                shardsById.put(shard.getId(), shard);
+                orderedShards.add(shard);
+                shard.handleManifestChange();
+                LOGGER.info("Serving {}", StoredManifest.describeShard(manifest));
+                result.complete(null);
+            } else {
+                LOGGER.error("Cannot open {}", StoredManifest.describeShard(manifest), error);
+                context.handleResult(
+                        claimed.swapManifest(context.store, StoredManifest.removeOwner(manifest, false)),
+                        released -> result.completeExceptionally(HostContext.unwrapError(error)));
+            }
+        }));
+        return result;
+    }
+
+    public CompletableFuture<Void> releaseShard(ShardId id) {
+        return runTransition(id, () -> releaseIfOwned(id, false));
+    }
+
+    private CompletableFuture<Void> releaseIfOwned(ShardId id, boolean isDropped) {
+        OwnedShard shard = shardsById.get(id);
+        return shard == null ? CompletableFuture.completedFuture(null) : shard.releaseShard(isDropped);
+    }
+
+    public CompletableFuture<Void> dropShard(ShardId id) {
+        return runTransition(
+                id,
+                () -> groupCollector
+                        .createDropMarker(id)
+                        .thenCompose(_ -> releaseIfOwned(id, true))
+                        .thenCompose(_ -> claims.dropShard(id)));
+    }
+
+    /** Releases every shard and admits no other. */
+    public CompletableFuture<Void> releaseAllShards() {
+        isStopping = true;
+        jobDirectory.getSyntheticJobs().removeAllJobs();
+        Set<ShardId> ids = new LinkedHashSet<>(transitions.keySet());
+        orderedShards.forEach(shard -> ids.add(shard.getId()));
+        return HostContext.combineFutures(ids.stream().map(this::releaseShard).toList());
+    }
+
+    void removeShard(ShardId id) {
+        orderedShards.remove(shardsById.remove(id));
+    }
+
+    /** Tells the next owner, through this node's lease, if queries still read a closed {@code table}. */
+    CompletableFuture<Void> listAsDraining(ShardId id, ShardTable table) {
+        if (table.getPinnedFileNames().isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        drainingShards.add(new DrainingShard(id, table));
+        return lease.addDrainingShard(id);
+    }
+
+    public boolean hasDrainingShards() {
+        return !drainingShards.isEmpty();
+    }
+
+    /** Flushing only the largest shard keeps delta files, and so jobs, as large as the bound allows. */
+    void flushLargestShard() {
+        double waitingFraction = 0;
+        ShardFlusher largest = null;
+        for (OwnedShard shard : orderedShards) {
+            ShardFlusher flusher = shard.getFlusher();
+            waitingFraction += flusher.getWaitingFraction();
+            if (largest == null || flusher.getWaitingFraction() > largest.getWaitingFraction()) {
+                largest = flusher;
+            }
+        }
+        if (largest != null
+                && waitingFraction >= MIN_UNFLUSHED_FRACTION
+                && backlog.getFraction() >= FLUSH_BACKLOG_FRACTION) {
+            largest.startFlush();
+        }
+    }
+
+    private void flushOldShards() {
+        List<FlushSchedule.Candidate<ShardFlusher>> candidates = new ArrayList<>();
+        for (OwnedShard shard : orderedShards) {
+            ShardFlusher flusher = shard.getFlusher();
+            if (!flusher.isFlushing()) {
+                flusher.findOldestPosition()
+                        .ifPresent(position -> candidates.add(new FlushSchedule.Candidate<>(
+                                flusher, log.computeRetentionFraction(position), flusher.getWaitingBytes())));
+            }
+        }
+        FlushSchedule.selectDueShards(candidates).forEach(ShardFlusher::startFlush);
+    }
+
+    public void handleTick() {
+        flushOldShards();
+        long oldestUnflushedSlot = Long.MAX_VALUE;
+        for (OwnedShard shard : List.copyOf(orderedShards)) {
+            oldestUnflushedSlot = Math.min(oldestUnflushedSlot, shard.getOldestUnflushedSlot());
+            shard.getJobs().handleTick();
+        }
+        flushLargestShard();
+        log.trimLog(oldestUnflushedSlot);
+        jobDirectory.getSyntheticJobs().expireAttempts();
+        for (DrainingShard shard : List.copyOf(drainingShards)) {
+            if (shard.table().getPinnedFileNames().isEmpty()) {
+                drainingShards.remove(shard);
+                lease.removeDrainingShard(shard.id());
+            }
+        }
+        if (deletion.isDone() && context.hasElapsed(lastDeletionNanos, DELETION_INTERVAL)) {
+            deleteGarbage();
+        }
+    }
+
+    private void deleteGarbage() {
+        lastDeletionNanos = context.loop.getNanoTime();
+        // A shard that is being released has dropped its jobs' pins, and leaves its garbage to the next owner.
+        List<String> garbage = orderedShards.stream()
+                .filter(OwnedShard::isServing)
+                .flatMap(shard -> shard.getCollector().takeGarbage().stream())
+                .toList();
+        context.metrics.deletedFiles.increment(garbage.size());
+        deletion = context.store.delete(garbage);
+        if (context.hasElapsed(lastLogSweepNanos, context.configuration.sweepInterval())) {
+            lastLogSweepNanos = lastDeletionNanos;
+            deletion = deletion.thenCompose(_ -> log.sweepLog());
+        }
+    }
+
+    public void abandonShards(MergepoolException error) {
+        orderedShards.forEach(shard -> shard.abandonShard(error));
+        tableOpener.discardPrefetches();
+        jobDirectory.getSyntheticJobs().removeAllJobs();
+    }
+
+    public void fillStatus(NodeStatus.Builder status) {
+        status.setIsDraining(lease.isDraining()).setOwnedShardCount(orderedShards.size());
+        backlog.fillStatus(status);
+        orderedShards.forEach(shard -> shard.getJobs().getJobs().forEach(job -> status.addJobs(job.getStatus())));
+        jobDirectory.getSyntheticJobs().fillStatus(status);
+    }
+}

@@ -1,0 +1,122 @@
+package io.mergepool.shard.wal;
+
+import io.mergepool.protocol.LeaseRecord;
+import io.mergepool.protocol.WalObject;
+import io.mergepool.protocol.WalSection;
+import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.HostContext;
+import io.mergepool.store.ObjectStore.StoredObject;
+import io.mergepool.store.RetryingStore.WriteResult;
+import io.mergepool.store.StoredMessages;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Fences and reads the logs of revoked nodes. One read serves all the shards that are taken over from a node. */
+public final class LogRecovery {
+    public static final byte[] FENCE = StoredMessages.encodeMessage(WalObject.getDefaultInstance());
+
+    private static final int READ_AHEAD_SLOT_COUNT = 32;
+    private static final Duration CACHE_DURATION = Duration.ofSeconds(10);
+
+    private final HostContext context;
+    private final Map<String, CompletableFuture<List<WalSection>>> logsByNodeId = new HashMap<>();
+    private final Map<String, Reader> prefetchesByNodeId = new HashMap<>();
+
+    public LogRecovery(HostContext context) {
+        this.context = context;
+    }
+
+    /** Reads a log up to its first empty slot without fencing it, for a recovery that follows soon. */
+    public void prefetchLog(LeaseRecord lease) {
+        String nodeId = lease.getHolderId();
+        if (!logsByNodeId.containsKey(nodeId) && !prefetchesByNodeId.containsKey(nodeId)) {
+            Reader reader = startReader(lease);
+            prefetchesByNodeId.put(nodeId, reader);
+            context.scheduleTask(CACHE_DURATION, () -> prefetchesByNodeId.remove(nodeId, reader));
+        }
+    }
+
+    private Reader startReader(LeaseRecord lease) {
+        Reader reader = new Reader(lease);
+        reader.readNextSlot();
+        return reader;
+    }
+
+    /** Returns the sections from log_start_slot to the first fence, in order, creating that fence if there is none. */
+    public CompletableFuture<List<WalSection>> recoverLog(LeaseRecord revokedLease) {
+        String nodeId = revokedLease.getHolderId();
+        CompletableFuture<List<WalSection>> log = logsByNodeId.get(nodeId);
+        if (log == null) {
+            Reader reader = prefetchesByNodeId.remove(nodeId);
+            // The owner deletes slots only below a stored log_start_slot, so an equal one means that the prefetch
+            // saw no deleted slot.
+            if (reader == null || reader.startSlot != revokedLease.getNode().getLogStartSlot()) {
+                reader = startReader(revokedLease);
+            }
+            log = reader.result;
+            logsByNodeId.put(nodeId, log);
+            context.handleResult(
+                    log,
+                    _ -> context.scheduleTask(CACHE_DURATION, () -> logsByNodeId.remove(nodeId)),
+                    error -> logsByNodeId.remove(nodeId));
+            reader.revocation.complete(null);
+        }
+        return log;
+    }
+
+    private final class Reader {
+        final CompletableFuture<List<WalSection>> result = new CompletableFuture<>();
+        /** The fence waits for this. */
+        final CompletableFuture<Void> revocation = new CompletableFuture<>();
+
+        final long startSlot;
+        private final List<WalSection> sections = new ArrayList<>();
+        private final Deque<CompletableFuture<Optional<StoredObject>>> reads = new ArrayDeque<>();
+        private final String prefix;
+        private long slot;
+
+        Reader(LeaseRecord lease) {
+            prefix = BucketLayout.getLogPrefix(lease.getHolderId());
+            startSlot = lease.getNode().getLogStartSlot();
+            slot = startSlot;
+        }
+
+        void readNextSlot() {
+            // The window grows with the log, so that a short log costs few requests.
+            while (reads.size() < Math.min(READ_AHEAD_SLOT_COUNT, 2 + 2 * (slot - startSlot))) {
+                reads.add(context.store.get(BucketLayout.getSlotKey(prefix, slot + reads.size())));
+            }
+            String key = BucketLayout.getSlotKey(prefix, slot);
+            CompletableFuture<WalObject> content = reads.removeFirst()
+                    .thenCompose(
+                            object -> object.isPresent() ? CompletableFuture.completedFuture(object) : createFence(key))
+                    .thenApply(object -> StoredMessages.decodeMessage(
+                            key, object.orElseThrow().body(), WalObject.parser()));
+            context.handleResult(content, this::handleSlot, result::completeExceptionally);
+        }
+
+        /** Returns the fence, or the owner's object if that arrived first. */
+        private CompletableFuture<Optional<StoredObject>> createFence(String key) {
+            return revocation
+                    .thenCompose(_ -> context.store.writeConditionally(key, FENCE, null))
+                    .thenApply(WriteResult::current);
+        }
+
+        private void handleSlot(WalObject object) {
+            if (object.getSectionsCount() == 0) {
+                result.complete(sections);
+            } else {
+                sections.addAll(object.getSectionsList());
+                slot++;
+                readNextSlot();
+            }
+        }
+    }
+}

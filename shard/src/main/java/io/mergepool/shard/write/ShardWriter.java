@@ -1,0 +1,274 @@
+package io.mergepool.shard.write;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.protocol.ProducerState;
+import io.mergepool.protocol.WalBatch;
+import io.mergepool.protocol.WalSection;
+import io.mergepool.shard.HostContext;
+import io.mergepool.shard.ownership.OwnedShard;
+import io.mergepool.shard.wal.Commit;
+import io.mergepool.shard.wal.WriteAheadLog;
+import io.mergepool.storage.PreparedBatch;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's write path: deduplication, admission, sequence assignment, logging and publication. The batches of one WAL
+ * slot are prepared as one while the slot is in flight, and are published and acknowledged together.
+ */
+public final class ShardWriter implements WriteAheadLog.Appender {
+    /** @param completion receives the changed row count */
+    @SuppressWarnings("ArrayRecordComponent")
+    public record Write(
+            int rowCount, byte[] encodedRows, @Nullable ProducerState producer, CompletableFuture<Long> completion) {}
+
+    /** {@code prepared} belongs to the shard's serial executor. */
+    private static final class Section {
+        final WriteAheadLog.Position position;
+        final long firstSequence;
+        final List<Write> writes = new ArrayList<>();
+
+        @Nullable
+        PreparedBatch prepared;
+
+        /** Set once the section is published. */
+        volatile @Nullable Commit commit;
+
+        Section(WriteAheadLog.Position position, long firstSequence) {
+            this.position = position;
+            this.firstSequence = firstSequence;
+        }
+    }
+
+    private final HostContext context;
+    private final OwnedShard shard;
+    private final WriteAheadLog log;
+    private final Backlog backlog;
+    private final ProducerTable producers;
+    private final Deque<Write> queuedWrites = new ArrayDeque<>();
+    private final Deque<Section> uncommittedSections = new ArrayDeque<>();
+    private final Deque<Section> unpublishedSections = new ArrayDeque<>();
+    private CompletableFuture<Long> lastCompletion = CompletableFuture.completedFuture(0L);
+    private long nextSequence;
+    private long committedSequence;
+    private long lastWriteNanos;
+    /** Serial executor only. Once set, committed rows still reach the flusher but are no longer published. */
+    private @Nullable RuntimeException tableError;
+
+    public ShardWriter(HostContext context, OwnedShard shard, WriteAheadLog log, Backlog backlog) {
+        this.context = context;
+        this.shard = shard;
+        this.log = log;
+        this.backlog = backlog;
+        this.producers = new ProducerTable(shard.getManifest());
+        this.committedSequence = shard.getManifest().getFlushedSequence();
+        this.nextSequence = committedSequence + 1;
+        this.lastWriteNanos = context.loop.getNanoTime();
+    }
+
+    public long getCommittedSequence() {
+        return committedSequence;
+    }
+
+    public long getLastWriteNanos() {
+        return lastWriteNanos;
+    }
+
+    /** Returns Long.MAX_VALUE if every logged section has reached the flusher. */
+    public long getOldestSlot() {
+        Section oldest = unpublishedSections.isEmpty() ? uncommittedSections.peek() : unpublishedSections.peek();
+        return oldest == null ? Long.MAX_VALUE : oldest.position.slot();
+    }
+
+    /** Returns the admitted writes that a snapshot taken now may lack. */
+    List<Write> getWritesInFlight() {
+        collectCommits();
+        return listUncollectedWrites();
+    }
+
+    private List<Write> listUncollectedWrites() {
+        List<Write> writes = new ArrayList<>();
+        unpublishedSections.forEach(section -> writes.addAll(section.writes));
+        uncommittedSections.forEach(section -> writes.addAll(section.writes));
+        writes.addAll(queuedWrites);
+        return writes;
+    }
+
+    /** Runs {@code task} once every write admitted so far has reached the flusher. */
+    public void runAfterWrites(Runnable task) {
+        Runnable continuation = () -> {
+            collectCommits();
+            task.run();
+        };
+        context.handleResult(lastCompletion, _ -> continuation.run(), _ -> continuation.run());
+    }
+
+    /**
+     * Answers a request that must not be applied: the shard is not served, the request is a duplicate, its producer has
+     * expired, or the backlog is at its bound. Returns false, without completing {@code completion}, for any other.
+     */
+    boolean answerWithoutApplying(@Nullable ProducerState producer, CompletableFuture<Long> completion) {
+        if (!shard.isServing()) {
+            completion.completeExceptionally(context.createNotOwnerError(shard.getId()));
+            return true;
+        }
+        if (producer != null && producers.isExpired(producer)) {
+            completion.completeExceptionally(new MergepoolException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "The producer_id has expired, because %d other producers wrote to the shard after it: use a new one"
+                            .formatted(ProducerTable.MAX_PRODUCER_COUNT)));
+            return true;
+        }
+        OptionalLong duplicate = producer == null ? OptionalLong.empty() : producers.findDuplicate(producer);
+        if (duplicate.isPresent()) {
+            context.metrics.duplicateWrites.increment();
+            // The original may still be in flight, but it is no later than the last admitted write.
+            HostContext.forwardOutcome(lastCompletion.thenApply(_ -> duplicate.getAsLong()), completion);
+            return true;
+        }
+        Optional<MergepoolException> refusal = backlog.findRefusal(shard.getTenantName());
+        if (refusal.isPresent()) {
+            context.metrics.refusedWrites.increment();
+            completion.completeExceptionally(refusal.get());
+        }
+        return refusal.isPresent();
+    }
+
+    /** Returns whether {@code write} was queued for the WAL; otherwise it has been answered. */
+    boolean admitWrite(Write write) {
+        if (answerWithoutApplying(write.producer(), write.completion())) {
+            return false;
+        }
+        if (write.producer() != null) {
+            producers.recordBatch(write.producer());
+        }
+        shard.addBacklog(write.rowCount(), write.encodedRows().length, 0);
+        queuedWrites.add(write);
+        lastCompletion = write.completion();
+        log.requestAppend(this);
+        return true;
+    }
+
+    @Override
+    public boolean hasQueuedBatches() {
+        return !queuedWrites.isEmpty();
+    }
+
+    @Override
+    public WalSection takeSection(WriteAheadLog.Position position, long maxBytes) {
+        Section section = new Section(position, nextSequence);
+        WalSection.Builder message = WalSection.newBuilder()
+                .setShard(shard.getId())
+                .setEpoch(shard.getManifest().getEpoch())
+                .setFirstSequence(nextSequence);
+        for (long bytes = 0; bytes < maxBytes && !queuedWrites.isEmpty(); ) {
+            Write write = queuedWrites.removeFirst();
+            WalBatch.Builder batch = WalBatch.newBuilder()
+                    .setRowCount(write.rowCount())
+                    .setRows(UnsafeByteOperations.unsafeWrap(write.encodedRows()));
+            if (write.producer() != null) {
+                batch.setProducer(write.producer());
+            }
+            message.addBatches(batch);
+            section.writes.add(write);
+            nextSequence += write.rowCount();
+            bytes += write.encodedRows().length;
+        }
+        lastWriteNanos = position.startNanos();
+        uncommittedSections.add(section);
+        shard.executeSerially(() -> prepareSection(section));
+        return message.build();
+    }
+
+    private void prepareSection(Section section) {
+        List<byte[]> batches = section.writes.stream()
+                .filter(write -> write.rowCount() > 0)
+                .map(Write::encodedRows)
+                .toList();
+        if (!batches.isEmpty()) {
+            updateTable(() -> section.prepared = shard.getTable().prepare(BatchCodec.decodeAll(batches)));
+        }
+    }
+
+    @Override
+    public void handleCommittedSection() {
+        Section section = uncommittedSections.removeFirst();
+        committedSequence =
+                (uncommittedSections.isEmpty() ? nextSequence : uncommittedSections.getFirst().firstSequence) - 1;
+        collectCommits();
+        unpublishedSections.add(section);
+        boolean isLast = uncommittedSections.isEmpty();
+        shard.executeSerially(() -> publishSection(section, isLast));
+    }
+
+    /** Passes the published sections to the flusher. */
+    private void collectCommits() {
+        while (!unpublishedSections.isEmpty() && unpublishedSections.getFirst().commit instanceof Commit commit) {
+            unpublishedSections.removeFirst();
+            shard.getFlusher().addCommit(commit);
+        }
+    }
+
+    /** @param isLast false if a later section is in flight, whose commit collects this one without waking the loop */
+    private void publishSection(Section section, boolean isLast) {
+        PreparedBatch prepared = section.prepared;
+        if (prepared != null) {
+            updateTable(() -> shard.getTable().publish(prepared, section.firstSequence));
+        }
+        long rowCount = 0;
+        long encodedBytes = 0;
+        List<byte[]> encodedBatches = new ArrayList<>();
+        List<ProducerState> producerStates = new ArrayList<>();
+        for (Write write : section.writes) {
+            rowCount += write.rowCount();
+            encodedBytes += write.encodedRows().length;
+            if (write.rowCount() > 0) {
+                encodedBatches.add(write.encodedRows());
+            }
+            if (write.producer() != null) {
+                producerStates.add(write.producer());
+            }
+        }
+        // Set before the acknowledgements, so that runAfterWrites finds the commit.
+        section.commit = new Commit(section.position, encodedBatches, rowCount, encodedBytes, producerStates);
+        if (isLast) {
+            context.executeOnLoop(this::collectCommits);
+        }
+        context.metrics.acknowledgedRows.increment((double) rowCount);
+        for (Write write : section.writes) {
+            if (tableError == null) {
+                write.completion().complete((long) write.rowCount());
+            } else {
+                write.completion()
+                        .completeExceptionally(new MergepoolException(
+                                ErrorCode.UNAVAILABLE,
+                                "The write is durable, but its shard has to be reopened",
+                                tableError));
+            }
+        }
+    }
+
+    private void updateTable(Runnable update) {
+        if (tableError == null) {
+            try {
+                update.run();
+            } catch (RuntimeException error) {
+                tableError = error;
+                shard.handleTableError(error);
+            }
+        }
+    }
+
+    public void failWrites(MergepoolException error) {
+        listUncollectedWrites().forEach(write -> write.completion().completeExceptionally(error));
+    }
+}

@@ -1,0 +1,124 @@
+package io.mergepool.storage;
+
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.key.Keys;
+import io.mergepool.format.vector.BytesVector;
+import io.mergepool.storage.file.BaseFile;
+import io.mergepool.storage.file.FileSet;
+import io.mergepool.storage.index.KeyResolver;
+import io.mergepool.storage.index.SequenceHints;
+import io.mergepool.storage.memtable.Memtable;
+import io.mergepool.storage.visibility.RowReference;
+import io.mergepool.storage.visibility.Segment;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A write batch whose keys are resolved against one version of the base files. It holds no resource. */
+public final class PreparedBatch {
+    /** Keys whose cache misses overlap. */
+    private static final int GROUP_SIZE = 64;
+
+    final RowBatch rows;
+    public final BytesVector keys;
+    final long[] hashes;
+    /** For each row, the sequence of an in-memory row with its key that rules out a visible file row, or NO_LOCATION. */
+    private final long[] memorySequences;
+    /** For each row, the base file row with its key that was visible, if any. */
+    private final @Nullable RowReference[] fileRows;
+
+    private final long fileSetVersion;
+
+    PreparedBatch(RowBatch rows, BytesVector keys, FileSet fileSet, Memtable memoryRows, SequenceHints hints) {
+        int rowCount = rows.rowCount();
+        this.rows = rows;
+        this.keys = keys;
+        this.hashes = Keys.computeHashes(keys, rowCount);
+        this.memorySequences = new long[rowCount];
+        Arrays.fill(memorySequences, Segment.NO_LOCATION);
+        this.fileSetVersion = fileSet.version;
+        for (int start = 0; start < rowCount; start += GROUP_SIZE) {
+            findMemoryRows(memoryRows, fileSet.maxSequence, start, Math.min(rowCount, start + GROUP_SIZE));
+        }
+        long lastSequence = Math.max(fileSet.maxSequence, memoryRows.lastSequence);
+        this.fileRows = KeyResolver.findVisibleRows(
+                fileSet.runs,
+                keys,
+                hashes,
+                rowIndex -> memorySequences[rowIndex] == Segment.NO_LOCATION,
+                rowIndex -> hints.getSequence(hashes[rowIndex], lastSequence));
+    }
+
+    private void findMemoryRows(Memtable memoryRows, long maxFileSequence, int start, int end) {
+        memoryRows.hashIndex.prefetchSlots(hashes, start, end);
+        int[] rowIndexes = new int[end - start];
+        long[] sequences = new long[end - start];
+        int count = 0;
+        for (int rowIndex = start; rowIndex < end; rowIndex++) {
+            rowIndexes[count] = rowIndex;
+            sequences[count] = memoryRows.hashIndex.findCandidate(memoryRows, hashes[rowIndex]);
+            count += memoryRows.sequences.containsSequence(sequences[count]) ? 1 : 0;
+        }
+        memoryRows.prefetchKeys(sequences, count);
+        int[] offsets = keys.offsets();
+        for (int index = 0; index < count; index++) {
+            int rowIndex = rowIndexes[index];
+            long sequence = sequences[index];
+            // A file can hold a newer row than the memory, because merges are installed in any order.
+            if (memoryRows.compareKey(sequence, keys.data(), offsets[rowIndex], offsets[rowIndex + 1]) == 0
+                    && (sequence > maxFileSequence
+                            || memoryRows.getRow(sequence).isVisible())) {
+                memorySequences[rowIndex] = sequence;
+            }
+        }
+    }
+
+    /** Returns, for each key, null or a row of {@code fileSet} that has it. A visible one is always returned. */
+    @Nullable
+    RowReference[] findFileRows(FileSet fileSet) {
+        if (fileSet.version == fileSetVersion) {
+            return fileRows;
+        }
+        // An install may have moved a row, and the bitmap of a replaced file is no longer maintained.
+        @Nullable
+        RowReference[] currentRows = KeyResolver.findVisibleRows(
+                fileSet.version == fileSetVersion + 1 ? fileSet.addedRuns : fileSet.runs,
+                keys,
+                hashes,
+                _ -> true,
+                _ -> 0);
+        Set<BaseFile> liveFiles = new HashSet<>(fileSet.files);
+        for (int rowIndex = 0; rowIndex < currentRows.length; rowIndex++) {
+            RowReference row = fileRows[rowIndex];
+            if (row != null && row.isVisible() && liveFiles.contains(row.segment())) {
+                currentRows[rowIndex] = row;
+            }
+        }
+        return currentRows;
+    }
+
+    /**
+     * Adds the batch, which {@code memoryRows} holds from {@code firstSequence} on, to the hash index. Returns for each
+     * row the sequence of the preceding in-memory row with its key, or NO_LOCATION.
+     */
+    long[] indexRows(Memtable memoryRows, long firstSequence) {
+        long[] previousSequences = new long[hashes.length];
+        int[] offsets = keys.offsets();
+        for (int start = 0; start < hashes.length; start += GROUP_SIZE) {
+            int end = Math.min(hashes.length, start + GROUP_SIZE);
+            memoryRows.hashIndex.prefetchSlots(hashes, start, end);
+            for (int rowIndex = start; rowIndex < end; rowIndex++) {
+                previousSequences[rowIndex] = memoryRows.hashIndex.putSequence(
+                        memoryRows,
+                        firstSequence + rowIndex,
+                        memorySequences[rowIndex],
+                        hashes[rowIndex],
+                        keys.data(),
+                        offsets[rowIndex],
+                        offsets[rowIndex + 1]);
+            }
+        }
+        return previousSequences;
+    }
+}

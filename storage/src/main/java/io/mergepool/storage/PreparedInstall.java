@@ -1,0 +1,206 @@
+package io.mergepool.storage;
+
+import com.google.common.base.Preconditions;
+import com.google.common.primitives.ImmutableLongArray;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.key.Keys;
+import io.mergepool.format.parquet.BaseFileWriter;
+import io.mergepool.format.parquet.ColumnCursor;
+import io.mergepool.protocol.FileKind;
+import io.mergepool.protocol.FileMetadata;
+import io.mergepool.storage.file.BaseFile;
+import io.mergepool.storage.file.FilePins;
+import io.mergepool.storage.file.SortedRun;
+import io.mergepool.storage.index.KeyResolver;
+import io.mergepool.storage.memtable.Memtable;
+import io.mergepool.storage.scan.RowWindow;
+import io.mergepool.storage.visibility.ChangeLogEntry;
+import io.mergepool.storage.visibility.RowReference;
+import io.mergepool.storage.visibility.Segment;
+import io.mergepool.storage.visibility.SequenceRanges;
+import io.mergepool.storage.visibility.SequenceSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A merge result that is open for reading, with the visibility of its inputs carried over. Closing it before
+ * {@link ShardTable#commitInstall} abandons it; afterwards, closing has no effect.
+ *
+ * <p>A sequence identifies a row in every file, so the bulk of the carry-over reads no key: an output row is hidden if
+ * its sequence is that of a hidden input row. Rows hidden after that come from the change log, with their keys.
+ */
+public final class PreparedInstall implements AutoCloseable {
+    final List<BaseFile> inputFiles;
+    final SequenceRanges inputSequences;
+    final List<BaseFile> outputFiles;
+    final List<SortedRun> outputRuns;
+
+    private final AtomicBoolean isFinished = new AtomicBoolean();
+    private ChangeLogEntry lastAppliedChange;
+    private Runnable releaseChangeLog = () -> {};
+
+    /** Carries over the visibility of {@code snapshot}, from which nothing may have been read. */
+    PreparedInstall(ShardSnapshot snapshot, List<FileMetadata> inputs, List<BaseFile> outputFiles) {
+        this.lastAppliedChange = snapshot.getChangeLogPosition();
+        Set<String> baseInputNames = inputs.stream()
+                .filter(file -> file.getKind() != FileKind.DELTA)
+                .map(FileMetadata::getName)
+                .collect(Collectors.toSet());
+        this.inputFiles = snapshot.fileSet.files.stream()
+                .filter(file -> baseInputNames.contains(file.metadata.getName()))
+                .toList();
+        Preconditions.checkArgument(
+                inputFiles.size() == baseInputNames.size(), "Not all inputs are live: %s", baseInputNames);
+        this.inputSequences = SequenceRanges.fromDeltaFiles(inputs);
+        snapshot.memoryRows.sequences.removeRanges(inputSequences);
+        this.outputFiles = outputFiles;
+        this.outputRuns = SortedRun.groupFiles(outputFiles);
+
+        long[] hiddenSequences = collectHiddenSequences(snapshot);
+        SequenceSet hiddenSet = new SequenceSet(hiddenSequences);
+        long inputRowCount = inputSequences.countSequences()
+                + inputFiles.stream()
+                        .mapToLong(file -> file.reader.getRowCount())
+                        .sum();
+        long expectedLiveRowCount = inputRowCount - hiddenSequences.length;
+        long liveRowCount = 0;
+        for (BaseFile file : outputFiles) {
+            if (hiddenSequences.length > 0) {
+                hideSequences(file, hiddenSet);
+            }
+            file.preloadKeyPages();
+            liveRowCount += file.reader.getRowCount() - file.getHiddenRowCount();
+        }
+        if (liveRowCount != expectedLiveRowCount) {
+            throw new MergepoolException(
+                    ErrorCode.CORRUPT_DATA,
+                    "The merge outputs have %d live rows, but the inputs have %d"
+                            .formatted(liveRowCount, expectedLiveRowCount));
+        }
+    }
+
+    private long[] collectHiddenSequences(ShardSnapshot snapshot) {
+        ImmutableLongArray.Builder hiddenSequences = ImmutableLongArray.builder();
+        int[] selection = new int[BaseFileWriter.MAX_PAGE_ROW_COUNT];
+        for (Memtable.ChunkSlice slice : snapshot.memoryRows.getSlices(inputSequences)) {
+            int hiddenCount = selectHiddenRows(snapshot, slice.chunk(), slice.startRow(), slice.endRow(), selection);
+            for (int index = 0; index < hiddenCount; index++) {
+                hiddenSequences.add(slice.chunk().firstLocation + slice.startRow() + selection[index]);
+            }
+        }
+        long[] sequences = new long[BaseFileWriter.MAX_PAGE_ROW_COUNT];
+        for (BaseFile file : inputFiles) {
+            if (file.getHiddenRowCount() > 0) {
+                file.prefetcher.prefetchColumn(file.reader.getSequenceColumnIndex());
+            }
+            ColumnCursor cursor = file.reader.createCursor(file.reader.getSequenceColumnIndex());
+            for (int pageIndex = 0; pageIndex < file.reader.getPageCount(); pageIndex++) {
+                int startRow = file.reader.getPageStartRow(pageIndex);
+                int endRow = file.reader.getPageStartRow(pageIndex + 1);
+                int hiddenCount = selectHiddenRows(snapshot, file, startRow, endRow, selection);
+                if (hiddenCount > 0) {
+                    file.readLongPage(cursor, pageIndex, sequences);
+                }
+                for (int index = 0; index < hiddenCount; index++) {
+                    hiddenSequences.add(sequences[selection[index]]);
+                }
+            }
+        }
+        return hiddenSequences.build().toArray();
+    }
+
+    /** Writes {@code rowIndex - startRow} for each hidden row in [startRow, endRow), and returns their count. */
+    private static int selectHiddenRows(
+            ShardSnapshot snapshot, Segment segment, int startRow, int endRow, int[] selection) {
+        long[] bits = snapshot.readVisibleBits(segment, startRow, startRow, endRow);
+        for (int wordIndex = 0; wordIndex < bits.length; wordIndex++) {
+            bits[wordIndex] = ~bits[wordIndex];
+        }
+        bits[bits.length - 1] &= -1L >>> (startRow - endRow);
+        return RowWindow.listSetBits(bits, selection);
+    }
+
+    private static void hideSequences(BaseFile file, SequenceSet hiddenSequences) {
+        file.prefetcher.prefetchColumn(file.reader.getSequenceColumnIndex());
+        long[] sequences = new long[BaseFileWriter.MAX_PAGE_ROW_COUNT];
+        int[] selection = new int[BaseFileWriter.MAX_PAGE_ROW_COUNT];
+        ColumnCursor cursor = file.reader.createCursor(file.reader.getSequenceColumnIndex());
+        for (int pageIndex = 0; pageIndex < file.reader.getPageCount(); pageIndex++) {
+            file.readLongPage(cursor, pageIndex, sequences);
+            int startRow = file.reader.getPageStartRow(pageIndex);
+            int hiddenCount = hiddenSequences.selectMembers(sequences, file.getPageRowCount(pageIndex), selection);
+            for (int index = 0; index < hiddenCount; index++) {
+                file.hideRow(startRow + selection[index]);
+            }
+        }
+    }
+
+    /** Hides the output rows whose input rows were hidden since the last call. After a failure it can be repeated. */
+    void applyChanges() {
+        for (ChangeLogEntry change = lastAppliedChange.next; change != null; change = change.next) {
+            long[] locations = change.hiddenLocations;
+            IntPredicate isInputRow = rowIndex -> isInputLocation(locations[rowIndex]);
+            @Nullable
+            RowReference[] rows = KeyResolver.findVisibleRows(
+                    outputRuns, change.keys, Keys.computeHashes(change.keys, locations.length), isInputRow, _ -> 0);
+            for (int rowIndex = 0; rowIndex < rows.length; rowIndex++) {
+                if (rows[rowIndex] == null && isInputRow.test(rowIndex)) {
+                    throw new MergepoolException(
+                            ErrorCode.CORRUPT_DATA, "The merge outputs lack the key of a live input row");
+                }
+            }
+            for (RowReference row : rows) {
+                if (row != null) {
+                    row.segment().hideRow(row.rowIndex());
+                }
+            }
+            lastAppliedChange = change;
+        }
+    }
+
+    private boolean isInputLocation(long location) {
+        if (!BaseFile.isFileLocation(location)) {
+            return inputSequences.containsSequence(location);
+        }
+        for (BaseFile file : inputFiles) {
+            if (file.containsLocation(location)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Keeps the change log linked until the install is finished. Call it while the install's snapshot is open. */
+    void retainChangeLog(FilePins pins) {
+        pins.acquireChangeLog();
+        releaseChangeLog = pins::releaseChangeLog;
+    }
+
+    /** Passes the ownership of the output files to the caller. */
+    void markCommitted() {
+        Preconditions.checkState(finishInstall(), "The install is already committed or abandoned");
+    }
+
+    /** Returns false if the install was finished before. */
+    private boolean finishInstall() {
+        // A caller that keeps this object must not keep every later change log entry alive.
+        lastAppliedChange = ChangeLogEntry.createEmpty();
+        if (isFinished.getAndSet(true)) {
+            return false;
+        }
+        releaseChangeLog.run();
+        return true;
+    }
+
+    @Override
+    public void close() {
+        if (finishInstall()) {
+            outputFiles.forEach(BaseFile::close);
+        }
+    }
+}

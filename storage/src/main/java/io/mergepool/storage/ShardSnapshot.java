@@ -1,0 +1,192 @@
+package io.mergepool.storage;
+
+import io.mergepool.format.TableSchema;
+import io.mergepool.format.key.Keys;
+import io.mergepool.storage.file.BaseFile;
+import io.mergepool.storage.file.FilePins;
+import io.mergepool.storage.file.FileSet;
+import io.mergepool.storage.file.SortedRun;
+import io.mergepool.storage.index.KeyPagePrefetch;
+import io.mergepool.storage.memtable.KeyHashIndex;
+import io.mergepool.storage.memtable.MemoryChunk;
+import io.mergepool.storage.memtable.Memtable;
+import io.mergepool.storage.scan.KeyBounds;
+import io.mergepool.storage.scan.MemoryKeyCursor;
+import io.mergepool.storage.visibility.ChangeLogEntry;
+import io.mergepool.storage.visibility.HiddenRowLog;
+import io.mergepool.storage.visibility.RowReference;
+import io.mergepool.storage.visibility.Segment;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable view of one shard, in which each key has at most one visible row. It pins its base files until it is
+ * closed. For one thread at a time; {@link #close} is idempotent and thread-safe.
+ *
+ * <p>No bitmap is copied. A read takes the latest bits and then restores those that the change log shows were cleared
+ * since the snapshot was taken.
+ */
+public final class ShardSnapshot implements AutoCloseable {
+    private static final int OVERLAY_BLOCK_BITS = 11;
+    private static final int OVERLAY_BLOCK_WORD_COUNT = 1 << (OVERLAY_BLOCK_BITS - 6);
+
+    public final TableSchema schema;
+    public final FileSet fileSet;
+    public final Memtable memoryRows;
+    public final HiddenRowLog hiddenRowLog;
+
+    private final long lastSequence;
+    private final long liveRowCount;
+    private final FilePins pins;
+    private final AtomicBoolean isClosed = new AtomicBoolean();
+    /** The locations hidden between the snapshot and lastAppliedChange, as blocks of bits. */
+    private final Map<Long, long[]> overlay = new HashMap<>();
+
+    private ChangeLogEntry lastAppliedChange;
+
+    ShardSnapshot(TableSchema schema, ShardState state, HiddenRowLog hiddenRowLog, FilePins pins) {
+        this.hiddenRowLog = hiddenRowLog;
+        this.schema = schema;
+        this.fileSet = state.fileSet();
+        this.memoryRows = state.memoryRows();
+        this.lastSequence = memoryRows.lastSequence;
+        this.liveRowCount = state.liveRowCount();
+        this.lastAppliedChange = state.lastChange();
+        this.pins = pins;
+        pins.acquireFileSet(fileSet);
+    }
+
+    private ShardSnapshot(ShardSnapshot original) {
+        this.schema = original.schema;
+        this.fileSet = original.fileSet;
+        this.memoryRows = original.memoryRows;
+        this.hiddenRowLog = original.hiddenRowLog;
+        this.lastSequence = original.lastSequence;
+        this.liveRowCount = original.liveRowCount;
+        this.lastAppliedChange = original.lastAppliedChange;
+        this.pins = original.pins;
+        pins.acquireFileSet(fileSet);
+    }
+
+    /** Returns a snapshot of the same rows with its own pins. This snapshot must be open and never read. */
+    public ShardSnapshot duplicate() {
+        return new ShardSnapshot(this);
+    }
+
+    public long getLiveRowCount() {
+        return liveRowCount;
+    }
+
+    /** Returns the change log entry at which the snapshot was taken. Valid only before the first read. */
+    public ChangeLogEntry getChangeLogPosition() {
+        return lastAppliedChange;
+    }
+
+    /** Returns whether a row that the snapshot contains is visible in it. */
+    public boolean isVisible(Segment segment, int rowIndex) {
+        if (segment.isVisible(rowIndex)) {
+            return true;
+        }
+        updateOverlay();
+        return (getOverlayWord(segment.firstLocation + rowIndex) & (1L << rowIndex)) != 0;
+    }
+
+    /** Returns a bitmap in which bit {@code row - baseRow} is set for each visible row in [startRow, endRow). */
+    public long[] readVisibleBits(Segment segment, int baseRow, int startRow, int endRow) {
+        int firstWord = startRow >>> 6;
+        long[] words = Arrays.copyOfRange(segment.visibleBits, firstWord, Math.ceilDiv(endRow, Long.SIZE));
+        updateOverlay();
+        for (int wordIndex = 0; wordIndex < words.length && !overlay.isEmpty(); wordIndex++) {
+            words[wordIndex] |= getOverlayWord(segment.firstLocation + ((firstWord + wordIndex) << 6));
+        }
+        words[0] &= -1L << startRow;
+        words[words.length - 1] &= -1L >>> -endRow;
+        if (baseRow == firstWord << 6) {
+            return words;
+        }
+        int shift = baseRow & 63;
+        int wordOffset = (baseRow >>> 6) - firstWord;
+        long[] bits = new long[Math.ceilDiv(endRow - baseRow, Long.SIZE)];
+        for (int index = (startRow - baseRow) >>> 6; index < bits.length; index++) {
+            int wordIndex = index + wordOffset;
+            long lowWord = wordIndex < 0 ? 0 : words[wordIndex];
+            long highWord = wordIndex + 1 < words.length ? words[wordIndex + 1] : 0;
+            bits[index] = lowWord >>> shift | highWord << 1 << (63 - shift);
+        }
+        return bits;
+    }
+
+    /** Returns the visible row that has {@code key}. */
+    @Nullable
+    public RowReference findVisibleRow(byte[] key) {
+        long hash = Keys.computeHash(key, 0, key.length);
+        long sequence = memoryRows.hashIndex.findSequence(memoryRows, hash, key, 0, key.length);
+        if (sequence == KeyHashIndex.UNKNOWN) {
+            // The key followed by a zero byte is the least byte string above it.
+            MemoryKeyCursor cursor = new MemoryKeyCursor(this, new KeyBounds(key, Arrays.copyOf(key, key.length + 1)));
+            sequence = cursor.advanceRow() ? cursor.getSequence() : Segment.NO_LOCATION;
+        }
+        if (sequence != Segment.NO_LOCATION && isMemoryRowVisible(sequence)) {
+            return memoryRows.getRow(sequence);
+        }
+        boolean isPrefetched = false;
+        for (SortedRun run : fileSet.runs) {
+            int runPage = run.findPage(key, 0, key.length);
+            if (!isPrefetched && run.isKeyPageRemote(runPage)) {
+                KeyPagePrefetch.prefetchKey(fileSet.runs, key);
+                isPrefetched = true;
+            }
+            RowReference row = run.findRow(runPage, key, 0, key.length, hash);
+            if (row != null && isVisible(row.segment(), row.rowIndex())) {
+                return row;
+            }
+        }
+        return null;
+    }
+
+    public boolean isMemoryRowVisible(long sequence) {
+        return isVisible(memoryRows.getChunk(sequence), MemoryChunk.getRowIndex(sequence));
+    }
+
+    private long getOverlayWord(long location) {
+        long[] block = overlay.isEmpty() ? null : overlay.get(location >>> OVERLAY_BLOCK_BITS);
+        return block == null ? 0 : block[getOverlayWordIndex(location)];
+    }
+
+    private static int getOverlayWordIndex(long location) {
+        return (int) (location >>> 6) & (OVERLAY_BLOCK_WORD_COUNT - 1);
+    }
+
+    /** Covers every cleared bit that this thread has read so far. */
+    private void updateOverlay() {
+        VarHandle.loadLoadFence();
+        for (ChangeLogEntry change = lastAppliedChange.next; change != null; change = change.next) {
+            for (long location : change.hiddenLocations) {
+                if (location > lastSequence ? BaseFile.isFileLocation(location) : location != Segment.NO_LOCATION) {
+                    addToOverlay(location);
+                    if (location < memoryRows.clusteredSequence) {
+                        addToOverlay(memoryRows.getClusteredLocation(location));
+                    }
+                }
+            }
+            lastAppliedChange = change;
+        }
+    }
+
+    private void addToOverlay(long location) {
+        long[] block =
+                overlay.computeIfAbsent(location >>> OVERLAY_BLOCK_BITS, _ -> new long[OVERLAY_BLOCK_WORD_COUNT]);
+        block[getOverlayWordIndex(location)] |= 1L << location;
+    }
+
+    @Override
+    public void close() {
+        if (!isClosed.getAndSet(true)) {
+            pins.releaseFileSet(fileSet);
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package io.mergepool.storage.cache;
+
+import io.mergepool.format.RandomAccessSource;
+import io.mergepool.protocol.FileMetadata;
+import io.mergepool.storage.index.KeyPageCache;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Read access to immutable files in the object store. Thread-safe. */
+public interface FileCache {
+    /** Returns a whole file that matches its size and checksum, without caching it. Blocks. */
+    byte[] readFile(FileMetadata file);
+
+    /** Returns a thread-safe source whose reads block. It stays valid until {@link #removeFile}. */
+    RandomAccessSource openFile(FileMetadata file);
+
+    /** Passes each result of {@link #readFile} to {@code consumer} in order. May fetch several files at once. */
+    default void readFiles(List<FileMetadata> files, Consumer<byte[]> consumer) {
+        files.forEach(file -> consumer.accept(readFile(file)));
+    }
+
+    /**
+     * Copies those of the open {@code files} that fit into the cache. Blocks, and limits its transfer rate.
+     *
+     * @param hasNewRows whether the files replace in-memory rows, and so may evict files that are read more often
+     */
+    default void loadFiles(List<FileMetadata> files, boolean hasNewRows) {}
+
+    /** Counts {@code fraction} of the recent reads of a merge's open input as reads of its open output too. */
+    default void inheritReads(FileMetadata input, FileMetadata output, double fraction) {}
+
+    /** Returns whether reads of an open file need no request to the object store, so that prefetching is useless. */
+    default boolean isLocal(FileMetadata file) {
+        return true;
+    }
+
+    /** Announces a read of a file's bytes, so that their transfer overlaps other work. Does not block. */
+    default void prefetchRange(FileMetadata file, long offset, int length) {}
+
+    /** Discards the cached copy of a file that failed validation, so that the next read fetches it again. */
+    default void invalidateFile(FileMetadata file) {}
+
+    /** Ends the use of a source that {@link #openFile} returned. Does not block. */
+    default void removeFile(FileMetadata file) {}
+
+    /** Returns the memory budget for the decoded keys of this cache's files. */
+    default KeyPageCache getKeyPageCache() {
+        return KeyPageCache.DEFAULT;
+    }
+}

@@ -1,0 +1,18 @@
+package io.mergepool.storage.column;
+
+import io.mergepool.format.vector.ColumnBuilder;
+import io.mergepool.format.vector.ColumnVector;
+import io.mergepool.storage.scan.ScanBuffers;
+
+/** One column of a base file page or of a chunk of in-memory rows. */
+public interface ColumnPage {
+    /**
+     * Returns a vector whose row {@code i} is row {@code rowIndexes[i]}, for each i below count. It may use {@code
+     * buffers}, and is then valid until their next use.
+     */
+    ColumnVector gatherRows(int[] rowIndexes, int count, ScanBuffers buffers);
+
+    default void appendValue(int rowIndex, ColumnBuilder target) {
+        target.appendValue(gatherRows(new int[] {rowIndex}, 1, new ScanBuffers()), 0);
+    }
+}

@@ -1,0 +1,240 @@
+package io.mergepool.storage.column;
+
+import io.mergepool.format.encoding.Bytes;
+import io.mergepool.format.vector.BytesVector;
+import io.mergepool.format.vector.ColumnBuilder;
+import io.mergepool.format.vector.ColumnVector;
+import io.mergepool.format.vector.LongVector;
+import io.mergepool.storage.scan.ScanBuffers;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable column page with random access. Each row has a <em>lane</em> of whole bytes that holds its value, or its
+ * dictionary code, minus the page's minimum. The top bit of a lane narrower than 8 bytes is 0, so that one subtraction
+ * compares all the lanes of a word.
+ */
+public final class PackedColumn implements ColumnPage {
+    /** The least and the greatest value or code of the rows that are not NULL; 0 if there is none. */
+    public final long min;
+
+    public final long max;
+
+    /** The entries to which the codes refer, or null for a fixed-width column. */
+    public final @Nullable BytesVector dictionary;
+
+    private final int laneBytes;
+    private final long laneMask;
+    private final byte[] lanes;
+    private final long @Nullable [] nullBits;
+
+    /** The values of NULL rows are ignored. */
+    public PackedColumn(long[] values, boolean @Nullable [] nulls, int rowCount, @Nullable BytesVector dictionary) {
+        this.dictionary = dictionary;
+        this.nullBits = nulls == null ? null : packFlags(nulls, rowCount);
+        long[] laneValues = nullBits == null ? values : replaceNulls(values, nullBits, rowCount);
+        long leastValue = rowCount == 0 ? 0 : laneValues[0];
+        long greatestValue = leastValue;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            leastValue = Math.min(leastValue, laneValues[rowIndex]);
+            greatestValue = Math.max(greatestValue, laneValues[rowIndex]);
+        }
+        min = leastValue;
+        max = greatestValue;
+        int bitCount = Long.SIZE - Long.numberOfLeadingZeros(max - min);
+        laneBytes = bitCount == 0 ? 0 : Math.min(Long.BYTES, bitCount / Byte.SIZE + 1);
+        laneMask = laneBytes == 0 ? 0 : -1L >>> (Long.SIZE - Byte.SIZE * laneBytes);
+        // Filters read whole groups of 64 lanes, and every access is 8 bytes wide.
+        lanes = new byte[Math.ceilDiv(rowCount, Long.SIZE) * Long.SIZE * laneBytes + Long.BYTES];
+        if (laneBytes > 0) {
+            writeLanes(laneValues, rowCount, min, laneBytes, lanes);
+        }
+    }
+
+    /** Packs the first {@code rowCount} rows. A vector of byte strings must have codes, and keeps its entries. */
+    public static PackedColumn packVector(ColumnVector vector, int rowCount) {
+        if (vector instanceof LongVector longs) {
+            return new PackedColumn(longs.values(), longs.nulls(), rowCount, null);
+        }
+        BytesVector strings = (BytesVector) vector;
+        int[] codes = Objects.requireNonNull(strings.codes(), "The vector has no codes");
+        long[] values = new long[rowCount];
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            values[rowIndex] = codes[rowIndex];
+        }
+        return new PackedColumn(
+                values, strings.nulls(), rowCount, new BytesVector(strings.data(), strings.offsets(), null, null));
+    }
+
+    private static void writeLanes(long[] values, int rowCount, long min, int laneBytes, byte[] lanes) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            Bytes.setLong(lanes, rowIndex * laneBytes, values[rowIndex] - min);
+        }
+    }
+
+    /** Returns null if no flag is set. */
+    private static long @Nullable [] packFlags(boolean[] flags, int count) {
+        long[] words = new long[Math.ceilDiv(count, Long.SIZE)];
+        long setBits = 0;
+        for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
+            long word = 0;
+            for (int index = wordIndex << 6; index < Math.min(count, (wordIndex + 1) << 6); index++) {
+                word |= (flags[index] ? 1L : 0L) << index;
+            }
+            words[wordIndex] = word;
+            setBits |= word;
+        }
+        return setBits == 0 ? null : words;
+    }
+
+    /** Returns a copy in which NULL rows have the value of another row, so that they do not widen the lanes. */
+    private static long[] replaceNulls(long[] values, long[] nullBits, int rowCount) {
+        int firstValueRow = 0;
+        while (firstValueRow < rowCount && isBitSet(nullBits, firstValueRow)) {
+            firstValueRow++;
+        }
+        long replacement = firstValueRow < rowCount ? values[firstValueRow] : 0;
+        long[] copy = Arrays.copyOf(values, rowCount);
+        for (int wordIndex = 0; wordIndex < nullBits.length; wordIndex++) {
+            for (long word = nullBits[wordIndex]; word != 0; word &= word - 1) {
+                copy[(wordIndex << 6) + Long.numberOfTrailingZeros(word)] = replacement;
+            }
+        }
+        return copy;
+    }
+
+    private static boolean isBitSet(long[] words, int index) {
+        return (words[index >>> 6] >>> index & 1) != 0;
+    }
+
+    /** Excludes the dictionary, which other pages share. */
+    public int getMemoryBytes() {
+        return 64 + lanes.length + (nullBits == null ? 0 : Long.BYTES * nullBits.length);
+    }
+
+    private long getLane(int rowIndex) {
+        return Bytes.getLong(lanes, rowIndex * laneBytes) & laneMask;
+    }
+
+    @Override
+    public void appendValue(int rowIndex, ColumnBuilder target) {
+        if (nullBits != null && isBitSet(nullBits, rowIndex)) {
+            target.appendNull();
+        } else if (dictionary != null) {
+            target.appendValue(dictionary, (int) (min + getLane(rowIndex)));
+        } else {
+            target.appendLong(min + getLane(rowIndex));
+        }
+    }
+
+    @Override
+    public ColumnVector gatherRows(int[] rowIndexes, int count, ScanBuffers buffers) {
+        boolean[] nulls = nullBits == null ? null : gatherBits(nullBits, rowIndexes, count, buffers.getNulls(count));
+        return dictionary == null
+                ? new LongVector(gatherValues(rowIndexes, count, buffers.getValues(count)), nulls)
+                : new BytesVector(
+                        dictionary.data(),
+                        dictionary.offsets(),
+                        gatherCodes(rowIndexes, count, buffers.getCodes(count)),
+                        nulls);
+    }
+
+    private static boolean[] gatherBits(long[] words, int[] rowIndexes, int count, boolean[] flags) {
+        for (int index = 0; index < count; index++) {
+            flags[index] = isBitSet(words, rowIndexes[index]);
+        }
+        return flags;
+    }
+
+    private long[] gatherValues(int[] rowIndexes, int count, long[] values) {
+        for (int index = 0; index < count; index++) {
+            values[index] = min + getLane(rowIndexes[index]);
+        }
+        return values;
+    }
+
+    private int[] gatherCodes(int[] rowIndexes, int count, int[] codes) {
+        for (int index = 0; index < count; index++) {
+            codes[index] = (int) (min + getLane(rowIndexes[index]));
+        }
+        return codes;
+    }
+
+    /** Clears the bits of the rows that are NULL or, if {@code keepsNulls}, of all other rows. */
+    public void filterNulls(boolean keepsNulls, long[] rowBits) {
+        if (nullBits != null) {
+            for (int wordIndex = 0; wordIndex < rowBits.length; wordIndex++) {
+                rowBits[wordIndex] &= keepsNulls ? nullBits[wordIndex] : ~nullBits[wordIndex];
+            }
+        } else if (keepsNulls) {
+            Arrays.fill(rowBits, 0);
+        }
+    }
+
+    /**
+     * Clears the bits of the rows whose value or code is outside [low, high] or, if {@code isNegated}, inside it. A NULL
+     * row has an arbitrary value.
+     */
+    public void filterRange(long low, long high, boolean isNegated, long[] rowBits) {
+        boolean isDisjoint = Math.max(low, min) > Math.min(high, max);
+        if (isDisjoint || (low <= min && high >= max)) {
+            if (isDisjoint != isNegated) {
+                Arrays.fill(rowBits, 0);
+            }
+            return;
+        }
+        long lowLane = Math.max(low, min) - min;
+        long highLane = Math.min(high, max) - min;
+        long negation = isNegated ? -1 : 0;
+        for (int wordIndex = 0; wordIndex < rowBits.length; wordIndex++) {
+            long word = rowBits[wordIndex];
+            if (word != 0) {
+                int firstRow = wordIndex << 6;
+                long matches = switch (laneBytes) {
+                    case 1 -> matchByteLanes(firstRow, lowLane, highLane);
+                    case 2 -> matchShortLanes(firstRow, lowLane, highLane);
+                    default -> matchWideLanes(firstRow, word, lowLane, highLane);
+                };
+                rowBits[wordIndex] = word & (matches ^ negation);
+            }
+        }
+    }
+
+    private long matchByteLanes(int firstRow, long lowLane, long highLane) {
+        long topBits = 0x8080_8080_8080_8080L;
+        long lowBias = topBits - lowLane * 0x0101_0101_0101_0101L;
+        long highBias = topBits + highLane * 0x0101_0101_0101_0101L;
+        long matches = 0;
+        for (int offset = 0; offset < Long.SIZE; offset += 8) {
+            long word = Bytes.getLong(lanes, firstRow + offset);
+            // The multiplication moves the top bits of the 8 lanes into the top byte.
+            matches |= (((word + lowBias) & (highBias - word) & topBits) * 0x0002_0408_1020_4081L) >>> 56 << offset;
+        }
+        return matches;
+    }
+
+    private long matchShortLanes(int firstRow, long lowLane, long highLane) {
+        long topBits = 0x8000_8000_8000_8000L;
+        long lowBias = topBits - lowLane * 0x0001_0001_0001_0001L;
+        long highBias = topBits + highLane * 0x0001_0001_0001_0001L;
+        long matches = 0;
+        for (int offset = 0; offset < Long.SIZE; offset += 4) {
+            long word = Bytes.getLong(lanes, 2 * (firstRow + offset));
+            matches |= (((word + lowBias) & (highBias - word) & topBits) * 0x0000_2000_4000_8001L) >>> 60 << offset;
+        }
+        return matches;
+    }
+
+    /** Tests only the rows of {@code candidates}. */
+    private long matchWideLanes(int firstRow, long candidates, long lowLane, long highLane) {
+        long biasedWidth = highLane - lowLane + Long.MIN_VALUE;
+        long bias = Long.MIN_VALUE - lowLane;
+        long matches = 0;
+        for (long remaining = candidates; remaining != 0; remaining &= remaining - 1) {
+            int offset = Long.numberOfTrailingZeros(remaining);
+            matches |= (getLane(firstRow + offset) + bias <= biasedWidth ? 1L : 0L) << offset;
+        }
+        return matches;
+    }
+}

@@ -1,0 +1,114 @@
+package io.mergepool.storage.file;
+
+import io.mergepool.format.parquet.BaseFileReader;
+import io.mergepool.format.parquet.BaseFileReader.ByteRange;
+import io.mergepool.protocol.FileMetadata;
+import io.mergepool.storage.cache.FileCache;
+import io.mergepool.storage.cache.StoreReader;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Announces the reads of one base file to the cache. For a file without a local copy, the requests of several columns and
+ * files then overlap, and a query waits for one round trip to the object store instead of one for each page.
+ * Thread-safe; no method blocks.
+ */
+public final class FilePrefetcher {
+    private static final int METADATA_BYTES = 256 << 10;
+    private static final int MAX_READAHEAD_BYTES = 4 << 20;
+    /** Transferring a gap of this size between two ranges costs less than a second request. */
+    private static final int MAX_GAP_BYTES = StoreReader.REQUEST_COST_BYTES;
+
+    private final FileMetadata metadata;
+    private final BaseFileReader reader;
+    private final FileCache cache;
+
+    FilePrefetcher(FileMetadata metadata, BaseFileReader reader, FileCache cache) {
+        this.metadata = metadata;
+        this.reader = reader;
+        this.cache = cache;
+    }
+
+    /** Announces {@link BaseFile#open}, which reads the metadata at the end of the file. */
+    public static void prefetchMetadata(FileMetadata metadata, FileCache cache) {
+        int length = (int) Math.min(metadata.getSizeBytes(), METADATA_BYTES);
+        cache.prefetchRange(metadata, metadata.getSizeBytes() - length, length);
+    }
+
+    public boolean isLocal() {
+        return cache.isLocal(metadata);
+    }
+
+    /** Announces a sequential read of one column within the row group of {@code firstPage}, and returns the end page. */
+    public int prefetchPages(int columnIndex, int firstPage) {
+        int endPage = reader.getRowGroupFirstPage(reader.findRowGroupOfPage(firstPage) + 1);
+        while (endPage > firstPage + 1
+                && reader.getPagesRange(columnIndex, firstPage, endPage).length() > MAX_READAHEAD_BYTES) {
+            endPage = (firstPage + endPage) / 2;
+        }
+        if (!isLocal()) {
+            prefetchPageRange(List.of(columnIndex), firstPage, endPage);
+        }
+        return endPage;
+    }
+
+    /** Announces a read of a whole narrow column, such as the sequences. */
+    public void prefetchColumn(int columnIndex) {
+        if (!isLocal()) {
+            for (int pageIndex = 0; pageIndex < reader.getPageCount(); ) {
+                pageIndex = prefetchPages(columnIndex, pageIndex);
+            }
+        }
+    }
+
+    /** Announces a read of one page of each of {@code columnIndexes}. */
+    public void prefetchPage(List<Integer> columnIndexes, int pageIndex) {
+        if (!isLocal()) {
+            prefetchPageRange(columnIndexes, pageIndex, pageIndex + 1);
+        }
+    }
+
+    /** Announces a read of the first {@code count} of {@code ascendingRowIndexes}. */
+    public void prefetchRows(List<Integer> columnIndexes, int[] ascendingRowIndexes, int count) {
+        if (!isLocal()) {
+            for (int index = 0, pageEndRow = 0; index < count; index++) {
+                if (ascendingRowIndexes[index] >= pageEndRow) {
+                    int pageIndex = reader.findPageOfRow(ascendingRowIndexes[index]);
+                    prefetchPage(columnIndexes, pageIndex);
+                    pageEndRow = reader.getPageStartRow(pageIndex + 1);
+                }
+            }
+        }
+    }
+
+    /** Announces a use of the Bloom filter that covers a page. */
+    void prefetchBloomFilter(int pageIndex) {
+        prefetchRange(reader.getUnreadBloomFilterRange(reader.findRowGroupOfPage(pageIndex)));
+    }
+
+    private void prefetchPageRange(List<Integer> columnIndexes, int firstPage, int endPage) {
+        int groupIndex = reader.findRowGroupOfPage(firstPage);
+        List<ByteRange> ranges = new ArrayList<>();
+        for (int columnIndex : columnIndexes) {
+            ranges.add(reader.getPagesRange(columnIndex, firstPage, endPage));
+            ByteRange dictionary = reader.getDictionaryRange(columnIndex, groupIndex);
+            if (dictionary.length() > 0 && !reader.hasCachedDictionary(columnIndex, groupIndex)) {
+                ranges.add(dictionary);
+            }
+        }
+        ranges.sort(Comparator.comparingLong(ByteRange::offset));
+        for (int index = 0; index < ranges.size(); ) {
+            long start = ranges.get(index).offset();
+            long end = start;
+            for (; index < ranges.size() && ranges.get(index).offset() <= end + MAX_GAP_BYTES; index++) {
+                end = ranges.get(index).offset() + ranges.get(index).length();
+            }
+            prefetchRange(new ByteRange(start, (int) (end - start)));
+        }
+    }
+
+    private void prefetchRange(ByteRange range) {
+        cache.prefetchRange(metadata, range.offset(), range.length());
+    }
+}

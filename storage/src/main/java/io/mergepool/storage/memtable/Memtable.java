@@ -1,0 +1,356 @@
+package io.mergepool.storage.memtable;
+
+import io.mergepool.format.TableSchema;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.key.Keys;
+import io.mergepool.format.vector.BytesVector;
+import io.mergepool.storage.scan.KeyBounds;
+import io.mergepool.storage.scan.KeyCursor;
+import io.mergepool.storage.visibility.RowReference;
+import io.mergepool.storage.visibility.Segment;
+import io.mergepool.storage.visibility.SequenceRanges;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's un-compacted rows after one publication or install. Immutable, except that the visibility bitmaps of the
+ * chunks and the hash index always show the latest state. Only the latest version may be appended to, by one thread.
+ *
+ * <p>Key order comes from a few sorted runs, which hold at least the visible rows below {@link #unsortedSequence}. A
+ * reader sorts the remaining rows itself. Below {@link #clusteredSequence}, the values are in key order too.
+ */
+public final class Memtable {
+    /** A smaller value shortens range scans and sorts each row more often. */
+    private static final int MAX_UNSORTED_ROW_COUNT = 512;
+
+    /** The rows {@code [startRow, endRow)} of a chunk. */
+    public record ChunkSlice(MemoryChunk chunk, int startRow, int endRow) {}
+
+    /** The published rows that no installed merge covers. */
+    public final SequenceRanges sequences;
+    /** The highest published sequence. The chunks may hold later rows. */
+    public final long lastSequence;
+    /** The number of installs that removed rows. */
+    final long removalCount;
+
+    public final KeyHashIndex hashIndex;
+    /** The runs of the rows below clusteredSequence, in sequence order. */
+    public final List<ClusteredRun> clusteredRuns;
+
+    /** The chunks below this multiple of their capacity are clustered. */
+    public final long clusteredSequence;
+
+    /** The runs of the other rows, in sequence order. */
+    public final List<MemoryRun> runs;
+
+    public final long unsortedSequence;
+
+    final TableSchema schema;
+    /** Element {@code i} is null or has the number {@code firstChunkNumber + i}. Later versions add elements. */
+    private final @Nullable MemoryChunk[] chunks;
+
+    private final long firstChunkNumber;
+
+    /** Creates a version without rows. */
+    public Memtable(TableSchema schema) {
+        this.schema = schema;
+        this.sequences = SequenceRanges.EMPTY;
+        this.lastSequence = Segment.NO_LOCATION;
+        this.removalCount = 0;
+        this.hashIndex = new KeyHashIndex();
+        this.clusteredRuns = List.of();
+        this.clusteredSequence = 0;
+        this.runs = List.of();
+        this.unsortedSequence = 0;
+        this.chunks = new MemoryChunk[0];
+        this.firstChunkNumber = 0;
+    }
+
+    private Memtable(
+            Memtable previous,
+            SequenceRanges sequences,
+            long removalCount,
+            @Nullable MemoryChunk[] chunks,
+            List<MemoryRun> runs,
+            long unsortedSequence) {
+        this(previous, sequences, removalCount, chunks, previous.clusteredRuns, runs, unsortedSequence);
+    }
+
+    private Memtable(
+            Memtable previous,
+            SequenceRanges sequences,
+            long removalCount,
+            @Nullable MemoryChunk[] chunks,
+            List<ClusteredRun> clusteredRuns,
+            List<MemoryRun> runs,
+            long unsortedSequence) {
+        boolean isEmpty = sequences.getRangeCount() == 0;
+        this.schema = previous.schema;
+        this.sequences = sequences;
+        this.lastSequence =
+                Math.max(previous.lastSequence, isEmpty ? -1 : sequences.getEnd(sequences.getRangeCount() - 1) - 1);
+        this.removalCount = removalCount;
+        this.hashIndex = previous.hashIndex;
+        this.clusteredRuns = clusteredRuns;
+        this.clusteredSequence =
+                clusteredRuns.isEmpty() ? 0 : clusteredRuns.getLast().index().endSequence;
+        this.runs = runs;
+        this.unsortedSequence = unsortedSequence;
+        this.chunks = chunks;
+        this.firstChunkNumber = isEmpty ? 0 : sequences.getStart(0) >>> MemoryChunk.ROW_BITS;
+    }
+
+    private int getChunkIndex(long sequence) {
+        return Math.toIntExact((sequence >>> MemoryChunk.ROW_BITS) - firstChunkNumber);
+    }
+
+    public MemoryChunk getChunk(long sequence) {
+        return Objects.requireNonNull(chunks[getChunkIndex(sequence)]);
+    }
+
+    public RowReference getRow(long sequence) {
+        return new RowReference(getChunk(sequence), MemoryChunk.getRowIndex(sequence));
+    }
+
+    /** Returns the location of the copy of a row below clusteredSequence, which was visible when it was clustered. */
+    public long getClusteredLocation(long sequence) {
+        return getChunk(sequence).getClusteredLocation(MemoryChunk.getRowIndex(sequence));
+    }
+
+    /** Returns {@code locations}, or a copy in which those of clustered rows are replaced with their clustered ones. */
+    public long[] toClusteredLocations(long[] locations) {
+        return clusteredSequence == 0
+                ? locations
+                : Arrays.stream(locations)
+                        .map(location -> location >= 0 && location < clusteredSequence
+                                ? getClusteredLocation(location)
+                                : location)
+                        .toArray();
+    }
+
+    /** Makes the key of a row the current key of {@code cursor}. */
+    public void readKey(long sequence, KeyCursor cursor) {
+        MemoryChunk chunk = getChunk(sequence);
+        int rowIndex = MemoryChunk.getRowIndex(sequence);
+        cursor.setKey(chunk.keyData, chunk.getKeyStart(rowIndex), chunk.getKeyStart(rowIndex + 1));
+    }
+
+    /** Compares the key of a row with {@code key[start, end)}. */
+    public int compareKey(long sequence, byte[] key, int start, int end) {
+        MemoryChunk chunk = getChunk(sequence);
+        int rowIndex = MemoryChunk.getRowIndex(sequence);
+        return Keys.compare(
+                chunk.keyData, chunk.getKeyStart(rowIndex), chunk.getKeyStart(rowIndex + 1), key, start, end);
+    }
+
+    /** Reads the keys of the first {@code count} sequences in a loop in which the processor overlaps the misses. */
+    public void prefetchKeys(long[] rowSequences, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            MemoryChunk chunk = getChunk(rowSequences[index]);
+            sum += chunk.keyData[chunk.getKeyStart(MemoryChunk.getRowIndex(rowSequences[index]))];
+        }
+        Keys.keepLoads(sum);
+    }
+
+    boolean hasRowWithKey(long sequence, byte[] key, int start, int end) {
+        return sequences.containsSequence(sequence) && compareKey(sequence, key, start, end) == 0;
+    }
+
+    /** Returns the version that also has {@code rows}. They are visible, except for tombstones, and not yet indexed. */
+    public Memtable appendRows(RowBatch rows, BytesVector keys, long firstSequence) {
+        long endSequence = firstSequence + rows.rowCount();
+        SequenceRanges newSequences = sequences.appendRange(firstSequence, endSequence);
+        int chunkCount = Math.toIntExact(
+                ((endSequence - 1) >>> MemoryChunk.ROW_BITS) - (newSequences.getStart(0) >>> MemoryChunk.ROW_BITS) + 1);
+        Memtable appended = new Memtable(
+                this,
+                newSequences,
+                removalCount,
+                chunkCount <= chunks.length ? chunks : Arrays.copyOf(chunks, chunkCount + chunkCount / 2 + 16),
+                runs,
+                sequences.intersectRange(unsortedSequence, firstSequence).getRangeCount() == 0
+                        ? firstSequence
+                        : unsortedSequence);
+        MemoryChunk chunk =
+                sequences.getRangeCount() == 0 ? null : getChunk(sequences.getEnd(sequences.getRangeCount() - 1) - 1);
+        for (long sequence = firstSequence; sequence < endSequence; ) {
+            int firstRow = MemoryChunk.getRowIndex(sequence);
+            if (chunk == null || chunk.firstLocation != sequence - firstRow) {
+                MemoryChunk previous = chunk;
+                chunk = new MemoryChunk(sequence - firstRow, schema, previous);
+                if (previous != null) {
+                    previous.sealColumns();
+                }
+                appended.chunks[appended.getChunkIndex(sequence)] = chunk;
+            }
+            int count = (int) Math.min(endSequence - sequence, MemoryChunk.ROW_CAPACITY - firstRow);
+            chunk.appendRows(rows, keys, (int) (sequence - firstSequence), firstRow, count);
+            sequence += count;
+        }
+        return appended;
+    }
+
+    /**
+     * Returns a version with few unsorted rows. A new run includes the runs before it that are not much larger, so that
+     * there is one run per doubling of the row count, and then one per {@link MemoryRun#MAX_SEQUENCE_COUNT}.
+     */
+    public Memtable sortNewRows() {
+        if (lastSequence + 1 - unsortedSequence < MAX_UNSORTED_ROW_COUNT) {
+            return this;
+        }
+        List<MemoryRun> newRuns = new ArrayList<>(runs);
+        for (long end = unsortedSequence; end <= lastSequence; ) {
+            long start = sequences.intersectRange(end, lastSequence + 1).getStart(0);
+            end = Math.min(lastSequence + 1, start + MemoryRun.MAX_SEQUENCE_COUNT);
+            long rowCount = end - start;
+            while (!newRuns.isEmpty()
+                    && 2L * newRuns.getLast().getRowCount() < 3 * rowCount
+                    && end - newRuns.getLast().startSequence <= MemoryRun.MAX_SEQUENCE_COUNT) {
+                rowCount += newRuns.getLast().getRowCount();
+                start = Math.max(clusteredSequence, newRuns.removeLast().startSequence);
+            }
+            newRuns.add(MemoryRun.sortRows(this, start, end, (chunk, wordIndex) -> chunk.visibleBits[wordIndex]));
+        }
+        return new Memtable(this, sequences, removalCount, chunks, newRuns, lastSequence + 1);
+    }
+
+    /** Returns new runs of all the rows that {@code selector} selects. */
+    public List<MemoryRun> sortRows(MemoryRun.RowSelector selector) {
+        List<MemoryRun> newRuns = new ArrayList<>();
+        for (int rangeIndex = 0; rangeIndex < sequences.getRangeCount(); rangeIndex++) {
+            long end = sequences.getEnd(rangeIndex);
+            for (long start = sequences.getStart(rangeIndex); start < end; start += MemoryRun.MAX_SEQUENCE_COUNT) {
+                newRuns.add(
+                        MemoryRun.sortRows(this, start, Math.min(end, start + MemoryRun.MAX_SEQUENCE_COUNT), selector));
+            }
+        }
+        return newRuns;
+    }
+
+    /** Returns the version that has only {@code remainingSequences}. It reads the rows of partly removed runs only. */
+    public Memtable retainRows(SequenceRanges remainingSequences) {
+        int rangeCount = remainingSequences.getRangeCount();
+        int chunkCount = rangeCount == 0
+                ? 0
+                : getChunkIndex(remainingSequences.getEnd(rangeCount - 1) - 1)
+                        - getChunkIndex(remainingSequences.getStart(0))
+                        + 1;
+        Memtable retained = new Memtable(
+                this,
+                remainingSequences,
+                removalCount + 1,
+                new MemoryChunk[chunkCount],
+                retainClusteredRuns(clusteredRuns, remainingSequences),
+                retainRuns(remainingSequences),
+                unsortedSequence);
+        for (ChunkSlice slice : getSlices(remainingSequences)) {
+            retained.chunks[retained.getChunkIndex(slice.chunk.firstLocation)] = slice.chunk;
+        }
+        return retained;
+    }
+
+    private static List<ClusteredRun> retainClusteredRuns(List<ClusteredRun> runs, SequenceRanges sequences) {
+        return runs.stream()
+                .map(run -> run.retainRows(sequences))
+                .filter(run -> run.sequenceCount() > 0)
+                .toList();
+    }
+
+    /**
+     * Returns the version in which {@code run}, the result of {@code job} on this or an earlier version, replaces the
+     * runs and chunks of its range. This must be the latest version, and no write may be published meanwhile.
+     */
+    public Memtable replaceRuns(ClusteringJob job, ClusteredRun run) {
+        @Nullable MemoryChunk[] newChunks = chunks.clone();
+        listChunks(sequences.intersectRange(job.startSequence, job.endSequence))
+                .forEach(chunk -> newChunks[getChunkIndex(chunk.firstLocation)] = job.replaceChunk(chunk, run.rows()));
+        List<ClusteredRun> newClusteredRuns = new ArrayList<>(clusteredRuns);
+        newClusteredRuns.removeIf(other ->
+                other.index().startSequence >= job.startSequence && other.index().endSequence <= job.endSequence);
+        newClusteredRuns.add(run);
+        newClusteredRuns.sort(Comparator.comparingLong(other -> other.index().startSequence));
+        return new Memtable(
+                this,
+                sequences,
+                removalCount,
+                newChunks,
+                retainClusteredRuns(newClusteredRuns, sequences),
+                retainRuns(sequences.intersectRange(job.endSequence, Long.MAX_VALUE)),
+                unsortedSequence);
+    }
+
+    private List<MemoryRun> retainRuns(SequenceRanges remainingSequences) {
+        return runs.stream()
+                .map(run -> run.retainRows(remainingSequences))
+                .filter(run -> run.getRowCount() > 0)
+                .toList();
+    }
+
+    /** Returns the clustered and the other runs, in a new list. */
+    public List<MemoryRun> listAllRuns() {
+        List<MemoryRun> allRuns = new ArrayList<>(runs);
+        clusteredRuns.forEach(run -> allRuns.add(run.index()));
+        return allRuns;
+    }
+
+    List<ChunkSlice> getSlices(long startSequence, long endSequence) {
+        return getSlices(sequences.intersectRange(startSequence, endSequence));
+    }
+
+    public SequenceRanges getUnclusteredSequences() {
+        return sequences.intersectRange(clusteredSequence, Long.MAX_VALUE);
+    }
+
+    public List<ChunkSlice> getSlices() {
+        return getSlices(sequences);
+    }
+
+    /** Returns the rows of {@code subset}, in sequence order. */
+    public List<ChunkSlice> getSlices(SequenceRanges subset) {
+        List<ChunkSlice> slices = new ArrayList<>();
+        for (int rangeIndex = 0; rangeIndex < subset.getRangeCount(); rangeIndex++) {
+            long end = subset.getEnd(rangeIndex);
+            for (long start = subset.getStart(rangeIndex); start < end; ) {
+                int startRow = MemoryChunk.getRowIndex(start);
+                int count = (int) Math.min(end - start, MemoryChunk.ROW_CAPACITY - startRow);
+                slices.add(new ChunkSlice(getChunk(start), startRow, startRow + count));
+                start += count;
+            }
+        }
+        return slices;
+    }
+
+    public Stream<MemoryChunk> listChunks() {
+        return listChunks(sequences);
+    }
+
+    Stream<MemoryChunk> listChunks(SequenceRanges subset) {
+        return getSlices(subset).stream().map(ChunkSlice::chunk).distinct();
+    }
+
+    public long getMemoryBytes() {
+        return hashIndex.getMemoryBytes()
+                + clusteredRuns.stream()
+                        .mapToLong(run -> run.rows().memoryBytes)
+                        .sum()
+                + listAllRuns().stream().mapToLong(MemoryRun::getRowCount).sum() * MemoryRun.BYTES_PER_ROW
+                + listChunks().mapToLong(MemoryChunk::getMemoryBytes).sum();
+    }
+
+    /** Returns the approximate fraction of the unclustered rows whose keys are within {@code bounds}. */
+    public double estimateFraction(KeyBounds bounds) {
+        long matchingCount = 0;
+        long sortedCount = 0;
+        for (MemoryRun run : runs) {
+            matchingCount += run.findEndIndex(this, bounds.end()) - run.findLowerBound(this, bounds.start());
+            sortedCount += run.getRowCount();
+        }
+        return sortedCount == 0 ? 1 : (double) matchingCount / sortedCount;
+    }
+}

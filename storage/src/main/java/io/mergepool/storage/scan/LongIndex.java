@@ -1,0 +1,63 @@
+package io.mergepool.storage.scan;
+
+import io.mergepool.format.key.Keys;
+import java.util.Arrays;
+
+/** Assigns consecutive indexes to distinct long values. Not thread-safe. */
+public final class LongIndex {
+    private long[] values;
+    /** Open addressing. A slot holds index + 1, or 0. */
+    private int[] slots;
+
+    private int hashShift;
+    private int size;
+
+    public LongIndex(int expectedSize) {
+        values = new long[Integer.highestOneBit(Math.max(8, expectedSize)) * 2];
+        slots = new int[2 * values.length];
+        hashShift = Long.numberOfLeadingZeros(slots.length - 1);
+    }
+
+    int getSize() {
+        return size;
+    }
+
+    long getValue(int index) {
+        return values[index];
+    }
+
+    long getMemoryBytes() {
+        return 16L * values.length;
+    }
+
+    public boolean containsValue(long value) {
+        return slots[findSlot(value)] != 0;
+    }
+
+    /** Returns the index of {@code value}, which is added if it is new. */
+    public int addValue(long value) {
+        int slotIndex = findSlot(value);
+        if (slots[slotIndex] != 0) {
+            return slots[slotIndex] - 1;
+        }
+        values[size++] = value;
+        slots[slotIndex] = size;
+        if (size == values.length) {
+            values = Arrays.copyOf(values, 2 * size);
+            slots = new int[4 * size];
+            hashShift--;
+            for (int index = 0; index < size; index++) {
+                slots[findSlot(values[index])] = index + 1;
+            }
+        }
+        return size - 1;
+    }
+
+    private int findSlot(long value) {
+        int slotIndex = (int) (Keys.computeHash(value) >>> hashShift);
+        while (slots[slotIndex] != 0 && values[slots[slotIndex] - 1] != value) {
+            slotIndex = (slotIndex + 1) & (slots.length - 1);
+        }
+        return slotIndex;
+    }
+}

@@ -1,0 +1,333 @@
+package io.mergepool.storage.scan;
+
+import io.mergepool.format.ColumnType;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.parquet.BaseFileWriter;
+import io.mergepool.format.vector.BytesVector;
+import io.mergepool.format.vector.ColumnVector;
+import io.mergepool.protocol.ScanRequest;
+import io.mergepool.storage.ShardSnapshot;
+import io.mergepool.storage.column.ColumnPage;
+import io.mergepool.storage.file.BaseFile;
+import io.mergepool.storage.file.SortedRun;
+import io.mergepool.storage.index.KeyPage;
+import io.mergepool.storage.memtable.ClusteredRows;
+import io.mergepool.storage.memtable.ClusteredRun;
+import io.mergepool.storage.memtable.MemoryChunk;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Returns rows in key order. It merges keys only, and then decodes the other columns of the rows that it returns. */
+final class OrderedResult extends ResultIterator {
+    private final List<ShardSnapshot> snapshots;
+    private final Iterator<KeyBounds> remainingBounds;
+    private final ScanContext context;
+    private final List<Integer> columnIndexes;
+    private final List<ColumnType> columnTypes;
+    /** The sources in base files of the batch that is being built. */
+    private final List<FileRows> batchFileRows = new ArrayList<>();
+
+    private CursorHeap<RowCursor> heap = new CursorHeap<>(List.of());
+
+    OrderedResult(List<ShardSnapshot> snapshots, ScanContext context, Runnable closeInputs) {
+        super(context.request.getRowLimit(), closeInputs);
+        ScanRequest request = context.request;
+        this.snapshots = snapshots;
+        this.remainingBounds = KeyBounds.fromRequest(request).iterator();
+        this.context = context;
+        this.columnIndexes = request.getColumnIndexesList();
+        this.columnTypes = Scans.getResultTypes(snapshots.getFirst().schema, request);
+    }
+
+    private abstract static class RowCursor extends KeyCursor {
+        final ScanBuffers buffers = new ScanBuffers();
+
+        /** Adds the current row to the batch that is being built. */
+        abstract void takeRow(InterleavedRows rows);
+
+        abstract long estimateRowBytes();
+    }
+
+    @Override
+    @Nullable
+    RowBatch computeBatch(long maxRowCount) {
+        InterleavedRows rows = new InterleavedRows();
+        long sizeBytes = 0;
+        while (rows.getRowCount() < Math.min(maxRowCount, TARGET_BATCH_ROW_COUNT) && sizeBytes < TARGET_BATCH_BYTES) {
+            RowCursor cursor = heap.advanceRow();
+            if (cursor != null) {
+                cursor.takeRow(rows);
+                sizeBytes += cursor.estimateRowBytes();
+            } else if (remainingBounds.hasNext()) {
+                heap = createHeap(remainingBounds.next());
+            } else {
+                break;
+            }
+        }
+        batchFileRows.forEach(
+                source -> source.scanner.file.prefetcher.prefetchRows(columnIndexes, source.rowIndexes, source.count));
+        batchFileRows.clear();
+        return rows.buildBatch(columnIndexes.size());
+    }
+
+    /** The rows that one batch takes from one cursor. */
+    private abstract static class TakenRows {
+        final InterleavedRows batchRows;
+        int[] rowIndexes = new int[16];
+        int count;
+        private final int sourceIndex;
+
+        TakenRows(InterleavedRows batchRows) {
+            this.batchRows = batchRows;
+            this.sourceIndex = batchRows.addSource(this::readColumn);
+        }
+
+        final void addRow(int rowIndex) {
+            if (count == rowIndexes.length) {
+                rowIndexes = Arrays.copyOf(rowIndexes, 4 * count);
+            }
+            rowIndexes[count] = rowIndex;
+            batchRows.addRow(sourceIndex, count++);
+        }
+
+        /** Returns the values of the rows at a position of the projection. */
+        abstract ColumnVector readColumn(int position);
+    }
+
+    private final class FileRows extends TakenRows {
+        private final FileScanner scanner;
+
+        FileRows(InterleavedRows batchRows, FileScanner scanner) {
+            super(batchRows);
+            this.scanner = scanner;
+        }
+
+        @Override
+        ColumnVector readColumn(int position) {
+            return scanner.readRows(columnIndexes.get(position), rowIndexes, count);
+        }
+    }
+
+    private final class InMemoryRows extends TakenRows {
+        final ScatteredRows rows = new ScatteredRows();
+
+        InMemoryRows(InterleavedRows batchRows) {
+            super(batchRows);
+        }
+
+        @Override
+        ColumnVector readColumn(int position) {
+            return rows.readColumn(
+                    columnIndexes.get(position), columnTypes.get(position).isBytes(), 0, count);
+        }
+    }
+
+    private CursorHeap<RowCursor> createHeap(KeyBounds bounds) {
+        List<RowCursor> cursors = new ArrayList<>();
+        for (ShardSnapshot snapshot : snapshots) {
+            cursors.add(new ChunkCursor(snapshot, bounds));
+            snapshot.memoryRows.clusteredRuns.forEach(run -> cursors.add(new ClusteredCursor(snapshot, run, bounds)));
+            snapshot.fileSet.runs.forEach(run -> cursors.add(new RunCursor(snapshot, run, bounds)));
+        }
+        return new CursorHeap<>(cursors);
+    }
+
+    private abstract class MemoryCursor extends RowCursor {
+        private @Nullable InMemoryRows takenRows;
+
+        final void takeMemoryRow(InterleavedRows rows, IntFunction<ColumnPage> page, int rowInPage) {
+            if (takenRows == null || !takenRows.batchRows.equals(rows)) {
+                takenRows = new InMemoryRows(rows);
+            }
+            takenRows.rows.addRow(page, rowInPage);
+            takenRows.addRow(rowInPage);
+        }
+    }
+
+    private final class ClusteredCursor extends MemoryCursor {
+        private final ClusteredRows rows;
+        private final ClusteredScanner scanner;
+        private final int endRow;
+        private @Nullable BytesVector keys;
+        private int[] selection = new int[0];
+        private int selectedCount;
+        private int selectionIndex;
+        private int pageIndex;
+        private int windowEndRow;
+
+        /** Grows with each window, so that a small limit encodes few keys. */
+        private int windowRowCount = 32;
+
+        ClusteredCursor(ShardSnapshot snapshot, ClusteredRun run, KeyBounds bounds) {
+            this.rows = run.rows();
+            this.scanner = new ClusteredScanner(snapshot, run, context, buffers);
+            this.windowEndRow = rows.findLowerBound(bounds.start());
+            this.endRow = rows.findEndRow(bounds.end());
+        }
+
+        @Override
+        public boolean advanceRow() {
+            for (selectionIndex++; selectionIndex >= selectedCount; selectionIndex = 0) {
+                if (windowEndRow >= endRow) {
+                    return false;
+                }
+                readWindow();
+            }
+            BytesVector windowKeys = Objects.requireNonNull(keys);
+            setKey(windowKeys.data(), windowKeys.getStart(selectionIndex), windowKeys.getEnd(selectionIndex));
+            return true;
+        }
+
+        private void readWindow() {
+            int startRow = windowEndRow;
+            pageIndex = scanner.findPageOfRow(startRow);
+            windowEndRow =
+                    Math.min(Math.min(endRow, scanner.getPageStartRow(pageIndex + 1)), startRow + windowRowCount);
+            windowRowCount = Math.min(2 * windowRowCount, ClusteredRows.PAGE_ROW_COUNT);
+            RowWindow window = scanner.readWindow(startRow, windowEndRow);
+            selection = window.selection;
+            selectedCount = window.selectedCount;
+            keys = selectedCount == 0 ? null : rows.readKeys(pageIndex, selection, selectedCount);
+        }
+
+        @Override
+        void takeRow(InterleavedRows batchRows) {
+            takeMemoryRow(batchRows, rows.getPage(pageIndex), selection[selectionIndex]);
+        }
+
+        @Override
+        long estimateRowBytes() {
+            return rows.averageRowBytes;
+        }
+    }
+
+    /** Reads the unclustered in-memory rows. */
+    private final class ChunkCursor extends MemoryCursor {
+        private final ShardSnapshot snapshot;
+        private final MemoryKeyCursor keys;
+        private long sequence;
+
+        ChunkCursor(ShardSnapshot snapshot, KeyBounds bounds) {
+            this.snapshot = snapshot;
+            this.keys = new MemoryKeyCursor(snapshot, snapshot.memoryRows.runs, bounds);
+        }
+
+        @Override
+        public boolean advanceRow() {
+            while (keys.advanceRow()) {
+                sequence = keys.getSequence();
+                if (context.predicates.isEmpty() || matchesPredicates()) {
+                    setKey(keys.keyData, keys.keyStart, keys.keyEnd);
+                    return true;
+                }
+            }
+            return false;
+        }
+
+        private boolean matchesPredicates() {
+            MemoryChunk chunk = snapshot.memoryRows.getChunk(sequence);
+            return chunk.selectRow(MemoryChunk.getRowIndex(sequence), buffers)
+                            .applyPredicates(context.predicates)
+                            .selectedCount
+                    > 0;
+        }
+
+        @Override
+        void takeRow(InterleavedRows rows) {
+            takeMemoryRow(rows, snapshot.memoryRows.getChunk(sequence), MemoryChunk.getRowIndex(sequence));
+        }
+
+        @Override
+        long estimateRowBytes() {
+            return snapshot.memoryRows.getChunk(sequence).getAverageRowBytes();
+        }
+    }
+
+    private final class RunCursor extends RowCursor {
+        private final ShardSnapshot snapshot;
+        private final KeyBounds bounds;
+        private final Iterator<BaseFile> remainingFiles;
+        private @Nullable FileScanner scanner;
+        private @Nullable FileRows takenRows;
+        private @Nullable KeyPage keyPage;
+        private int[] selection = new int[0];
+        private int selectedCount;
+        private int selectionIndex;
+
+        private int windowEndRow;
+        private int pageStartRow;
+        private int fileEndRow;
+        private long averageRowBytes;
+        /** Grows with each window, so that a small limit evaluates few rows. */
+        private int windowRowCount = 64;
+
+        RunCursor(ShardSnapshot snapshot, SortedRun run, KeyBounds bounds) {
+            this.snapshot = snapshot;
+            this.bounds = bounds;
+            List<BaseFile> files = run.findFiles(bounds);
+            this.remainingFiles = files.iterator();
+            if (!files.isEmpty() && !files.getFirst().prefetcher.isLocal()) {
+                BaseFile file = files.getFirst();
+                file.prefetchKeyPage(Math.max(0, file.reader.findPageOfKey(bounds.start())));
+            }
+        }
+
+        @Override
+        public boolean advanceRow() {
+            for (selectionIndex++; selectionIndex >= selectedCount; ) {
+                if (scanner != null && windowEndRow < fileEndRow) {
+                    readWindow(scanner);
+                } else if (remainingFiles.hasNext()) {
+                    BaseFile file = remainingFiles.next();
+                    scanner = new FileScanner(snapshot, file, context, buffers);
+                    takenRows = null;
+                    windowEndRow = file.findLowerBound(bounds.start());
+                    fileEndRow = file.findEndRow(bounds.end());
+                } else {
+                    return false;
+                }
+            }
+            KeyPage page = Objects.requireNonNull(keyPage);
+            int rowInPage = selection[selectionIndex];
+            page.readKey(rowInPage, this);
+            return true;
+        }
+
+        private void readWindow(FileScanner scanner) {
+            BaseFile file = scanner.file;
+            int pageIndex = file.reader.findPageOfRow(windowEndRow);
+            pageStartRow = file.reader.getPageStartRow(pageIndex);
+            int windowStartRow = windowEndRow;
+            windowEndRow = Math.min(
+                    Math.min(fileEndRow, file.reader.getPageStartRow(pageIndex + 1)), windowStartRow + windowRowCount);
+            windowRowCount = Math.min(4 * windowRowCount, BaseFileWriter.MAX_PAGE_ROW_COUNT);
+            RowWindow window = scanner.readWindow(windowStartRow, windowEndRow);
+            selection = window.selection;
+            selectedCount = window.selectedCount;
+            selectionIndex = 0;
+            if (selectedCount > 0) {
+                keyPage = file.getKeyPage(pageIndex);
+                averageRowBytes = file.reader.getPageLogicalBytes(pageIndex) / file.getPageRowCount(pageIndex);
+            }
+        }
+
+        @Override
+        void takeRow(InterleavedRows rows) {
+            if (takenRows == null || !takenRows.batchRows.equals(rows)) {
+                takenRows = new FileRows(rows, Objects.requireNonNull(scanner));
+                batchFileRows.add(takenRows);
+            }
+            takenRows.addRow(pageStartRow + selection[selectionIndex]);
+        }
+
+        @Override
+        long estimateRowBytes() {
+            return averageRowBytes;
+        }
+    }
+}

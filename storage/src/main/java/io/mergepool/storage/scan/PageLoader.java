@@ -1,0 +1,103 @@
+package io.mergepool.storage.scan;
+
+import io.mergepool.format.parquet.ColumnCursor;
+import io.mergepool.format.vector.BytesVector;
+import io.mergepool.format.vector.LongVector;
+import io.mergepool.storage.column.ColumnPage;
+import io.mergepool.storage.column.PackedColumn;
+import io.mergepool.storage.column.VectorColumn;
+import io.mergepool.storage.file.BaseFile;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads whole column pages of one base file through the {@link ColumnPageCache}. For one thread at a time. */
+public final class PageLoader {
+    private final BaseFile file;
+    private final ScanBuffers decodeBuffers;
+    private final @Nullable ColumnCursor[] cursors;
+    private final int[] prefetchedEndPages;
+
+    /** @param decodeBuffers receive a page while it is decoded */
+    PageLoader(BaseFile file, ScanBuffers decodeBuffers) {
+        this.file = file;
+        this.decodeBuffers = decodeBuffers;
+        this.cursors = new ColumnCursor[file.schema.columns().size()];
+        this.prefetchedEndPages = new int[cursors.length];
+    }
+
+    /**
+     * Caches the pages of a merge's outputs that start in a cached page of an input, so that the first scans after the
+     * install are no slower than the last ones before it.
+     */
+    public static void preloadPages(List<BaseFile> inputFiles, List<BaseFile> outputFiles) {
+        ScanBuffers decodeBuffers = new ScanBuffers();
+        for (BaseFile output : outputFiles) {
+            PageLoader loader = new PageLoader(output, decodeBuffers);
+            for (BaseFile input : inputFiles) {
+                if (input.overlapsFile(output)) {
+                    loader.preloadPages(input);
+                }
+            }
+        }
+    }
+
+    private void preloadPages(BaseFile input) {
+        for (int pageIndex = 0; pageIndex < file.reader.getPageCount(); pageIndex++) {
+            byte[] firstKey = file.pageFirstKeys.get(pageIndex);
+            if (Arrays.compareUnsigned(firstKey, input.maxKey) > 0) {
+                return;
+            }
+            int inputPageIndex = input.reader.findPageOfKey(firstKey);
+            for (int columnIndex = 0; columnIndex < cursors.length && inputPageIndex >= 0; columnIndex++) {
+                if (ColumnPageCache.containsPage(input, columnIndex, inputPageIndex)) {
+                    getPage(columnIndex, pageIndex, /* shouldCache= */ true);
+                }
+            }
+        }
+    }
+
+    /**
+     * Returns a page. Without {@code shouldCache}, it may be valid only until the next use of the decode buffers. Byte
+     * strings without a dictionary are never cached.
+     */
+    ColumnPage getPage(int columnIndex, int pageIndex, boolean shouldCache) {
+        PackedColumn cachedPage = ColumnPageCache.findPage(file, columnIndex, pageIndex);
+        if (cachedPage != null) {
+            return cachedPage;
+        }
+        if (pageIndex >= prefetchedEndPages[columnIndex]) {
+            prefetchedEndPages[columnIndex] = file.prefetcher.prefetchPages(columnIndex, pageIndex);
+        }
+        ColumnPage page = file.readWithRetry(() -> decodePage(columnIndex, pageIndex, shouldCache));
+        if (shouldCache && page instanceof PackedColumn packed) {
+            ColumnPageCache.addPage(file, columnIndex, pageIndex, packed);
+        }
+        return page;
+    }
+
+    private ColumnPage decodePage(int columnIndex, int pageIndex, boolean shouldPack) {
+        int rowCount = file.getPageRowCount(pageIndex);
+        ColumnCursor cursor = getCursor(columnIndex);
+        cursor.seek(file.reader.getPageStartRow(pageIndex));
+        boolean isBytes = file.schema.columns().get(columnIndex).type().isBytes();
+        if (isBytes && !cursor.isAtDictionaryPage()) {
+            return new VectorColumn(cursor.readVector(rowCount));
+        }
+        long[] values = decodeBuffers.getValues(rowCount);
+        boolean[] nullFlags = decodeBuffers.getNulls(rowCount);
+        boolean[] nulls = cursor.readLongs(values, nullFlags, 0, rowCount) ? nullFlags : null;
+        return shouldPack || isBytes
+                ? new PackedColumn(values, nulls, rowCount, isBytes ? (BytesVector) cursor.getDictionary() : null)
+                : new VectorColumn(new LongVector(values, nulls));
+    }
+
+    private ColumnCursor getCursor(int columnIndex) {
+        ColumnCursor cursor = cursors[columnIndex];
+        if (cursor == null) {
+            cursor = file.reader.createCursor(columnIndex);
+            cursors[columnIndex] = cursor;
+        }
+        return cursor;
+    }
+}

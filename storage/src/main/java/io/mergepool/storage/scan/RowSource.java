@@ -1,0 +1,24 @@
+package io.mergepool.storage.scan;
+
+/**
+ * Pages of consecutively numbered rows, as one scan of one snapshot reads them: those of a base file, of clustered rows
+ * or of chunks. Rows never change, and a hidden row never becomes visible. A returned window has only matching rows.
+ */
+interface RowSource {
+    int findPageOfRow(int rowIndex);
+
+    /** {@code pageIndex} may be the page count. */
+    int getPageStartRow(int pageIndex);
+
+    /** Returns a new bitmap, relative to the page, of its visible rows among [startRow, endRow). */
+    long[] readVisibleBits(int pageIndex, int startRow, int endRow);
+
+    /** Selects among the rows of a bitmap, which it may change. */
+    RowWindow selectRows(int pageIndex, long[] rowBits);
+
+    /** Selects among a few ascending rows, visible or not. It may change {@code rowsInPage}. */
+    RowWindow selectRows(int pageIndex, int[] rowsInPage);
+
+    /** Returns the location under which the {@link HiddenRowLog} has row 0, for as long as the source exists. */
+    long getFirstLocation();
+}

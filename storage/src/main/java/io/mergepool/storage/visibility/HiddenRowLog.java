@@ -1,0 +1,68 @@
+package io.mergepool.storage.visibility;
+
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.LongConsumer;
+
+/**
+ * For each of a shard's latest sequences, the location of the row that its write hid, or of the row's copy in
+ * {@link ClusteredRows} if it had one then. Unlike the change log, it can be read from a sequence that no snapshot
+ * holds, and its size is fixed. One thread writes; any thread reads the entries that were written before a state that
+ * it has seen.
+ */
+public final class HiddenRowLog {
+    private static final int PAGE_BITS = 11;
+    private static final int PAGE_LENGTH = 1 << PAGE_BITS;
+    private static final int PAGE_COUNT = 16;
+
+    /** Applying more changes to summaries would cost about as much as reading millions of rows again. */
+    public static final int CAPACITY = PAGE_COUNT * PAGE_LENGTH;
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Page(long number, long[] locations) {}
+
+    private final AtomicReferenceArray<Page> pages = new AtomicReferenceArray<>(PAGE_COUNT);
+
+    /** Records the entries of consecutive sequences, each a location or {@link Segment#NO_LOCATION}. */
+    public void appendLocations(long firstSequence, long[] locations) {
+        for (int index = 0; index < locations.length; ) {
+            long pageNumber = (firstSequence + index) >>> PAGE_BITS;
+            Page page = pages.getPlain((int) (pageNumber % PAGE_COUNT));
+            if (page == null || page.number != pageNumber) {
+                page = new Page(pageNumber, new long[PAGE_LENGTH]);
+                Arrays.fill(page.locations, Segment.NO_LOCATION);
+                pages.set((int) (pageNumber % PAGE_COUNT), page);
+            }
+            int offset = (int) (firstSequence + index) & (PAGE_LENGTH - 1);
+            int count = Math.min(locations.length - index, PAGE_LENGTH - offset);
+            System.arraycopy(locations, index, page.locations, offset, count);
+            index += count;
+        }
+    }
+
+    /**
+     * Passes on the locations in [startLocation, endLocation) that the sequences in [startSequence, endSequence) hid.
+     * Returns false, possibly after some of them, if the log lacks any of those sequences.
+     */
+    public boolean readLocations(
+            long startSequence, long endSequence, long startLocation, long endLocation, LongConsumer consumer) {
+        long biasedWidth = endLocation - startLocation + Long.MIN_VALUE;
+        for (long sequence = startSequence; sequence < endSequence; ) {
+            Page page = pages.get((int) ((sequence >>> PAGE_BITS) % PAGE_COUNT));
+            if (page == null || page.number != sequence >>> PAGE_BITS) {
+                return false;
+            }
+            long[] locations = page.locations;
+            int startOffset = (int) sequence & (PAGE_LENGTH - 1);
+            int endOffset = (int) Math.min(PAGE_LENGTH, startOffset + endSequence - sequence);
+            for (int offset = startOffset; offset < endOffset; offset++) {
+                // One unsigned comparison, because the branches of two would be unpredictable.
+                if (locations[offset] - startLocation + Long.MIN_VALUE < biasedWidth) {
+                    consumer.accept(locations[offset]);
+                }
+            }
+            sequence += endOffset - startOffset;
+        }
+        return true;
+    }
+}

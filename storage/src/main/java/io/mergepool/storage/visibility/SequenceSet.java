@@ -1,0 +1,57 @@
+package io.mergepool.storage.visibility;
+
+import com.google.common.math.IntMath;
+import io.mergepool.storage.scan.LongIndex;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable set of sequences: a bitmap if they are dense, and otherwise a hash table behind a bitmap filter. */
+public final class SequenceSet {
+    private static final long MAX_BITS_PER_SEQUENCE = 128;
+    private static final long MAX_BIT_COUNT = 1L << 29;
+
+    private final long minSequence;
+    private final long maxSequence;
+    private final long[] words;
+    /** Null if no two sequences from minSequence to maxSequence share a bit. */
+    private final @Nullable LongIndex exactSequences;
+
+    public SequenceSet(long[] sequences) {
+        minSequence = Arrays.stream(sequences).min().orElse(1);
+        maxSequence = Arrays.stream(sequences).max().orElse(0);
+        long spanBitCount = maxSequence - minSequence + 1;
+        long bitCount = Math.min(spanBitCount, Math.min(MAX_BIT_COUNT, MAX_BITS_PER_SEQUENCE * sequences.length));
+        words = new long[IntMath.ceilingPowerOfTwo((int) (bitCount / Long.SIZE) + 1)];
+        exactSequences = spanBitCount <= (long) Long.SIZE * words.length ? null : new LongIndex(sequences.length);
+        for (long sequence : sequences) {
+            words[getWordIndex(sequence)] |= 1L << (sequence - minSequence);
+            if (exactSequences != null) {
+                exactSequences.addValue(sequence);
+            }
+        }
+    }
+
+    private int getWordIndex(long sequence) {
+        return (int) ((sequence - minSequence) >>> 6) & (words.length - 1);
+    }
+
+    /** Writes the indexes of those of the first {@code count} sequences that are in the set, and returns their count. */
+    public int selectMembers(long[] sequences, int count, int[] selection) {
+        int selectedCount = 0;
+        for (int index = 0; index < count; index++) {
+            long sequence = sequences[index];
+            long isInRange = ~((sequence - minSequence) | (maxSequence - sequence)) >>> 63;
+            selection[selectedCount] = index;
+            selectedCount += (int) (words[getWordIndex(sequence)] >>> (sequence - minSequence) & isInRange);
+        }
+        if (exactSequences == null) {
+            return selectedCount;
+        }
+        int memberCount = 0;
+        for (int index = 0; index < selectedCount; index++) {
+            selection[memberCount] = selection[index];
+            memberCount += exactSequences.containsValue(sequences[selection[index]]) ? 1 : 0;
+        }
+        return memberCount;
+    }
+}

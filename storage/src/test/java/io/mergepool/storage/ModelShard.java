@@ -1,0 +1,132 @@
+package io.mergepool.storage;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.mergepool.format.batch.DeltaFile;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatchBuilder;
+import io.mergepool.format.parquet.BaseFiles;
+import io.mergepool.protocol.FileMetadata;
+import io.mergepool.storage.cache.InMemoryFileCache;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Drives a ShardTable as its owner and a merge executor would, next to a map of the expected rows. */
+public final class ModelShard implements AutoCloseable {
+    public record Version(ByteString key, List<Object> row, long sequence, boolean isTombstone) {}
+
+    public record Merge(List<FileMetadata> inputs, List<FileMetadata> outputs) {}
+
+    record PendingWrite(List<Version> versions, RowBatch rows, PreparedBatch prepared) {}
+
+    public final RandomTable definition;
+    public final InMemoryFileCache cache;
+    public final List<FileMetadata> liveFiles = new ArrayList<>();
+    public final TreeMap<ByteString, List<Object>> expectedRows =
+            new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+    public ShardTable table;
+
+    private final SplittableRandom random;
+    private final Map<String, List<Version>> fileContents = new HashMap<>();
+    private final List<Version> unflushedVersions = new ArrayList<>();
+    private long nextSequence = 1;
+
+    public ModelShard(RandomTable definition, SplittableRandom random, long keyPageCapacityBytes) {
+        this.definition = definition;
+        this.random = random;
+        this.cache = new InMemoryFileCache(keyPageCapacityBytes);
+        this.table = ShardTable.open(definition.schema, List.of(), cache);
+    }
+
+    PendingWrite prepareWrite(IntStream ids, double tombstoneFraction) {
+        List<Version> versions = ids.mapToObj(id -> {
+                    List<Object> row = definition.createRow(id, random);
+                    return new Version(
+                            definition.encodeKey(row), row, nextSequence++, random.nextDouble() < tombstoneFraction);
+                })
+                .toList();
+        RowBatch rows = createBatch(versions);
+        return new PendingWrite(versions, rows, table.prepare(rows));
+    }
+
+    void publishWrite(PendingWrite write) {
+        table.publish(write.prepared, write.versions.getFirst().sequence);
+        unflushedVersions.addAll(write.versions);
+        write.versions.forEach(
+                version -> expectedRows.compute(version.key, (_, _) -> version.isTombstone ? null : version.row));
+    }
+
+    /** Writes and flushes, and returns the delta file. */
+    public FileMetadata writeDeltaFile(IntStream ids, boolean isDelete) {
+        publishWrite(prepareWrite(ids, isDelete ? 1 : 0));
+        flushRows();
+        return liveFiles.getLast();
+    }
+
+    private RowBatch createBatch(List<Version> versions) {
+        RowBatchBuilder builder = new RowBatchBuilder(definition.schema.getColumnTypes());
+        versions.forEach(version -> builder.appendValues(version.row, version.isTombstone));
+        return builder.build();
+    }
+
+    void flushRows() {
+        if (!unflushedVersions.isEmpty()) {
+            String name = "delta-" + fileContents.size();
+            fileContents.put(name, List.copyOf(unflushedVersions));
+            liveFiles.add(cache.addFile(DeltaFile.write(
+                    name,
+                    definition.schema,
+                    List.of(createBatch(unflushedVersions)),
+                    unflushedVersions.getFirst().sequence)));
+            unflushedVersions.clear();
+        }
+    }
+
+    /** Merges {@code inputs} and writes the winning versions that satisfy {@code isKept}. */
+    public Merge mergeFiles(List<FileMetadata> inputs, Predicate<Version> isKept) {
+        TreeMap<ByteString, Version> winners = new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+        inputs.stream()
+                .flatMap(file -> fileContents.get(file.getName()).stream())
+                .forEach(version -> winners.merge(
+                        version.key, version, (left, right) -> left.sequence > right.sequence ? left : right));
+        List<Version> keptVersions = winners.values().stream().filter(isKept).toList();
+        List<FileMetadata> outputs = new ArrayList<>();
+        for (List<Version> part : Lists.partition(keptVersions, 1 + keptVersions.size() / random.nextInt(1, 4))) {
+            String name = "base-" + fileContents.size();
+            fileContents.put(name, part);
+            outputs.add(cache.addFile(BaseFiles.write(
+                    name,
+                    definition.schema,
+                    createBatch(part),
+                    part.stream().mapToLong(Version::sequence).toArray())));
+        }
+        return new Merge(List.copyOf(inputs), outputs);
+    }
+
+    void commitMerge(Merge merge, PreparedInstall install) {
+        table.commitInstall(install);
+        liveFiles.removeAll(merge.inputs);
+        liveFiles.addAll(merge.outputs);
+    }
+
+    public void installMerge(Merge merge) {
+        commitMerge(merge, table.prepareInstall(merge.inputs, merge.outputs));
+    }
+
+    public void reopenTable() {
+        flushRows();
+        table.close();
+        table = ShardTable.open(definition.schema, liveFiles, cache);
+    }
+
+    @Override
+    public void close() {
+        table.close();
+    }
+}

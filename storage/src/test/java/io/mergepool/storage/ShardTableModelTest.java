@@ -1,0 +1,298 @@
+package io.mergepool.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.mergepool.format.batch.BatchIterator;
+import io.mergepool.protocol.FileKind;
+import io.mergepool.protocol.FileMetadata;
+import io.mergepool.protocol.ScanRequest;
+import io.mergepool.storage.memtable.ClusteringPolicy;
+import io.mergepool.storage.scan.Scans;
+import io.mergepool.storage.visibility.SequenceRanges;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Seeded random writes, installs, restarts and scans, compared with a map that never compacts. */
+final class ShardTableModelTest {
+    private static final int SEED_COUNT = Integer.getInteger("mergepool.seedCount", 4);
+
+    private record OpenSnapshot(ShardSnapshot snapshot, Map<ByteString, List<Object>> expectedRows) {}
+
+    private record PendingInstall(ModelShard.Merge merge, PreparedInstall install) {}
+
+    static Stream<Arguments> listCases() {
+        return Arrays.stream(RandomTable.values())
+                .flatMap(table -> IntStream.range(0, SEED_COUNT).mapToObj(seed -> Arguments.of(table, seed)));
+    }
+
+    /** Runs random owner operations, which leave writes and installs pending across other operations. */
+    private static final class RandomOwner {
+        final ModelShard shard;
+        final int keyCount;
+        final SplittableRandom random;
+        final Deque<ModelShard.PendingWrite> pendingWrites = new ArrayDeque<>();
+        final List<PendingInstall> pendingInstalls = new ArrayList<>();
+
+        RandomOwner(RandomTable table, int seed) {
+            random = new SplittableRandom(seed);
+            keyCount = List.of(12, 400, 15_000, 30_000).get(seed % 4);
+            shard = new ModelShard(table, random, seed % 3 == 2 ? 200_000 : 1 << 30);
+            shard.writeDeltaFile(IntStream.range(0, keyCount / 2), false);
+        }
+
+        void runOperation() {
+            int choice = random.nextInt(100);
+            if (choice < 30) {
+                int rowCount = 1 + random.nextInt(random.nextInt(8) == 0 ? 1 + keyCount / 5 : Math.min(keyCount, 60));
+                int firstId = random.nextBoolean() ? 0 : random.nextInt(keyCount);
+                pendingWrites.add(shard.prepareWrite(random.ints(rowCount, firstId, keyCount), 0.2));
+            } else if (choice < 62 && !pendingWrites.isEmpty()) {
+                shard.publishWrite(pendingWrites.remove());
+            } else if (choice < 78) {
+                shard.flushRows();
+            } else if (choice < 88) {
+                prepareMerge();
+            } else if (choice < 98 && !pendingInstalls.isEmpty()) {
+                PendingInstall pending = pendingInstalls.remove(random.nextInt(pendingInstalls.size()));
+                if (choice > 88) {
+                    shard.commitMerge(pending.merge, pending.install);
+                }
+                pending.install.close();
+            } else if (choice >= 98) {
+                finishPendingOperations();
+                shard.reopenTable();
+            }
+        }
+
+        /** Clusters some of the in-memory rows, and sometimes runs {@code operation} while a job is unfinished. */
+        void clusterRows(Runnable operation) {
+            ClusteringPolicy policy = new ClusteringPolicy(1 + random.nextInt(3000), 1L << random.nextInt(18, 24));
+            shard.table.clusterRows(policy, shard.table.getNextSequence() - random.nextInt(500), () -> {
+                if (random.nextInt(20) == 0) {
+                    operation.run();
+                }
+            });
+        }
+
+        void prepareMerge() {
+            List<FileMetadata> inputs = new ArrayList<>(shard.liveFiles);
+            pendingInstalls.forEach(pending -> inputs.removeAll(pending.merge.inputs()));
+            if (random.nextInt(6) > 0) {
+                inputs.removeIf(file -> random.nextInt(10) < (file.getKind() == FileKind.BASE ? 7 : 3));
+            }
+            boolean hasEveryFile = inputs.size() == shard.liveFiles.size();
+            ModelShard.Merge merge = shard.mergeFiles(inputs, version -> !(hasEveryFile && version.isTombstone()));
+            pendingInstalls.add(new PendingInstall(merge, shard.table.prepareInstall(merge.inputs(), merge.outputs())));
+        }
+
+        void finishPendingOperations() {
+            while (!pendingWrites.isEmpty()) {
+                shard.publishWrite(pendingWrites.remove());
+            }
+            pendingInstalls.forEach(pending -> pending.install.close());
+            pendingInstalls.clear();
+        }
+
+        OpenSnapshot acquireSnapshot() {
+            return new OpenSnapshot(shard.table.acquireSnapshot(), new TreeMap<>(shard.expectedRows));
+        }
+
+        void verifyRandomScan(OpenSnapshot open, SplittableRandom requestRandom) {
+            ScanRequest request = ReferenceScan.createRequest(shard.definition, keyCount, requestRandom);
+            assertThat(open.snapshot.getLiveRowCount()).isEqualTo(open.expectedRows.size());
+            ReferenceScan.verifyResult(
+                    Scans.scan(List.of(open.snapshot), request), shard.definition.schema, request, open.expectedRows);
+        }
+
+        void verifyNothingLeaks() {
+            finishPendingOperations();
+            shard.close();
+            assertThat(shard.cache.getOpenFileNames()).isEmpty();
+            assertThat(shard.cache.getKeyPageCache().getUsedBytes()).isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listCases")
+    void scansOfOldAndNewSnapshotsMatchTheModel(RandomTable table, int seed) {
+        RandomOwner owner = new RandomOwner(table, seed);
+        List<OpenSnapshot> snapshots = new ArrayList<>();
+        for (int step = 0; step < (owner.keyCount > 1000 ? 300 : 1500); step++) {
+            owner.runOperation();
+            if (step % 7 == 0) {
+                owner.clusterRows(owner::runOperation);
+            }
+            if (step % 3 == 0) {
+                snapshots.add(owner.acquireSnapshot());
+            }
+            if (snapshots.size() > 6) {
+                owner.verifyRandomScan(snapshots.remove(owner.random.nextInt(snapshots.size())), owner.random);
+            }
+            if (step % 50 == 0) {
+                owner.shard.table.verifyVisibility();
+            }
+        }
+        snapshots.forEach(open -> owner.verifyRandomScan(open, owner.random));
+        owner.verifyNothingLeaks();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void repeatedAggregationsFollowWritesAndInstalls(RandomTable table) {
+        RandomOwner owner = new RandomOwner(table, 2);
+        ModelShard shard = owner.shard;
+        shard.installMerge(shard.mergeFiles(shard.liveFiles, _ -> true));
+        for (int fileIndex = 0; fileIndex < 3; fileIndex++) {
+            shard.writeDeltaFile(owner.random.ints(2500, 0, owner.keyCount), false);
+        }
+        List<ScanRequest> requests = Stream.generate(
+                        () -> ReferenceScan.createRequest(table, owner.keyCount, owner.random))
+                .filter(request -> request.getIsAggregation()
+                        && request.getKeysCount() == 0
+                        && request.getColumnIndexesCount() < 3)
+                .limit(16)
+                .toList();
+        OpenSnapshot previous = owner.acquireSnapshot();
+        for (int step = 1; step <= 12; step++) {
+            shard.publishWrite(shard.prepareWrite(owner.random.ints(step % 2 == 0 ? 40 : 300, 0, owner.keyCount), 0.3));
+            if (step % 4 == 2) {
+                shard.table.clusterRows(new ClusteringPolicy(1, 1 << 30), Long.MAX_VALUE, () -> {});
+            }
+            if (step % 5 == 0) {
+                FileMetadata deltaFile =
+                        SequenceRanges.sortDeltaFiles(shard.liveFiles).get(1);
+                shard.installMerge(shard.mergeFiles(List.of(deltaFile), _ -> true));
+            }
+            OpenSnapshot current = owner.acquireSnapshot();
+            for (ScanRequest request : requests) {
+                // An older snapshot may find the summaries of a newer one.
+                OpenSnapshot open = owner.random.nextInt(3) == 0 ? previous : current;
+                ReferenceScan.verifyResult(
+                        Scans.scan(List.of(open.snapshot.duplicate()), request),
+                        table.schema,
+                        request,
+                        open.expectedRows);
+            }
+            previous.snapshot.close();
+            previous = current;
+        }
+        previous.snapshot.close();
+        owner.verifyNothingLeaks();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listCases")
+    void scansOfALongClusteredBacklogMatchTheModel(RandomTable table, int seed) {
+        RandomOwner owner = new RandomOwner(table, 4 * seed + 2);
+        ModelShard shard = owner.shard;
+        shard.installMerge(shard.mergeFiles(shard.liveFiles, _ -> true));
+        List<OpenSnapshot> snapshots = new ArrayList<>();
+        int[] partlyRemovedRunCount = {0};
+        Runnable changeRows = () -> {
+            List<FileMetadata> deltaFiles = SequenceRanges.sortDeltaFiles(shard.liveFiles);
+            if (deltaFiles.size() > 8 && owner.random.nextInt(4) == 0) {
+                FileMetadata deltaFile = deltaFiles.get(owner.random.nextInt(deltaFiles.size()));
+                shard.installMerge(shard.mergeFiles(List.of(deltaFile), _ -> true));
+            } else {
+                IntStream ids = owner.random.ints(1 + owner.random.nextInt(1200), 0, owner.keyCount);
+                shard.publishWrite(shard.prepareWrite(ids, 0.2));
+                shard.flushRows();
+            }
+            snapshots.add(owner.acquireSnapshot());
+            partlyRemovedRunCount[0] += (int) snapshots.getLast().snapshot.memoryRows.clusteredRuns.stream()
+                    .filter(run -> run.retainedBits() != null)
+                    .count();
+            if (snapshots.size() > 4) {
+                OpenSnapshot open = snapshots.remove(owner.random.nextInt(snapshots.size()));
+                for (int scanIndex = 0; scanIndex < 3; scanIndex++) {
+                    owner.verifyRandomScan(
+                            new OpenSnapshot(open.snapshot.duplicate(), open.expectedRows), owner.random);
+                }
+                open.snapshot.close();
+            }
+        };
+        for (int step = 0; step < 50; step++) {
+            changeRows.run();
+            owner.clusterRows(changeRows);
+        }
+        snapshots.forEach(open -> owner.verifyRandomScan(open, owner.random));
+        shard.table.verifyVisibility();
+        assertThat(partlyRemovedRunCount[0]).isPositive();
+        owner.verifyNothingLeaks();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void concurrentReadersSeeTheirSnapshots(RandomTable table) throws Exception {
+        RandomOwner owner = new RandomOwner(table, 1);
+        Deque<Future<?>> scans = new ArrayDeque<>();
+        ClusteringPolicy policy = new ClusteringPolicy(1, 1 << 30);
+        try (ExecutorService readers = Executors.newFixedThreadPool(3);
+                ExecutorService clusterer = Executors.newSingleThreadExecutor()) {
+            for (int step = 0; step < 6000; step++) {
+                OpenSnapshot open = owner.acquireSnapshot();
+                SplittableRandom requestRandom = owner.random.split();
+                scans.add(readers.submit(() -> owner.verifyRandomScan(open, requestRandom)));
+                ShardTable currentTable = owner.shard.table;
+                scans.add(clusterer.submit(() -> currentTable.clusterRows(policy, Long.MAX_VALUE, () -> {})));
+                owner.runOperation();
+                while (scans.size() > (step == 5999 ? 0 : 16)) {
+                    scans.remove().get();
+                }
+            }
+        }
+        owner.verifyNothingLeaks();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void combinesPartialResultsOfSeveralShards(RandomTable table) {
+        SplittableRandom random = new SplittableRandom(7);
+        int keyCount = 9000;
+        List<ModelShard> shards = new ArrayList<>();
+        TreeMap<ByteString, List<Object>> expectedRows = new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+        for (int shardIndex = 0; shardIndex < 3; shardIndex++) {
+            int firstId = shardIndex;
+            ModelShard shard = new ModelShard(table, random, 1 << 30);
+            shard.writeDeltaFile(IntStream.range(0, keyCount / 3).map(index -> firstId + 3 * index), false);
+            shard.installMerge(shard.mergeFiles(shard.liveFiles, _ -> true));
+            shard.publishWrite(
+                    shard.prepareWrite(random.ints(1000, 0, keyCount / 3).map(index -> firstId + 3 * index), 0.3));
+            expectedRows.putAll(shard.expectedRows);
+            shards.add(shard);
+        }
+        for (int iteration = 0; iteration < 200; iteration++) {
+            ScanRequest request = ReferenceScan.createRequest(table, keyCount, random);
+            List<BatchIterator> partialResults = Lists.partition(shards, 2).stream()
+                    .map(group -> Scans.scan(
+                            group.stream()
+                                    .map(shard -> shard.table.acquireSnapshot())
+                                    .toList(),
+                            request))
+                    .toList();
+            ReferenceScan.verifyResult(
+                    Scans.combine(partialResults, table.schema, request), table.schema, request, expectedRows);
+        }
+        for (ModelShard shard : shards) {
+            shard.close();
+            assertThat(shard.table.getPinnedFileNames()).isEmpty();
+        }
+    }
+}

@@ -1,0 +1,187 @@
+package io.mergepool.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.Column;
+import io.mergepool.format.ColumnType;
+import io.mergepool.format.TableSchema;
+import io.mergepool.format.batch.BatchIterator;
+import io.mergepool.format.batch.RowBatchBuilder;
+import io.mergepool.protocol.Aggregate;
+import io.mergepool.protocol.FileMetadata;
+import io.mergepool.protocol.ScanRequest;
+import io.mergepool.storage.file.BaseFile;
+import io.mergepool.storage.scan.ColumnPageCache;
+import io.mergepool.storage.scan.Scans;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+final class ShardTableTest {
+    private final ModelShard shard = new ModelShard(RandomTable.INTEGER_KEY, new SplittableRandom(1), 1 << 30);
+
+    private void compactShard() {
+        shard.installMerge(shard.mergeFiles(shard.liveFiles, version -> !version.isTombstone()));
+    }
+
+    private static void assertFailsWith(ErrorCode code, String message, Runnable action) {
+        assertThatThrownBy(action::run)
+                .hasMessageContaining(message)
+                .matches(error -> MergepoolException.hasCode(error, code));
+    }
+
+    @Test
+    void preservesDeletesPublishedBeforeAndAfterTheInstallIsPrepared() {
+        ModelShard.Merge merge =
+                shard.mergeFiles(List.of(shard.writeDeltaFile(IntStream.of(1, 2, 3), false)), _ -> true);
+        shard.writeDeltaFile(IntStream.of(1), true);
+        PreparedInstall install = shard.table.prepareInstall(merge.inputs(), merge.outputs());
+        shard.writeDeltaFile(IntStream.of(2), true);
+        shard.commitMerge(merge, install);
+
+        shard.table.verifyVisibility();
+        assertThat(shard.table.getLiveRowCount()).isEqualTo(1);
+        assertThat(shard.table.getDeadRowCounts().values().stream()
+                        .mapToLong(count -> count)
+                        .sum())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void rejectsOutputsThatLoseALiveRow() {
+        shard.writeDeltaFile(IntStream.range(0, 10), false);
+        ModelShard.Merge merge = shard.mergeFiles(shard.liveFiles, version -> version.sequence() != 4);
+
+        assertFailsWith(ErrorCode.CORRUPT_DATA, "9 live rows, but the inputs have 10", () -> shard.installMerge(merge));
+        assertThat(shard.cache.getOpenFileNames()).isEmpty();
+        shard.table.verifyVisibility();
+    }
+
+    @Test
+    void verificationFindsAWronglyDroppedTombstone() {
+        shard.writeDeltaFile(IntStream.range(0, 10), false);
+        compactShard();
+        shard.installMerge(shard.mergeFiles(List.of(shard.writeDeltaFile(IntStream.of(4), true)), _ -> false));
+
+        assertThatThrownBy(shard.table::verifyVisibility).hasMessageContaining("Wrong visibility");
+    }
+
+    @Test
+    void snapshotPinsItsFilesAcrossInstallAndClose() {
+        shard.writeDeltaFile(IntStream.of(1), false);
+        compactShard();
+        String pinnedName = shard.liveFiles.getFirst().getName();
+        ShardSnapshot snapshot = shard.table.acquireSnapshot();
+        compactShard();
+        shard.close();
+
+        assertThat(shard.table.getPinnedFileNames()).containsExactly(pinnedName);
+        assertFailsWith(ErrorCode.NOT_OWNER, "closed", shard.table::acquireSnapshot);
+        snapshot.close();
+        assertThat(shard.table.getPinnedFileNames()).isEmpty();
+    }
+
+    @Test
+    void installFreesTheInMemoryRows() {
+        shard.writeDeltaFile(IntStream.range(0, 20_000), false);
+        assertThat(shard.table.getMemoryBytes()).isGreaterThan(1_000_000);
+        compactShard();
+        assertThat(shard.table.getMemoryBytes()).isLessThan(3000);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void memoryEstimateIsAnUpperBoundWithinAFactorOfTwo(RandomTable definition) {
+        try (ModelShard other = new ModelShard(definition, new SplittableRandom(1), 1 << 30)) {
+            FileMetadata delta = other.writeDeltaFile(IntStream.range(0, 40_000), false);
+
+            long estimatedBytes =
+                    ShardTable.estimateMemoryBytes(definition.schema, delta.getRowCount(), delta.getSizeBytes());
+            assertThat(other.table.getMemoryBytes()).isBetween(estimatedBytes / 2, estimatedBytes);
+        }
+    }
+
+    @Test
+    void aggregationStopsAtItsMemoryLimit() {
+        shard.writeDeltaFile(IntStream.range(0, 20_000), false);
+        ScanRequest request = ScanRequest.newBuilder()
+                .setIsAggregation(true)
+                .addColumnIndexes(0)
+                .setMaxMemoryBytes(100_000)
+                .build();
+        try (BatchIterator result = Scans.scan(List.of(shard.table.acquireSnapshot()), request)) {
+            assertFailsWith(ErrorCode.QUERY_LIMIT_EXCEEDED, "limit is 100000 bytes", result::readBatch);
+        }
+    }
+
+    @Test
+    void sumBeyondThirtyEightDigitsIsAnError() {
+        ColumnType type = ColumnType.createDecimal(38, 0);
+        TableSchema schema = new TableSchema(List.of(new Column("id", type, false)), List.of(0), OptionalInt.empty());
+        ScanRequest request = ScanRequest.newBuilder()
+                .setIsAggregation(true)
+                .addAggregates(Aggregate.newBuilder().setFunction(Aggregate.Function.SUM))
+                .build();
+        try (ShardTable table = ShardTable.open(schema, List.of(), shard.cache)) {
+            table.publish(
+                    table.prepare(new RowBatchBuilder(List.of(type))
+                            .appendUpsert(new BigDecimal("9".repeat(38)))
+                            .appendUpsert(BigDecimal.ONE)
+                            .build()),
+                    1);
+            try (BatchIterator result = Scans.scan(List.of(table.acquireSnapshot()), request)) {
+                assertFailsWith(ErrorCode.INVALID_ARGUMENT, "SUM overflows", result::readBatch);
+            }
+        }
+    }
+
+    @Test
+    void invalidRequestReleasesItsSnapshots() {
+        shard.writeDeltaFile(IntStream.of(1), false);
+        compactShard();
+        ScanRequest request = ScanRequest.newBuilder().addColumnIndexes(99).build();
+
+        assertFailsWith(
+                ErrorCode.INVALID_ARGUMENT,
+                "column_index=99",
+                () -> Scans.scan(List.of(shard.table.acquireSnapshot()), request));
+        shard.close();
+        assertThat(shard.table.getPinnedFileNames()).isEmpty();
+    }
+
+    @Test
+    void installCachesOnlyTheOutputPagesWhoseInputPagesWereCached() {
+        try (ModelShard shard = new ModelShard(RandomTable.COMPOSITE_KEY, new SplittableRandom(1), 1 << 30)) {
+            int scannedColumn = 2;
+            shard.writeDeltaFile(IntStream.range(0, 3000), false);
+            shard.installMerge(shard.mergeFiles(shard.liveFiles, _ -> true));
+            ScanRequest request = ScanRequest.newBuilder()
+                    .setIsAggregation(true)
+                    .addColumnIndexes(scannedColumn)
+                    .build();
+            ReferenceScan.verifyResult(
+                    Scans.scan(List.of(shard.table.acquireSnapshot()), request),
+                    shard.definition.schema,
+                    request,
+                    shard.expectedRows);
+
+            shard.installMerge(shard.mergeFiles(shard.liveFiles, _ -> true));
+
+            try (ShardSnapshot snapshot = shard.table.acquireSnapshot()) {
+                BaseFile output = snapshot.fileSet.files.getFirst();
+                assertThat(ColumnPageCache.containsPage(output, scannedColumn, 0))
+                        .isTrue();
+                assertThat(ColumnPageCache.containsPage(output, scannedColumn + 1, 0))
+                        .isFalse();
+            }
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package io.mergepool.storage.cache;
+
+import com.google.common.base.Preconditions;
+import io.mergepool.format.EncodedFile;
+import io.mergepool.format.RandomAccessSource;
+import io.mergepool.protocol.FileMetadata;
+import io.mergepool.storage.index.KeyPageCache;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Holds files in a map, and fails a read of a file that is not open. */
+public final class InMemoryFileCache implements FileCache {
+    private final Map<String, byte[]> contents = new ConcurrentHashMap<>();
+    private final Map<String, Integer> openCounts = new ConcurrentHashMap<>();
+    private final KeyPageCache keyPages;
+
+    public InMemoryFileCache(long keyPageCapacityBytes) {
+        keyPages = new KeyPageCache(keyPageCapacityBytes);
+    }
+
+    public FileMetadata addFile(EncodedFile file) {
+        contents.put(file.metadata().getName(), file.data());
+        return file.metadata();
+    }
+
+    public Set<String> getOpenFileNames() {
+        return openCounts.keySet();
+    }
+
+    @Override
+    public byte[] readFile(FileMetadata file) {
+        return contents.get(file.getName());
+    }
+
+    @Override
+    public RandomAccessSource openFile(FileMetadata file) {
+        openCounts.merge(file.getName(), 1, Integer::sum);
+        return new RandomAccessSource() {
+            @Override
+            public long getSize() {
+                return file.getSizeBytes();
+            }
+
+            @Override
+            public void read(long position, byte[] target, int offset, int length) {
+                Preconditions.checkState(openCounts.containsKey(file.getName()), "%s is not open", file.getName());
+                System.arraycopy(readFile(file), (int) position, target, offset, length);
+            }
+        };
+    }
+
+    @Override
+    public void removeFile(FileMetadata file) {
+        openCounts.compute(file.getName(), (_, count) -> count == 1 ? null : count - 1);
+    }
+
+    @Override
+    public KeyPageCache getKeyPageCache() {
+        return keyPages;
+    }
+}
