@@ -2,6 +2,7 @@ package io.mergepool.shard.wal;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Comparators;
 import com.google.common.primitives.Doubles;
 import io.mergepool.common.AlignedInterval;
 import io.mergepool.protocol.WalObject;
@@ -10,7 +11,6 @@ import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.ownership.NodeLease;
 import io.mergepool.store.ObjectStore.ObjectSummary;
-import io.mergepool.store.RetryingStore.WriteResult;
 import io.mergepool.store.StoredMessages;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -51,12 +51,15 @@ public final class WriteAheadLog {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
     private static final long TARGET_SLOT_BYTES = 8L << 20;
+    private static final double PUTS_PER_SECOND = 22;
 
     private final HostContext context;
     private final LogConfiguration configuration;
     private final NodeLease lease;
     private final String prefix;
     private final AlignedInterval slotInterval;
+    private final SlotBudget budget;
+    private final SlotUploader uploader;
     private final SequencedSet<Appender> queuedAppenders = new LinkedHashSet<>();
     private final Deque<Slot> uncommittedSlots = new ArrayDeque<>();
     private Runnable slotListener = () -> {};
@@ -72,6 +75,8 @@ public final class WriteAheadLog {
         this.lease = lease;
         this.prefix = BucketLayout.getLogPrefix(context.nodeId);
         this.slotInterval = new AlignedInterval(context.loop::getEpochNanos, configuration.slotInterval());
+        this.budget = new SlotBudget(context.loop::getNanoTime, Duration.ZERO, PUTS_PER_SECOND);
+        this.uploader = new SlotUploader(context.environment.store(), context.store, context.loop, budget);
     }
 
     /** @param listener runs before each slot is filled, so that the appends that it requests join that slot */
@@ -95,7 +100,7 @@ public final class WriteAheadLog {
 
     /** Thread-safe. The result is zero if a slot may start now. */
     public Duration getDelayUntilNextSlot() {
-        return slotInterval.getDelay();
+        return Comparators.max(slotInterval.getDelay(), budget.getDelay());
     }
 
     private void scheduleSlot() {
@@ -130,14 +135,15 @@ public final class WriteAheadLog {
         nextByteOffset += body.length;
         context.metrics.logBytes.increment(body.length);
         uncommittedSlots.add(slot);
+        budget.recordSlot(body.length, uploader.getMedianLatency());
         context.handleResult(
-                context.store.writeConditionally(BucketLayout.getSlotKey(prefix, position.slot()), body, null),
+                uploader.uploadSlot(BucketLayout.getSlotKey(prefix, position.slot()), body),
                 result -> handleSlotResult(position, slot, result));
         scheduleSlot();
     }
 
-    private void handleSlotResult(Position position, Slot slot, WriteResult result) {
-        if (!result.isApplied()) {
+    private void handleSlotResult(Position position, Slot slot, boolean isStored) {
+        if (!isStored) {
             LOGGER.warn("Node {} found a fence in WAL slot {}", context.nodeId, position.slot());
             context.termination.complete(true);
             return;
