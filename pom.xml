@@ -29,6 +29,7 @@
     <module>executor</module>
     <module>blob-server</module>
     <module>client</module>
+    <module>jdbc</module>
     <module>cluster</module>
     <module>bench</module>
     <module>simulation</module>
@@ -321,6 +322,11 @@
       <dependency>
         <groupId>io.mergepool</groupId>
         <artifactId>mergepool-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.mergepool</groupId>
+        <artifactId>mergepool-jdbc</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -79,8 +79,8 @@
       <scope>test</scope>
     </dependency>
     <dependency>
-      <groupId>org.apache.arrow</groupId>
-      <artifactId>flight-sql-jdbc-driver</artifactId>
+      <groupId>io.mergepool</groupId>
+      <artifactId>mergepool-jdbc</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -14,6 +14,14 @@
       <outputDirectory>lib</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
     </dependencySet>
+    <dependencySet>
+      <outputDirectory>lib/jdbc</outputDirectory>
+      <scope>test</scope>
+      <includes>
+        <include>io.mergepool:mergepool-jdbc</include>
+        <include>org.apache.arrow:flight-sql-jdbc-driver</include>
+      </includes>
+    </dependencySet>
   </dependencySets>
   <fileSets>
     <fileSet>

@@ -14,7 +14,7 @@ import java.util.zip.CRC32C;
 
 /** The envelope of stored metadata: a format version byte, a protobuf message, and the big-endian CRC32C of both. */
 public final class StoredMessages {
-    public static final byte FORMAT_VERSION = 1;
+    public static final byte FORMAT_VERSION = 2;
     public static final int ENVELOPE_BYTES = 1 + Integer.BYTES;
 
     private StoredMessages() {}
@@ -38,10 +38,10 @@ public final class StoredMessages {
                 || ByteBuffer.wrap(body).getInt(body.length - Integer.BYTES) != computeChecksum(body)) {
             throw new MergepoolException(ErrorCode.CORRUPT_DATA, "Object " + key + " fails its checksum");
         }
-        if (body[0] != FORMAT_VERSION) {
+        if (body[0] < 1 || body[0] > FORMAT_VERSION) {
             throw new MergepoolException(
                     ErrorCode.CORRUPT_DATA,
-                    "Object %s has format version %d; this build reads version %d"
+                    "Object %s has format version %d; this build reads versions 1 to %d"
                             .formatted(key, body[0], FORMAT_VERSION));
         }
         try {

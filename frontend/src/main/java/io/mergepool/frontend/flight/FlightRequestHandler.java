@@ -10,6 +10,7 @@ import io.grpc.stub.StreamObserver;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.format.ColumnType;
 import io.mergepool.frontend.arrow.ArrowSchemas;
 import io.mergepool.protocol.SqlValue;
 import io.mergepool.protocol.StatementHandle;
@@ -189,7 +190,11 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
     public void listActions(Flight.Empty request, StreamObserver<Flight.ActionType> responses) {
         sendResponses(
                 responses,
-                () -> Stream.of(CREATE_ACTION, CLOSE_ACTION)
+                () -> Stream.of(
+                                CREATE_ACTION,
+                                CLOSE_ACTION,
+                                SessionActions.SET_OPTIONS_ACTION,
+                                SessionActions.CLOSE_ACTION)
                         .map(type ->
                                 Flight.ActionType.newBuilder().setType(type).build())
                         .toList());
@@ -201,6 +206,8 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
             case CREATE_ACTION ->
                 List.of(prepareStatement(FlightMessages.parseMessage(Any.parser(), action.getBody())));
             case CLOSE_ACTION -> List.<Flight.Result>of();
+            case SessionActions.SET_OPTIONS_ACTION -> List.of(SessionActions.setOptions(action.getBody()));
+            case SessionActions.CLOSE_ACTION -> List.of(SessionActions.closeSession());
             default -> throw FlightMessages.createUnimplemented(action.getType());
         });
     }
@@ -211,13 +218,16 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
         FlightMessages.refuseTransaction(!request.getTransactionId().isEmpty());
         StatementCache.CachedStatement statement = statements.getStatement(createSession(), request.getQuery());
         boolean isUpdate = statement.plan().statement() instanceof SqlStatement.Update;
+        List<ColumnType> parameterTypes = statement.plan().parameterTypes();
+        if (TaggedParameters.areRequested(CallAuthenticator.getCaller().headers())) {
+            parameterTypes = Collections.nCopies(parameterTypes.size(), ColumnType.VARCHAR);
+        }
         ActionCreatePreparedStatementResult result = ActionCreatePreparedStatementResult.newBuilder()
                 .setPreparedStatementHandle(StatementHandle.newBuilder()
                         .setSql(request.getQuery())
                         .build()
                         .toByteString())
-                .setParameterSchema(ArrowSchemas.encodeSchema(
-                        ArrowSchemas.createParameterSchema(statement.plan().parameterTypes())))
+                .setParameterSchema(ArrowSchemas.encodeSchema(ArrowSchemas.createParameterSchema(parameterTypes)))
                 .setDatasetSchema(
                         isUpdate ? ByteString.EMPTY : statement.encoder().getSchemaMessage())
                 .setIsUpdate(isUpdate)

@@ -38,19 +38,19 @@ record PutCommands(Session session, CallAuthenticator.Caller caller, StatementCa
             case "CommandStatementUpdate" -> {
                 CommandStatementUpdate update = FlightMessages.parseMessage(CommandStatementUpdate.parser(), body);
                 FlightMessages.refuseTransaction(!update.getTransactionId().isEmpty());
-                yield new ParameterHandler(session, false, rows -> executeUpdate(update.getQuery(), rows));
+                yield new ParameterHandler(session, caller, false, rows -> executeUpdate(update.getQuery(), rows));
             }
             case "CommandPreparedStatementUpdate" -> {
                 ByteString handle = FlightMessages.parseMessage(CommandPreparedStatementUpdate.parser(), body)
                         .getPreparedStatementHandle();
                 String sql = FlightMessages.parseHandle(handle).getSql();
-                yield new ParameterHandler(session, true, rows -> executeUpdate(sql, rows));
+                yield new ParameterHandler(session, caller, true, rows -> executeUpdate(sql, rows));
             }
             case "CommandPreparedStatementQuery" -> {
                 ByteString handle = FlightMessages.parseMessage(CommandPreparedStatementQuery.parser(), body)
                         .getPreparedStatementHandle();
                 yield new ParameterHandler(
-                        session, true, rows -> bindParameters(FlightMessages.parseHandle(handle), rows));
+                        session, caller, true, rows -> bindParameters(FlightMessages.parseHandle(handle), rows));
             }
             default -> throw FlightMessages.createUnimplemented(FlightMessages.getTypeName(command));
         };
@@ -78,14 +78,19 @@ record PutCommands(Session session, CallAuthenticator.Caller caller, StatementCa
     /** Collects rows of parameters. A stream without columns stands for one row without values. */
     private static final class ParameterHandler implements PutHandler {
         private final boolean readsBatches;
+        private final boolean isTagged;
         private final Function<List<@Nullable Object[]>, MessageLite> action;
         private final MemoryAccount memory;
         private final List<@Nullable Object[]> rows = new ArrayList<>();
         private boolean hasColumns;
 
         ParameterHandler(
-                Session session, boolean readsBatches, Function<List<@Nullable Object[]>, MessageLite> action) {
+                Session session,
+                CallAuthenticator.Caller caller,
+                boolean readsBatches,
+                Function<List<@Nullable Object[]>, MessageLite> action) {
             this.readsBatches = readsBatches;
+            this.isTagged = TaggedParameters.areRequested(caller.headers());
             this.action = action;
             this.memory = session.nodeMemory().createChild(session.limits().queryMemoryBytes());
         }
@@ -100,6 +105,9 @@ record PutCommands(Session session, CallAuthenticator.Caller caller, StatementCa
             hasColumns |= !batch.types().isEmpty();
             for (int rowIndex = 0; hasColumns && rowIndex < batch.rows().rowCount(); rowIndex++) {
                 @Nullable Object[] row = Batches.readRow(batch.rows(), batch.types(), rowIndex);
+                if (isTagged) {
+                    TaggedParameters.decodeRow(row);
+                }
                 memory.reserveBytes(SqlValues.estimateSizeBytes(row));
                 rows.add(row);
             }

@@ -1,0 +1,263 @@
+package io.mergepool.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.mergepool.cluster.Role;
+import java.io.StringReader;
+import java.math.BigDecimal;
+import java.sql.BatchUpdateException;
+import java.sql.Connection;
+import java.sql.Date;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLDataException;
+import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
+import java.sql.SQLNonTransientException;
+import java.sql.SQLTimeoutException;
+import java.sql.Statement;
+import java.sql.Timestamp;
+import java.sql.Types;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.util.Calendar;
+import java.util.List;
+import java.util.TimeZone;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+@ExtendWith(TestCluster.Shared.class)
+class JdbcDriverTest {
+    private final TimeZone originalZone = TimeZone.getDefault();
+    private final TestCluster cluster;
+    private final String tenantName;
+    private final Connection connection;
+    private final Statement statement;
+
+    JdbcDriverTest(TestCluster cluster) throws SQLException {
+        this.cluster = cluster;
+        tenantName = cluster.createTenantWithOrders();
+        connection = openConnection("mergepool", "");
+        statement = connection.createStatement();
+        statement.execute(
+                "CREATE TABLE t (k BIGINT PRIMARY KEY, n INT, s VARCHAR, d DATE, u TIMESTAMP, m DECIMAL(12, 2))");
+    }
+
+    @AfterEach
+    void closeConnection() throws SQLException {
+        TimeZone.setDefault(originalZone);
+        connection.close();
+    }
+
+    @Test
+    void runsEachBatchOnceAndReturnsOneCountPerCommand() throws SQLException {
+        statement.addBatch("INSERT INTO t (k, n) VALUES (1, 0), (2, 0)");
+        statement.addBatch("DELETE FROM t WHERE k = 3");
+        assertThat(statement.executeBatch()).containsExactly(2, 0);
+        PreparedStatement update = connection.prepareStatement("UPDATE t SET n = n + 1 WHERE k = ?");
+        for (int key : List.of(1, 2, 2)) {
+            update.setInt(1, key);
+            update.addBatch();
+        }
+        assertThat(update.executeBatch()).hasSize(3).containsOnly(Statement.SUCCESS_NO_INFO);
+        assertThat(update.executeBatch()).isEmpty();
+        assertThat(readColumn("n")).isEqualTo("1;2");
+
+        assertThat(update.executeUpdate()).isEqualTo(1);
+        update.addBatch();
+        update.clearBatch();
+        assertThat(update.executeLargeBatch()).isEmpty();
+        update.clearParameters();
+        assertThatThrownBy(update::executeUpdate).hasMessage("Parameter 1 has no value");
+        assertThat(readColumn("n")).isEqualTo("1;3");
+
+        PreparedStatement constantUpdate = connection.prepareStatement("UPDATE t SET n = n + 10");
+        constantUpdate.addBatch();
+        constantUpdate.addBatch();
+        assertThat(constantUpdate.executeBatch()).containsExactly(2, 2);
+        assertThat(readColumn("n")).isEqualTo("21;23");
+    }
+
+    @Test
+    void forgetsFailedBatch() throws SQLException {
+        PreparedStatement insert = connection.prepareStatement("INSERT INTO t (k) VALUES (?)");
+        for (String key : List.of("1", "2", "x")) {
+            insert.setString(1, key);
+            insert.addBatch();
+        }
+        assertThatThrownBy(insert::executeBatch).isInstanceOf(BatchUpdateException.class);
+        insert.setInt(1, 3);
+        insert.executeUpdate();
+        assertThat(readColumn("k")).isEqualTo("3");
+    }
+
+    @Test
+    void refusesTransactionsAndStatementsOfTheWrongKind() throws SQLException {
+        assertThatThrownBy(() -> connection.setAutoCommit(false)).isInstanceOf(SQLFeatureNotSupportedException.class);
+        assertThatThrownBy(statement.getConnection()::rollback).isInstanceOf(SQLFeatureNotSupportedException.class);
+        assertThatThrownBy(connection.getMetaData().getConnection()::rollback).hasMessageContaining("transactions");
+        assertThatThrownBy(() -> statement.executeQuery("INSERT INTO t (k) VALUES (1)"))
+                .hasMessageContaining("use executeUpdate");
+        assertThatThrownBy(() -> statement.execute("SELECT * FROM missing"))
+                .isInstanceOf(SQLNonTransientException.class)
+                .hasMessageContaining("missing");
+        connection.setReadOnly(true);
+        assertThatThrownBy(() -> statement.execute("INSERT INTO t (k) VALUES (1)"))
+                .hasMessageContaining("read-only");
+        assertThat(readColumn("k")).isEmpty();
+        assertThat(connection.isValid(0)).isTrue();
+    }
+
+    @Test
+    void neverNarrowsNumericParameters() throws SQLException {
+        assertThatThrownBy(() -> bindStatement("INSERT INTO t (k, n) VALUES (1, ?)", 5_000_000_000L)
+                        .execute())
+                .hasMessageContaining("5000000000");
+        bindStatement("INSERT INTO t (k, n, m) VALUES (?, ?, ?)", (short) 1, 100L, new BigDecimal("1.5"))
+                .execute();
+        bindStatement("UPDATE t SET n = n * ?", 0.9).execute();
+        bindStatement("DELETE FROM t WHERE k = ?", 1.4).execute();
+        assertThat(readColumn("n, m")).isEqualTo("90,1.50");
+        ResultSet result = bindStatement("SELECT sum(CASE WHEN k = 1 THEN ? ELSE 0 END) FROM t", 0.4)
+                .executeQuery();
+        assertThat(result.next()).isTrue();
+        assertThat(result.getDouble(1)).isEqualTo(0.4);
+    }
+
+    @Test
+    void bindsTextAsText() throws SQLException {
+        PreparedStatement insert =
+                connection.prepareStatement("INSERT INTO t (k, s) VALUES (1, ?), (2, ?), (3, ?), (4, ?)");
+        insert.setString(1, "N'); --");
+        insert.setCharacterStream(2, new StringReader("é中😀xyz"), 5);
+        insert.setObject(3, 12, Types.VARCHAR);
+        insert.setNull(4, Types.VARCHAR);
+        insert.execute();
+        assertThat(readColumn("coalesce(s, 'null')")).isEqualTo("N'); --;é中😀x;12;null");
+        assertThatThrownBy(() -> insert.setString(1, "\ud800")).isInstanceOf(SQLDataException.class);
+        assertThatThrownBy(insert::execute).hasMessage("Parameter 1 has no value");
+    }
+
+    @Test
+    void neverNarrowsResults() throws SQLException {
+        ResultSet result = statement.executeQuery("SELECT 5000000000 AS a, 1.5 AS b, CAST(NULL AS INT) AS c");
+        assertThat(result.next()).isTrue();
+        assertThatThrownBy(() -> result.getInt("a")).isInstanceOf(SQLDataException.class);
+        assertThatThrownBy(() -> result.getLong("b")).isInstanceOf(SQLDataException.class);
+        assertThat(result.getInt("c")).isZero();
+        assertThat(result.wasNull()).isTrue();
+        assertThat(result.getObject("c", Integer.class)).isNull();
+        assertThat(result.getLong(1)).isEqualTo(5_000_000_000L);
+        assertThat(result.wasNull()).isFalse();
+    }
+
+    @Test
+    void roundTripsTimesInEveryTimeZone() throws SQLException {
+        for (String zoneId : List.of("Europe/Berlin", "America/Sao_Paulo", "Pacific/Kiritimati", "UTC")) {
+            TimeZone.setDefault(TimeZone.getTimeZone(zoneId));
+            for (String text : List.of("2026-11-11 10:00:00.000001", "2018-11-04 12:00:00", "1500-02-03 23:59:59.5")) {
+                String dateText = text.substring(0, 10);
+                bindStatement(
+                                "INSERT INTO t (k, d, u) VALUES (1, ?, ?)",
+                                Date.valueOf(dateText),
+                                Timestamp.valueOf(text))
+                        .execute();
+                ResultSet result = statement.executeQuery(
+                        "SELECT d, u FROM t WHERE d = DATE '%s' AND u = TIMESTAMP '%s'".formatted(dateText, text));
+                assertThat(result.next()).as("%s in %s", text, zoneId).isTrue();
+                assertThat(result.getObject("d")).isEqualTo(Date.valueOf(dateText));
+                assertThat(result.getObject("d", LocalDate.class)).isEqualTo(dateText);
+                assertThat(result.getTimestamp("u")).isEqualTo(Timestamp.valueOf(text));
+                assertThat(result.getString("u")).isEqualTo(text);
+            }
+        }
+    }
+
+    @Test
+    void storesInstantsInUtcAndRefusesTimeThatTheZoneSkips() throws SQLException {
+        TimeZone.setDefault(TimeZone.getTimeZone("Europe/Berlin"));
+        Instant instant = Instant.parse("2026-03-29T02:30:00Z");
+        Calendar utc = Calendar.getInstance(TimeZone.getTimeZone("UTC"));
+        PreparedStatement insert = bindStatement(
+                "INSERT INTO t (k, u) VALUES (1, ?), (2, ?), (3, ?)",
+                instant,
+                OffsetDateTime.parse("2026-03-29T07:30+05:00"));
+        insert.setTimestamp(3, Timestamp.from(instant), utc);
+        insert.execute();
+        ResultSet result = statement.executeQuery("SELECT DISTINCT u FROM t");
+        assertThat(result.next()).isTrue();
+        assertThat(result.getObject(1, LocalDateTime.class)).isEqualTo("2026-03-29T02:30:00");
+        assertThat(result.getTimestamp(1, utc).toInstant()).isEqualTo(instant);
+        assertThatThrownBy(() -> result.getTimestamp(1)).hasMessageContaining("Europe/Berlin skips it");
+        assertThat(result.next()).isFalse();
+    }
+
+    @Test
+    void limitsCancelsAndTimesOutLargeResults() throws SQLException {
+        PreparedStatement insert = connection.prepareStatement("INSERT INTO t (k) VALUES (?)");
+        for (int key = 0; key < 2000; key++) {
+            insert.setInt(1, key);
+            insert.addBatch();
+        }
+        insert.executeBatch();
+        statement.setMaxRows(200_000);
+        ResultSet limited = statement.executeQuery("SELECT a.k, b.k FROM t a, t b");
+        int rowCount = 0;
+        while (limited.next()) {
+            rowCount++;
+        }
+        assertThat(rowCount).isEqualTo(200_000);
+
+        ResultSet cancelled = statement.executeQuery("SELECT a.k, b.k FROM t a, t b");
+        assertThat(cancelled.next()).isTrue();
+        statement.cancel();
+        assertThatThrownBy(cancelled::next).hasMessageContaining("cancelled");
+
+        statement.setQueryTimeout(1);
+        assertThatThrownBy(
+                        () -> statement.executeQuery("SELECT max((a.k * b.k + c.k * d.k) % 7) FROM t a, t b, t c, t d"))
+                .isInstanceOf(SQLTimeoutException.class);
+        assertThat(connection.isValid(0)).isTrue();
+    }
+
+    @Test
+    void acceptsOnlyTheExistingCatalogWithEitherDriver() throws SQLException {
+        for (String scheme : List.of("mergepool", "arrow-flight-sql")) {
+            try (Connection other = openConnection(scheme, "&catalog=mergepool");
+                    Statement query = other.createStatement()) {
+                assertThat(query.executeQuery("SELECT 1").next()).isTrue();
+            }
+            assertThatThrownBy(() -> openConnection(scheme, "&catalog=other")).hasStackTraceContaining("catalog");
+        }
+    }
+
+    private Connection openConnection(String scheme, String properties) throws SQLException {
+        return DriverManager.getConnection("jdbc:%s://%s?useEncryption=false&token=%s%s"
+                .formatted(
+                        scheme,
+                        cluster.getLocalCluster()
+                                .listAddresses(Role.STORAGE_NODE)
+                                .getFirst(),
+                        cluster.getLocalCluster().loadTenantToken(tenantName),
+                        properties));
+    }
+
+    private PreparedStatement bindStatement(String sql, Object... values) throws SQLException {
+        PreparedStatement prepared = connection.prepareStatement(sql);
+        for (int index = 0; index < values.length; index++) {
+            prepared.setObject(index + 1, values[index]);
+        }
+        return prepared;
+    }
+
+    /** Reads through the CLI, which shares no code with the driver. */
+    private String readColumn(String expression) {
+        String csv = cluster.runSql(tenantName, "SELECT " + expression + " FROM t ORDER BY k");
+        return String.join(";", csv.lines().skip(1).toList());
+    }
+}

@@ -1,0 +1,82 @@
+package io.mergepool.jdbc;
+
+import java.sql.Connection;
+import java.sql.Driver;
+import java.sql.DriverManager;
+import java.sql.DriverPropertyInfo;
+import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
+import java.util.Properties;
+import java.util.logging.Logger;
+import org.apache.arrow.driver.jdbc.ArrowFlightJdbcDriver;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The driver for {@code jdbc:mergepool://HOST:PORT}. It takes the properties of the Arrow Flight SQL driver, uses that
+ * driver's transport and metadata, and replaces every call in which that one can silently change a value.
+ */
+public final class MergepoolDriver implements Driver {
+    private static final String URL_PREFIX = "jdbc:mergepool:";
+
+    private final Driver arrowDriver = new ArrowFlightJdbcDriver();
+
+    static {
+        try {
+            DriverManager.registerDriver(new MergepoolDriver());
+        } catch (SQLException error) {
+            throw new ExceptionInInitializerError(error);
+        }
+    }
+
+    @Override
+    public @Nullable Connection connect(String url, @Nullable Properties properties) throws SQLException {
+        if (!acceptsURL(url)) {
+            return null;
+        }
+        Properties arrowProperties = new Properties();
+        if (properties != null) {
+            arrowProperties.putAll(properties);
+        }
+        // The Arrow driver sends properties that it does not know as headers.
+        arrowProperties.put(TaggedValues.ENCODING_HEADER, TaggedValues.ENCODING_NAME);
+        try {
+            return new ConnectionHandler(arrowDriver.connect(toArrowUrl(url), arrowProperties)).getProxy();
+        } catch (SQLException | RuntimeException error) {
+            throw SqlExceptions.translateError(error);
+        }
+    }
+
+    private static String toArrowUrl(String url) {
+        return "jdbc:arrow-flight-sql:" + url.substring(URL_PREFIX.length());
+    }
+
+    @Override
+    public boolean acceptsURL(String url) {
+        return url.startsWith(URL_PREFIX);
+    }
+
+    @Override
+    public DriverPropertyInfo[] getPropertyInfo(String url, Properties properties) throws SQLException {
+        return arrowDriver.getPropertyInfo(toArrowUrl(url), properties);
+    }
+
+    @Override
+    public int getMajorVersion() {
+        return 0;
+    }
+
+    @Override
+    public int getMinorVersion() {
+        return 1;
+    }
+
+    @Override
+    public boolean jdbcCompliant() {
+        return false;
+    }
+
+    @Override
+    public Logger getParentLogger() throws SQLFeatureNotSupportedException {
+        return arrowDriver.getParentLogger();
+    }
+}
