@@ -1,5 +1,6 @@
 package io.mergepool.blobserver;
 
+import io.mergepool.common.StoreLatency;
 import com.google.common.net.HostAndPort;
 import io.mergepool.blobserver.network.TransferBudget;
 import io.mergepool.common.ErrorCode;
@@ -98,11 +99,8 @@ public final class BlobServerCommand implements Callable<Integer> {
 
     // Gains: the latency of a cloud object store on a test machine. Off because it slows every request down. Turn on
     // for benchmarks. See journal/blob-data-path.md.
-    @Option(
-            names = "--latency-millis",
-            paramLabel = "MILLIS",
-            description = "Delay added to every client request. Needs --enable-fault-injection.")
-    private long latencyMillis;
+    @Option(names = "--store-latency", paramLabel = "P50,P99", converter = StoreLatency.Converter.class, description = "Log-normal delay of each blob request, in milliseconds. Needs --enable-fault-injection.")
+private StoreLatency storeLatency = StoreLatency.NONE;
 
     // Gains: a restart while another server is lost. Off because a server on an old disk could then discard
     // acknowledged writes. Turn on for one start, if the lost server cannot be replaced and this disk is known to be
@@ -139,8 +137,8 @@ public final class BlobServerCommand implements Callable<Integer> {
 
     BlobServerConfig createConfig() {
         BlobServerConfig.checkSetting(
-                latencyMillis == 0 || listener.isFaultInjectionEnabled(),
-                "--latency-millis=%d needs --enable-fault-injection".formatted(latencyMillis));
+                storeLatency.equals(StoreLatency.NONE) || listener.isFaultInjectionEnabled(),
+                "--store-latency=%s needs --enable-fault-injection".formatted(storeLatency));
         Map<String, HostAndPort> peerAddresses = new HashMap<>();
         peers.forEach((peerName, address) -> peerAddresses.put(peerName, parsePeerAddress(peerName, address)));
         return new BlobServerConfig(
@@ -149,7 +147,7 @@ public final class BlobServerCommand implements Callable<Integer> {
                 bucket,
                 peerAddresses,
                 replicaCount != null ? replicaCount : Math.clamp(peers.size(), 1, DEFAULT_REPLICA_COUNT),
-                Duration.ofMillis(latencyMillis),
+                storeLatency,
                 new BlobServerConfig.SpaceLimits(maxStoredBytes, minFreeBytes),
                 cacheBytes != null ? cacheBytes : computeDefaultCacheBytes(),
                 BlobServerConfig.Timing.DEFAULT.withElectionTimeout(Duration.ofMillis(electionTimeoutMillis)),

@@ -1,5 +1,6 @@
 package io.mergepool.blobserver;
 
+import io.mergepool.common.StoreLatency;
 import com.google.common.net.HostAndPort;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -21,7 +22,7 @@ public record BlobServerConfig(
         String bucket,
         Map<String, HostAndPort> peerAddresses,
         int replicaCount,
-        Duration addedLatency,
+        StoreLatency addedLatency,
         SpaceLimits spaceLimits,
         long cacheBytes,
         Timing timing,
@@ -71,7 +72,7 @@ public record BlobServerConfig(
         checkSetting(
                 !hasDedicatedCpus || System.getProperty("os.name").equals("Linux"), "--dedicated-cpus needs Linux");
         checkSetting(cacheBytes >= 0, "Expected --cache-bytes >= 0: " + cacheBytes);
-        checkSetting(!addedLatency.isNegative(), "Expected --latency-millis >= 0: " + addedLatency.toMillis());
+        
         checkSetting(
                 timing.electionTimeout().toMillis() >= 50,
                 "Expected --election-timeout-millis >= 50: "

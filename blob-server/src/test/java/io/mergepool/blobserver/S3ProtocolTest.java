@@ -189,7 +189,7 @@ final class S3ProtocolTest {
 
     @ParameterizedTest
     @CsvSource({
-        "--latency-millis 20, needs --enable-fault-injection",
+        "--store-latency 20, needs --enable-fault-injection",
         "--replica-count 2, --replica-count=2",
         "--peer b=127.0.0.1:1, Expected a --peer for this server",
         "--peer a=127.0.0.1, Expected NAME=HOST:PORT"

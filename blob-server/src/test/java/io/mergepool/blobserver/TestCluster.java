@@ -1,5 +1,6 @@
 package io.mergepool.blobserver;
 
+import io.mergepool.common.StoreLatency;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.HostAndPort;
@@ -151,7 +152,7 @@ final class TestCluster implements AutoCloseable {
                 BUCKET,
                 addresses,
                 replicaCount,
-                Duration.ZERO,
+                StoreLatency.NONE,
                 spaceLimits,
                 cacheBytes,
                 timing,

@@ -1,5 +1,6 @@
 package io.mergepool.cli;
 
+import io.mergepool.common.StoreLatency;
 import io.mergepool.cluster.ClusterConfiguration;
 import io.mergepool.cluster.Role;
 import io.mergepool.common.TlsSettings;
@@ -57,11 +58,8 @@ final class ClusterOptions {
     @Option(names = "--enable-fault-injection", description = "Accept the test hooks that benchmarks use.")
     private @Nullable Boolean isFaultInjectionEnabled;
 
-    @Option(
-            names = "--blob-latency-millis",
-            paramLabel = "MILLIS",
-            description = "Delay added to each blob request. Needs --enable-fault-injection.")
-    private @Nullable Integer blobLatencyMillis;
+    @Option(names = "--store-latency", paramLabel = "P50,P99", converter = StoreLatency.Converter.class, description = "Log-normal delay of each blob request, in milliseconds. Needs --enable-fault-injection.")
+private @Nullable StoreLatency storeLatency;
 
     ClusterConfiguration applyTo(ClusterConfiguration configuration) {
         ClusterConfiguration.Builder builder = configuration.toBuilder();
@@ -80,7 +78,7 @@ final class ClusterOptions {
         applyIfPresent(blobServerCount, builder::setBlobServerCount);
         applyIfPresent(maxBacklogRows, builder::setMaxBacklogRows);
         applyIfPresent(isFaultInjectionEnabled, builder::setFaultInjectionEnabled);
-        applyIfPresent(blobLatencyMillis, builder::setBlobLatencyMillis);
+        applyIfPresent(storeLatency, builder::setStoreLatency);
         memoryMibByRole.forEach((roleName, limitMib) ->
                 builder.updateRole(Role.parseName(roleName), settings -> settings.withMemoryMib(limitMib)));
         if (certificateFile != null || keyFile != null) {

@@ -1,5 +1,6 @@
 package io.mergepool.cluster;
 
+import io.mergepool.common.StoreLatency;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.TlsSettings;
@@ -15,7 +16,8 @@ import java.util.function.UnaryOperator;
  *
  * @param replicaCount copies of each blob; 0 for the blob server's default
  * @param maxBacklogRows each storage node's backlog bound; 0 for the storage node's default
- * @param blobLatencyMillis delay added to each request to the blob service; needs {@code isFaultInjectionEnabled}
+ * @param blobLatencyMillis median delay added to each request to the blob service; needs {@code isFaultInjectionEnabled}
+ * @param blobLatencyP99Millis the 99th percentile of that delay; 0 for a constant delay
  * @param isShortLived trades peak speed for start-up time and compiler CPU, for a cluster that runs for a minute
  * @param tls one certificate, valid for 127.0.0.1, for every process
  */
@@ -28,7 +30,7 @@ public record ClusterConfiguration(
         int maxExecutorCount,
         int slotsPerExecutor,
         long maxBacklogRows,
-        int blobLatencyMillis,
+        int blobLatencyMillis, int blobLatencyP99Millis,
         boolean isFaultInjectionEnabled,
         boolean isShortLived,
         TlsSettings tls,
@@ -44,7 +46,7 @@ public record ClusterConfiguration(
         checkRange("minExecutorCount", minExecutorCount, 0, maxExecutorCount);
         checkRange("slotsPerExecutor", slotsPerExecutor, 1, 1024);
         checkRange("maxBacklogRows", maxBacklogRows, 0, Long.MAX_VALUE);
-        checkRange("blobLatencyMillis", blobLatencyMillis, 0, isFaultInjectionEnabled ? 60_000 : 0);
+        if (blobLatencyMillis != 0 && !isFaultInjectionEnabled) { throw new MergepoolException(ErrorCode.INVALID_ARGUMENT, "--store-latency needs --enable-fault-injection"); }
         roles = Map.copyOf(roles);
     }
 
@@ -62,7 +64,7 @@ public record ClusterConfiguration(
                 .setMaxExecutorCount(maxExecutorCount)
                 .setSlotsPerExecutor(slotsPerExecutor)
                 .setMaxBacklogRows(maxBacklogRows)
-                .setBlobLatencyMillis(blobLatencyMillis)
+                .setStoreLatency(getStoreLatency())
                 .setFaultInjectionEnabled(isFaultInjectionEnabled)
                 .setShortLived(isShortLived)
                 .setTls(tls);
@@ -70,7 +72,9 @@ public record ClusterConfiguration(
         return builder;
     }
 
-    public RoleSettings getRoleSettings(Role role) {
+    StoreLatency getStoreLatency() { return new StoreLatency(blobLatencyMillis, Math.max(blobLatencyMillis, blobLatencyP99Millis)); }
+
+public RoleSettings getRoleSettings(Role role) {
         return roles.getOrDefault(role, RoleSettings.DEFAULT);
     }
 
@@ -112,7 +116,7 @@ public record ClusterConfiguration(
         private int maxExecutorCount = 4;
         private int slotsPerExecutor = 2;
         private long maxBacklogRows;
-        private int blobLatencyMillis;
+        private StoreLatency storeLatency = StoreLatency.NONE;
         private boolean isFaultInjectionEnabled;
         private boolean isShortLived;
         private TlsSettings tls = TlsSettings.DISABLED;
@@ -160,8 +164,7 @@ public record ClusterConfiguration(
             return this;
         }
 
-        public Builder setBlobLatencyMillis(int value) {
-            blobLatencyMillis = value;
+        public Builder setStoreLatency(StoreLatency value) { storeLatency = value;
             return this;
         }
 
@@ -194,8 +197,7 @@ public record ClusterConfiguration(
                     minExecutorCount,
                     maxExecutorCount,
                     slotsPerExecutor,
-                    maxBacklogRows,
-                    blobLatencyMillis,
+                    maxBacklogRows, storeLatency.p50Millis(), storeLatency.p99Millis(),
                     isFaultInjectionEnabled,
                     isShortLived,
                     tls,

@@ -39,7 +39,7 @@ record RoleCommands(ClusterDirectory directory, ClusterLayout layout) {
             case BLOB_SERVER -> {
                 addOption(command, "--data-directory", dataDirectory);
                 addUnlessZero(command, "--replica-count", configuration.replicaCount());
-                addUnlessZero(command, "--latency-millis", configuration.blobLatencyMillis());
+                addOption(command, "--store-latency", configuration.getStoreLatency());
                 if (configuration.hasDedicatedCpus(Role.BLOB_SERVER)) {
                     command.add("--dedicated-cpus");
                 }

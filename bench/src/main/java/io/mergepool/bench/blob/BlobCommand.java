@@ -1,5 +1,6 @@
 package io.mergepool.bench.blob;
 
+import io.mergepool.common.StoreLatency;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -114,7 +115,7 @@ public final class BlobCommand implements Callable<Integer> {
                 directory,
                 ClusterConfiguration.createBuilder()
                         .setFaultInjectionEnabled(true)
-                        .setBlobLatencyMillis(latencyMillis)
+                        .setStoreLatency(StoreLatency.createConstant(latencyMillis))
                         .updateRole(
                                 Role.BLOB_SERVER,
                                 settings -> settings.withCpuIndexes(serverCpus)

@@ -1,5 +1,6 @@
 package io.mergepool.bench.check;
 
+import java.lang.foreign.Arena;
 import com.google.common.collect.Lists;
 import io.mergepool.bench.check.Answer.SampledRow;
 import io.mergepool.bench.workload.QuerySpecification;
@@ -14,7 +15,7 @@ import java.util.concurrent.Callable;
  * one {@link CheckResult}.
  */
 public final class HistoryChecker {
-    private static final long OPERATIONS_PER_TASK = 10_000_000;
+    private static final long KEYS_AND_OPERATIONS_PER_TASK = 10_000_000;
     private static final int MAX_TASK_COUNT = 8;
 
     private final TenantHistory history;
@@ -37,14 +38,14 @@ public final class HistoryChecker {
     /** Returns tasks that check every logged answer. Each replays the log once, for one interval of time. */
     public List<Runnable> createLogTasks() {
         List<Answer> answers = history.listAnswersBySendTime();
-        int taskCount = Math.clamp(history.countOperations() / OPERATIONS_PER_TASK, 1, MAX_TASK_COUNT);
+        int taskCount = Math.clamp((keySpace.getKeyCount() + history.countOperations()) / KEYS_AND_OPERATIONS_PER_TASK, 1, MAX_TASK_COUNT);
         return Lists.partition(answers, answers.size() / taskCount + 1).stream()
                 .<Runnable>map(interval -> () -> {
-                    ReferenceTable reference = new ReferenceTable(history, keySpace.getKeyCount());
+                    try (Arena arena = Arena.ofConfined()) {
+ReferenceTable reference = new ReferenceTable(history, keySpace.getKeyCount(), arena);
                     for (Answer answer : interval) {
                         reference.replayUntil(answer.sendNanos());
-                        checkAnswer(answer, reference);
-                    }
+                        checkAnswer(answer, reference); } }
                 })
                 .toList();
     }
@@ -55,7 +56,7 @@ public final class HistoryChecker {
      * scans. The first scan has no lower bound, and the last one's limit exceeds the rows that can remain.
      */
     public List<Callable<Answer>> createTableTasks(int rowsPerScan, QueryRunner runner) {
-        ReferenceTable reference = new ReferenceTable(history, keySpace.getKeyCount());
+        ReferenceTable reference = new ReferenceTable(history, keySpace.getKeyCount(), Arena.ofAuto());
         reference.replayUntil(Long.MAX_VALUE);
         List<Callable<Answer>> tasks = new ArrayList<>();
         SampledRow start = SampledRow.NONE;

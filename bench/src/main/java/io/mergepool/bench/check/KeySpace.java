@@ -17,10 +17,10 @@ final class KeySpace {
     KeySpace(List<ColumnSpecification> keyColumns, int keyCount) {
         this.keyColumns = keyColumns;
         long[] entries = new long[keyCount];
-        Arrays.setAll(entries, index -> index);
+        Arrays.parallelSetAll(entries, index -> index);
         sortEntries(entries, 0, keyCount, 0);
         sortedIndexes = new int[keyCount];
-        Arrays.setAll(sortedIndexes, rank -> (int) entries[rank]);
+        Arrays.parallelSetAll(sortedIndexes, rank -> (int) entries[rank]);
     }
 
     int getKeyCount() {
@@ -92,7 +92,7 @@ final class KeySpace {
             long sortKey = column.computeSortKey(index);
             entries[position] = (wordIndex % 2 == 0 ? sortKey & (-1L << 32) : (sortKey << 32) ^ Long.MIN_VALUE) | index;
         }
-        Arrays.sort(entries, start, end);
+        Arrays.parallelSort(entries, start, end);
         int runStart = start;
         for (int position = start + 1; position <= end; position++) {
             if (position == end || entries[position] >> 32 != entries[runStart] >> 32) {

@@ -1,5 +1,8 @@
 package io.mergepool.bench.check;
 
+import java.lang.foreign.Arena;
+import java.lang.foreign.ValueLayout;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -16,14 +19,16 @@ import java.util.stream.LongStream;
  */
 final class ReferenceTable {
     private final List<WriterLog> writerLogs;
-    private final int[] states;
+    private final MemorySegment states;
     private final int[] appliedCounts;
 
-    ReferenceTable(TenantHistory history, int keyCount) {
+    /** @param arena holds the states, because each checking task has a copy of four bytes a key */
+ReferenceTable(TenantHistory history, int keyCount, Arena arena) {
         writerLogs = history.getWriterLogs();
-        states = new int[keyCount];
+        states = arena.allocate(ValueLayout.JAVA_INT, keyCount);
         appliedCounts = new int[writerLogs.size()];
-        Arrays.fill(states, 0, history.getTenant().group().preloadedRows(), applyOperation(0, false));
+        int preloadedRowCount = history.getTenant().group().preloadedRows();
+for (int index = 0; index < preloadedRowCount; index++) { states.setAtIndex(ValueLayout.JAVA_INT, index, applyOperation(0, false)); }
     }
 
     static int applyOperation(int state, boolean isDelete) {
@@ -50,20 +55,20 @@ final class ReferenceTable {
             for (int offset = appliedCounts[writer]; offset < end; offset++) {
                 int operation = log.getOperation(offset);
                 int index = WriterLog.getKeyIndex(operation);
-                states[index] = applyOperation(states[index], WriterLog.isDelete(operation));
+                states.setAtIndex(ValueLayout.JAVA_INT, index, applyOperation(getAcknowledgedState(index), WriterLog.isDelete(operation)));
             }
             appliedCounts[writer] = end;
         }
     }
 
     int getAcknowledgedState(int index) {
-        return states[index];
+        return states.getAtIndex(ValueLayout.JAVA_INT, index);
     }
 
     /** Returns the acknowledged state of a key, then its state after each operation in flight. */
     int[] listAllowedStates(int index, long firstResultNanos) {
-        IntStream.Builder allowedStates = IntStream.builder().add(states[index]);
-        int[] state = {states[index]};
+        IntStream.Builder allowedStates = IntStream.builder().add(getAcknowledgedState(index));
+        int[] state = {getAcknowledgedState(index)};
         visitOperationsInFlight(index % appliedCounts.length, firstResultNanos, operation -> {
             if (WriterLog.getKeyIndex(operation) == index) {
                 state[0] = applyOperation(state[0], WriterLog.isDelete(operation));

@@ -1,5 +1,7 @@
 package io.mergepool.bench.load;
 
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import com.google.common.collect.Lists;
 import io.mergepool.bench.check.CheckResult;
 import io.mergepool.bench.check.HistoryChecker;
@@ -29,9 +31,10 @@ public final class LoadGenerator implements AutoCloseable {
     /** For a request of the preload or the final comparison. */
     static final Duration STEP_TIMEOUT = Duration.ofMinutes(3);
 
-    private static final int MAX_PRELOAD_BATCH_ROWS = 5_000;
+    private static final int MAX_PRELOAD_BATCH_ROWS = 20_000;
     private static final int MAX_PRELOAD_BATCH_BYTES = 4 << 20;
-    private static final int REQUEST_PARALLELISM = 16;
+    private static final int PRELOAD_PARALLELISM = 32;
+private static final int MAX_SCAN_PARALLELISM = 24;
     /** Further writers run on virtual threads. */
     private static final int MAX_WRITER_THREAD_COUNT = 1024;
 
@@ -79,17 +82,19 @@ public final class LoadGenerator implements AutoCloseable {
         tenants.forEach(tenant -> loads.add(TenantLoad.createTenant(tenant, adminClient)));
     }
 
-    public void preloadTables() throws InterruptedException {
-        List<TaskGroup.Task> tasks = new ArrayList<>();
+    /** Advances all tables at the same relative pace, so that every shard has work for its owner and the pool. */
+public void preloadTables() throws InterruptedException {
+NavigableMap<Double, List<TaskGroup.Task>> tasksByProgress = new TreeMap<>();
         for (TenantLoad load : loads) {
             long maxRowBytes = (long) load.getTenant().getTable().columns().size()
                     * Math.max(16, load.getTenant().getTable().getMaxValueBytes() / 4);
             long batchSize = Math.min(
                     MAX_PRELOAD_BATCH_BYTES / maxRowBytes,
-                    workload.limits().maxBacklogRowsPerNode() / REQUEST_PARALLELISM);
-            tasks.addAll(load.createPreloadTasks(Math.clamp(batchSize, 1, MAX_PRELOAD_BATCH_ROWS)));
-        }
-        TaskGroup.runAll(tasks, REQUEST_PARALLELISM);
+                    workload.limits().maxBacklogRowsPerNode() / (2 * PRELOAD_PARALLELISM));
+            List<TaskGroup.Task> tasks = load.createPreloadTasks(Math.clamp(batchSize, 1, MAX_PRELOAD_BATCH_ROWS));
+for (int index = 0; index < tasks.size(); index++) { tasksByProgress.computeIfAbsent((double) index / tasks.size(), _ -> new ArrayList<>()).add(tasks.get(index)); }
+}
+TaskGroup.runAll(tasksByProgress.values().stream().flatMap(List::stream).toList(), PRELOAD_PARALLELISM);
     }
 
     /** Starts the workload's phases at time 0 of {@code clock}. */
@@ -174,7 +179,7 @@ public final class LoadGenerator implements AutoCloseable {
         TaskGroup.runAll(
                 List.<TaskGroup.Task>of(
                         () -> TaskGroup.runAll(logTasks, processorCount),
-                        () -> TaskGroup.runAll(tableTasks, Math.min(processorCount, REQUEST_PARALLELISM))),
+                        () -> TaskGroup.runAll(tableTasks, Math.min(processorCount, MAX_SCAN_PARALLELISM))),
                 2);
         return checkResult;
     }

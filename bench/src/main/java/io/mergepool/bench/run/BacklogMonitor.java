@@ -1,5 +1,6 @@
 package io.mergepool.bench.run;
 
+import java.util.function.Predicate;
 import io.mergepool.bench.workload.Phase;
 import io.mergepool.bench.workload.Workload;
 import io.mergepool.protocol.NodeStatus;
@@ -133,7 +134,9 @@ final class BacklogMonitor {
      * Returns the most by which a node's mean backlog in the last third of a scored phase exceeds its mean in the middle
      * third, as a fraction of the bound.
      */
-    synchronized double computeGrowthFraction() {
+    double computeGrowthFraction() { return computeGrowthFraction(Phase::isScored); }
+
+private synchronized double computeGrowthFraction(Predicate<Phase> isIncluded) {
         double maxGrowthRows = 0;
         for (int index = 0; index < workload.phases().size(); index++) {
             Phase phase = workload.phases().get(index);
@@ -142,7 +145,7 @@ final class BacklogMonitor {
             for (List<Sample> samples : samplesByNode.values()) {
                 double growthRows = computeMean(samples, middleSeconds + thirdSeconds, thirdSeconds)
                         - computeMean(samples, middleSeconds, thirdSeconds);
-                if (phase.isScored() && growthRows > maxGrowthRows) {
+                if (isIncluded.test(phase) && growthRows > maxGrowthRows) {
                     maxGrowthRows = growthRows;
                 }
             }
@@ -150,7 +153,16 @@ final class BacklogMonitor {
         return maxGrowthRows / workload.limits().maxBacklogRowsPerNode();
     }
 
-    boolean isSustained() {
+    /** Fails the run if the backlog grows in a scored phase, unless that allows backpressure and no latency is limited. */
+void checkGrowth() {
+ boolean hasLatencyLimits = !workload.limits().maxP99Ms().isEmpty();
+ double growthFraction = computeGrowthFraction(phase -> phase.isScored() && (hasLatencyLimits || !phase.allowBackpressure()));
+ if (growthFraction >= MAX_SUSTAINED_GROWTH_FRACTION) {
+  failures.addFailure(Failures.Kind.BACKLOG_GROWTH, "", "a node's mean backlog grew by %.1f%% of the bound in the last third of a scored phase; the limit is %.0f%%".formatted(100 * growthFraction, 100 * MAX_SUSTAINED_GROWTH_FRACTION));
+ }
+}
+
+boolean isSustained() {
         return computeGrowthFraction() < MAX_SUSTAINED_GROWTH_FRACTION;
     }
 

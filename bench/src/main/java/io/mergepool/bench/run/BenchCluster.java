@@ -1,5 +1,7 @@
 package io.mergepool.bench.run;
 
+import io.mergepool.cluster.ProcessStatus;
+import io.mergepool.common.StoreLatency;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.mergepool.bench.load.TaskGroup;
@@ -33,7 +35,8 @@ public final class BenchCluster implements AutoCloseable {
     private static final int COMPACTION_PARALLELISM = 64;
 
     private final List<String> nodeAddresses;
-    private final MergepoolClient adminClient;
+    private final List<String> blobStatusUrls;
+private final MergepoolClient adminClient;
     private final @Nullable MergepoolClient poolClient;
     private final Optional<CpuSets> cpuSets;
     private final @Nullable LocalProcesses processes;
@@ -42,12 +45,10 @@ public final class BenchCluster implements AutoCloseable {
 
     private BenchCluster(
             List<String> nodeAddresses,
-            List<String> schedulerAddresses,
-            String adminToken,
-            TlsSettings tls,
-            Optional<CpuSets> cpuSets,
+            List<String> schedulerAddresses, List<String> blobStatusUrls, String adminToken, TlsSettings tls, Optional<CpuSets> cpuSets,
             @Nullable LocalProcesses processes) {
         this.cpuSets = cpuSets;
+this.blobStatusUrls = blobStatusUrls;
         this.nodeAddresses = nodeAddresses;
         this.adminClient = MergepoolClient.connect(nodeAddresses, adminToken, tls);
         this.poolClient =
@@ -59,15 +60,16 @@ public final class BenchCluster implements AutoCloseable {
      * Connects to a running node group.
      *
      * @param schedulerAddresses may be empty, which disables the pool's figures and events
+     * @param blobStatusUrls may be empty, which disables the store's figures
      */
     public static BenchCluster connectRemote(
-            List<String> nodeAddresses, List<String> schedulerAddresses, String adminToken, TlsSettings tls) {
-        return new BenchCluster(nodeAddresses, schedulerAddresses, adminToken, tls, Optional.empty(), null);
+            List<String> nodeAddresses, List<String> schedulerAddresses, List<String> blobStatusUrls, String adminToken, TlsSettings tls) {
+        return new BenchCluster(nodeAddresses, schedulerAddresses, blobStatusUrls, adminToken, tls, Optional.empty(), null);
     }
 
     /** Connects to a server on this machine that the caller has pinned to one of {@code cpuSets}. */
     public static BenchCluster connectPinned(String address, String adminToken, Optional<CpuSets> cpuSets) {
-        return new BenchCluster(List.of(address), List.of(), adminToken, TlsSettings.DISABLED, cpuSets, null);
+        return new BenchCluster(List.of(address), List.of(), List.of(), adminToken, TlsSettings.DISABLED, cpuSets, null);
     }
 
     /**
@@ -91,7 +93,7 @@ public final class BenchCluster implements AutoCloseable {
                 .setSlotsPerExecutor(shape.slotsPerExecutor())
                 .setBlobServerCount(shape.blobServerCount())
                 .setReplicaCount(shape.replicaCount())
-                .setBlobLatencyMillis(shape.blobLatencyMs())
+                .setStoreLatency(StoreLatency.createConstant(shape.blobLatencyMs()))
                 .setMaxBacklogRows(workload.limits().maxBacklogRowsPerNode())
                 .setFaultInjectionEnabled(true)
                 // With few cores and a short run, the optimizing compilers of ten JVMs cost more than they gain.
@@ -115,7 +117,7 @@ public final class BenchCluster implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(shutdownHook);
         return new BenchCluster(
                 cluster.listAddresses(Role.STORAGE_NODE),
-                cluster.listAddresses(Role.SCHEDULER),
+                cluster.listAddresses(Role.SCHEDULER), cluster.listProcesses(Role.BLOB_SERVER).stream().map(ProcessStatus::statusUrl).toList(),
                 cluster.getSecrets().adminToken(),
                 configuration.tls(),
                 cpuSets,
@@ -134,7 +136,9 @@ public final class BenchCluster implements AutoCloseable {
         return nodeAddresses;
     }
 
-    public MergepoolClient getAdminClient() {
+    List<String> listBlobStatusUrls() { return blobStatusUrls; }
+
+public MergepoolClient getAdminClient() {
         return adminClient;
     }
 

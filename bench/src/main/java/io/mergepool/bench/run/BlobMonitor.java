@@ -1,5 +1,7 @@
 package io.mergepool.bench.run;
 
+import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
 import com.google.common.base.Splitter;
 import io.mergepool.cluster.LocalCluster;
 import io.mergepool.cluster.ProcessStatus;
@@ -16,58 +18,56 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Totals the client requests and bytes in the metrics of a local cluster's blob servers. Thread-safe. */
+/** Totals the client requests and bytes in the metrics of the blob servers. Thread-safe. */
 final class BlobMonitor {
     private static final int TIMEOUT_MILLIS = 1000;
     private static final Pattern COUNTER_PATTERN = Pattern.compile(
             "mergepool_blob_(requests|bytes)_total\\{.*?(?:operation|direction)=\"([^\"]+)\".*} (\\S+)");
 
     private static final Pattern STORED_BYTES_PATTERN =
-            Pattern.compile("mergepool_blob_stored_bytes(?:\\{.*})? (\\S+)");
+            Pattern.compile("(?m)^mergepool_blob_stored_bytes(?:\\{.*})? (\\S+)");
 
-    private record Series(long pid, String line, String metric, String label) {}
+    private final List<String> statusUrls;
+    /** The value of each series, by its name and labels, in each server's latest response. */
+    private final Map<String, Map<String, Long>> lastValuesByUrl = new HashMap<>();
 
-    private final LocalCluster cluster;
-    private final Map<Series, Long> initialValues = new HashMap<>();
-    private final Map<Series, Long> values = new HashMap<>();
-    private boolean hasSample;
+    private final Map<String, Long> requestCounts = new ConcurrentHashMap<>();
+    private final Map<String, Long> byteCounts = new ConcurrentHashMap<>();
+    private final RequestCosts costs = new RequestCosts();
     private volatile long storedBytes;
 
-    BlobMonitor(LocalCluster cluster) {
-        this.cluster = cluster;
+    BlobMonitor(List<String> statusUrls) {
+        this.statusUrls = statusUrls;
     }
 
-    void sampleServers() {
-        long maxStoredBytes = 0;
-        for (ProcessStatus server : cluster.listProcesses(Role.BLOB_SERVER)) {
-            for (String line : Splitter.on('\n').split(fetchMetrics(server))) {
-                Matcher gauge = STORED_BYTES_PATTERN.matcher(line);
-                if (gauge.matches()) {
-                    maxStoredBytes = Math.max(maxStoredBytes, (long) Double.parseDouble(gauge.group(1)));
-                }
-                Matcher matcher = COUNTER_PATTERN.matcher(line);
-                if (matcher.matches()) {
-                    addValue(
-                            new Series(
-                                    server.pid(),
-                                    line.substring(0, matcher.start(3)),
-                                    matcher.group(1),
-                                    matcher.group(2)),
-                            (long) Double.parseDouble(matcher.group(3)));
-                }
+    /** The totals count from the first call, which every server must answer. */
+    synchronized void sampleServers(double seconds) {
+        storedBytes = statusUrls.stream().mapToLong(this::sampleServer).max().orElseThrow();
+        costs.addSample(seconds, getRequestCountsByOperation());
+    }
+
+    /** Returns the server's stored bytes, or 0 while it is down. A counter that falls has restarted from 0. */
+    private long sampleServer(String statusUrl) {
+        String metrics = fetchMetrics(statusUrl);
+        Map<String, Long> lastValues = lastValuesByUrl.get(statusUrl);
+        Matcher gauge = STORED_BYTES_PATTERN.matcher(metrics);
+        if (!gauge.find()) {
+            if (lastValues == null) {
+                throw new IllegalStateException("No blob server answers at statusUrl=" + statusUrl);
             }
+            return 0;
         }
-        storedBytes = maxStoredBytes;
-        synchronized (this) {
-            hasSample = true;
+        Map<String, Long> values = new HashMap<>();
+        for (Matcher counter = COUNTER_PATTERN.matcher(metrics); counter.find(); ) {
+            String series = metrics.substring(counter.start(), counter.start(3));
+            long value = (long) Double.parseDouble(counter.group(3));
+            long lastValue = lastValues == null ? value : lastValues.getOrDefault(series, 0L);
+            values.put(series, value);
+            Map<String, Long> totals = counter.group(1).equals("requests") ? requestCounts : byteCounts;
+            totals.merge(counter.group(2), value >= lastValue ? value - lastValue : value, Long::sum);
         }
-    }
-
-    private synchronized void addValue(Series series, long value) {
-        values.put(series, value);
-        if (!hasSample) {
-            initialValues.put(series, value);
-        }
+        lastValuesByUrl.put(statusUrl, values);
+        return (long) Double.parseDouble(gauge.group(1));
     }
 
     /** Returns the size of all objects at the last sample, without their replicas. */
@@ -76,28 +76,22 @@ final class BlobMonitor {
     }
 
     Map<String, Long> getRequestCountsByOperation() {
-        return sumGrowth("requests");
+        return new TreeMap<>(requestCounts);
     }
 
     Map<String, Long> getBytesByDirection() {
-        return sumGrowth("bytes");
+        return new TreeMap<>(byteCounts);
     }
 
-    private synchronized Map<String, Long> sumGrowth(String metric) {
-        Map<String, Long> totals = new TreeMap<>();
-        values.forEach((series, value) -> {
-            if (series.metric().equals(metric)) {
-                totals.merge(series.label(), value - initialValues.getOrDefault(series, 0L), Long::sum);
-            }
-        });
-        return totals;
+    RequestCosts getCosts() {
+        return costs;
     }
 
     /** Returns an empty text while the server is down. */
-    private static String fetchMetrics(ProcessStatus server) {
+    private static String fetchMetrics(String statusUrl) {
         try {
             URLConnection connection =
-                    URI.create(server.statusUrl() + "/metrics").toURL().openConnection(Proxy.NO_PROXY);
+                    URI.create(statusUrl + "/metrics").toURL().openConnection(Proxy.NO_PROXY);
             connection.setConnectTimeout(TIMEOUT_MILLIS);
             connection.setReadTimeout(TIMEOUT_MILLIS);
             try (InputStream input = connection.getInputStream()) {

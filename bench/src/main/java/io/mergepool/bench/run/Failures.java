@@ -21,7 +21,7 @@ public final class Failures {
         DISK,
         BACKLOG_BOUND,
         BACKPRESSURE,
-        LATENCY,
+        LATENCY, BACKLOG_GROWTH,
         DRAIN_TIMEOUT;
 
         @Override

@@ -1,5 +1,6 @@
 package io.mergepool.bench.run;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -7,21 +8,19 @@ import java.time.Duration;
 import java.util.Optional;
 
 /**
- * A process's CPU time and peak resident memory since its start.
+ * A process's CPU time since its start, and its resident memory.
  *
- * @param peakResidentBytes includes mapped files; 0 where /proc does not exist
+ * @param residentBytes anonymous and shared memory, which holds ZGC's heap, but no file-backed pages; 0 where /proc does not exist
  */
-record ProcessUsage(double cpuSeconds, long peakResidentBytes) {
+record ProcessUsage(double cpuSeconds, long residentBytes) {
     static final ProcessUsage ZERO = new ProcessUsage(0, 0);
 
     /** Returns empty once the process is gone. */
     static Optional<ProcessUsage> readUsage(long pid) {
-        long peakResidentBytes = readStatusField(pid, "VmHWM")
-                .map(value -> Long.parseLong(value.replace("kB", "").strip()) * 1024)
-                .orElse(0L);
+        long residentBytes = Stream.of("RssAnon", "RssShmem").flatMap(name -> readStatusField(pid, name).stream()).mapToLong(value -> Long.parseLong(value.replace("kB", "").strip()) * 1024).sum();
         return ProcessHandle.of(pid)
                 .flatMap(process -> process.info().totalCpuDuration())
-                .map((Duration cpuTime) -> new ProcessUsage(cpuTime.toMillis() / 1e3, peakResidentBytes));
+                .map((Duration cpuTime) -> new ProcessUsage(cpuTime.toMillis() / 1e3, residentBytes));
     }
 
     static Optional<String> readStatusField(long pid, String name) {

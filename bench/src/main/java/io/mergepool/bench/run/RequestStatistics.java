@@ -1,5 +1,8 @@
 package io.mergepool.bench.run;
 
+import java.util.stream.Collectors;
+import java.util.Objects;
+import java.util.function.Function;
 import io.mergepool.bench.load.LoadListener;
 import io.mergepool.bench.load.RunClock;
 import io.mergepool.bench.workload.Phase;
@@ -36,7 +39,17 @@ final class RequestStatistics implements LoadListener {
         long overLimitCount;
     }
 
-    /** The responses and errors that arrived in one second. Guarded by its own monitor. */
+    /** The cells of one class that are compared with its limit together. */
+private record Pool(List<CellKey> keys, Histogram micros) {
+ /** Counts the samples that are missing from {@link #MIN_SAMPLE_COUNT} as 0, which gives the lowest possible p99. */
+ double computeP99Ms() {
+  Histogram padded = micros.copy();
+  padded.recordValueWithCount(0, Math.max(0, MIN_SAMPLE_COUNT - micros.getTotalCount()));
+  return getPercentileMs(padded, 99);
+ }
+}
+
+/** The responses and errors that arrived in one second. Guarded by its own monitor. */
     private static final class Second {
         final Map<RequestClass, Histogram> micros = new EnumMap<>(RequestClass.class);
         long operationCount;
@@ -80,7 +93,7 @@ final class RequestStatistics implements LoadListener {
                     && ++cell.overLimitCount > 0.01 * computeMaxSampleCount(group, key)
                     && cell.micros.getTotalCount() >= MIN_SAMPLE_COUNT
                     && options.stopsEarly()) {
-                addLatencyFailure(key, cell.micros);
+                addLatencyFailure(new Pool(List.of(key), cell.micros));
             }
         }
         double endSeconds = response.endNanos() / 1e9;
@@ -176,12 +189,32 @@ final class RequestStatistics implements LoadListener {
     // The methods below are called after the requests have ended.
 
     void checkLatencyLimits() {
-        cells.forEach((key, cell) -> {
-            if (cell.micros.getTotalCount() >= MIN_SAMPLE_COUNT && getPercentileMs(cell.micros, 99) > getLimitMs(key)) {
-                addLatencyFailure(key, cell.micros);
-            }
-        });
-    }
+ listPools().stream().filter(pool -> pool.computeP99Ms() > getLimitMs(pool.keys().getFirst())).forEach(this::addLatencyFailure);
+}
+
+/** Puts each cell that has a limit into one pool. Cells with too few samples are pooled over phases, then over groups. */
+private List<Pool> listPools() {
+ List<CellKey> remainingKeys = new ArrayList<>(cells.keySet());
+ remainingKeys.removeIf(key -> Double.isInfinite(getLimitMs(key)));
+ List<Pool> pools = new ArrayList<>(removePools(remainingKeys, key -> key, MIN_SAMPLE_COUNT));
+ pools.addAll(removePools(remainingKeys, key -> Map.entry(key.group(), key.requestClass()), MIN_SAMPLE_COUNT));
+ pools.addAll(removePools(remainingKeys, CellKey::requestClass, 1));
+ return pools;
+}
+
+/** Groups {@code keys} by {@code classifier}, and removes and returns the groups with {@code minSampleCount} samples. */
+private List<Pool> removePools(List<CellKey> keys, Function<CellKey, Object> classifier, int minSampleCount) {
+ List<Pool> pools = new ArrayList<>();
+ for (List<CellKey> pooledKeys : keys.stream().collect(Collectors.groupingBy(classifier)).values()) {
+  Histogram micros = new Histogram(3);
+  pooledKeys.forEach(key -> micros.add(Objects.requireNonNull(cells.get(key)).micros));
+  if (micros.getTotalCount() >= minSampleCount) {
+   pools.add(new Pool(pooledKeys, micros));
+   keys.removeAll(pooledKeys);
+  }
+ }
+ return pools;
+}
 
     /** Returns the p99 of each class over all groups, in the scored phases or in all phases if none is scored. */
     Map<String, Double> computeP99ByClass() {
@@ -199,14 +232,10 @@ final class RequestStatistics implements LoadListener {
         return computeP99s(histograms);
     }
 
-    /** Returns each class's highest p99 among the groups and phases to which a limit applies. */
+    /** Returns each class's highest p99 among the pools that are compared with a limit. */
     Map<String, Double> computeWorstP99ByClass() {
         Map<String, Double> worstP99s = new TreeMap<>();
-        cells.forEach((key, cell) -> {
-            if (cell.micros.getTotalCount() >= MIN_SAMPLE_COUNT && Double.isFinite(getLimitMs(key))) {
-                worstP99s.merge(key.requestClass().toString(), getPercentileMs(cell.micros, 99), Math::max);
-            }
-        });
+        listPools().forEach(pool -> worstP99s.merge(pool.keys().getFirst().requestClass().toString(), pool.computeP99Ms(), Math::max));
         return worstP99s;
     }
 
@@ -270,18 +299,16 @@ final class RequestStatistics implements LoadListener {
                 : Double.POSITIVE_INFINITY;
     }
 
-    private void addLatencyFailure(CellKey key, Histogram micros) {
+    private void addLatencyFailure(Pool pool) {
+CellKey key = pool.keys().getFirst();
         failures.addFailure(
                 Failures.Kind.LATENCY,
                 key.toString(),
                 "p99 of %s is %.1f ms, above the limit of %.0f ms (group=%s, phase=%s, sampleCount=%d)"
                         .formatted(
                                 key.requestClass(),
-                                getPercentileMs(micros, 99),
-                                getLimitMs(key),
-                                key.group(),
-                                workload.phases().get(key.phaseIndex()).name(),
-                                micros.getTotalCount()));
+                                pool.computeP99Ms(), getLimitMs(key), pool.keys().stream().map(CellKey::group).distinct().sorted().collect(Collectors.joining("+")),
+pool.keys().stream().map(CellKey::phaseIndex).distinct().sorted().map(index -> workload.phases().get(index).name()).collect(Collectors.joining("+")), pool.micros().getTotalCount()));
     }
 
     /** Returns the expected number of requests in a cell, plus eight standard deviations of a Poisson count. */

@@ -22,7 +22,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * that has exited keeps the figures of its last sample. Thread-safe.
  */
 final class ResourceMonitor {
-    private record TrackedProcess(String role, double initialCpuSeconds, ProcessUsage usage) {}
+    /** @param usage has the highest sample of the resident memory */
+private record TrackedProcess(String role, double initialCpuSeconds, ProcessUsage usage) {}
 
     private final LocalCluster cluster;
     private final Workload workload;
@@ -44,7 +45,7 @@ final class ResourceMonitor {
                 continue;
             }
             long residentMib =
-                    sampleProcess(process.role().getName(), process.pid()).peakResidentBytes() >> 20;
+                    sampleProcess(process.role().getName(), process.pid()).residentBytes() >> 20;
             int limitMib = workload.cluster().memoryMib().getOrDefault(process.role(), Integer.MAX_VALUE);
             if (residentMib > limitMib) {
                 failures.addFailure(
@@ -68,8 +69,8 @@ final class ResourceMonitor {
                                 new ProcessUsage(
                                         usage.cpuSeconds(),
                                         Math.max(
-                                                usage.peakResidentBytes(),
-                                                previous.usage().peakResidentBytes())))));
+                                                usage.residentBytes(),
+                                                previous.usage().residentBytes())))));
         TrackedProcess process = processesByPid.get(pid);
         return process == null ? ProcessUsage.ZERO : process.usage();
     }
@@ -110,7 +111,7 @@ final class ResourceMonitor {
         Map<String, Long> peaks = new TreeMap<>();
         processesByPid
                 .values()
-                .forEach(process -> peaks.merge(process.role(), process.usage().peakResidentBytes() >> 20, Math::max));
+                .forEach(process -> peaks.merge(process.role(), process.usage().residentBytes() >> 20, Math::max));
         return peaks;
     }
 

@@ -23,7 +23,7 @@ public record RunReport(
         long acknowledgedRowCount,
         long installedJobCount,
         Map<String, Double> cpuSecondsPerMillionRows,
-        Map<String, Double> p99Ms,
+        Map<String, Double> requestDollarsPerNodeMonth, Map<String, Double> p99Ms,
         Map<String, Double> worstP99Ms,
         double longestGeneratorPauseMs,
         double writeAmplification,

@@ -1,5 +1,6 @@
 package io.mergepool.bench.run;
 
+import io.mergepool.common.StoreLatency;
 import io.mergepool.bench.load.LoadOptions;
 import io.mergepool.bench.workload.Workload;
 import io.mergepool.common.Secrets;
@@ -25,7 +26,10 @@ final class WorkloadOptions {
     @Option(names = "--seed", description = "Replaces the workload's seed.")
     private @Nullable Long seed;
 
-    @Mixin
+    @Option(names = "--store-latency", paramLabel = "P50,P99", converter = StoreLatency.Converter.class, description = "Replaces the workload's blob_latency_ms with a log-normal delay, in milliseconds.")
+private @Nullable StoreLatency storeLatency;
+
+@Mixin
     private LocalClusterOptions localOptions;
 
     @Option(
@@ -48,7 +52,10 @@ final class WorkloadOptions {
     @Option(names = "--tls-ca", paramLabel = "FILE", description = "With --node: connect with TLS and trust this CA.")
     private @Nullable Path caFile;
 
-    Workload readWorkload() throws IOException {
+    @Option(names = "--blob-status-url", paramLabel = "URL", split = ",", description = "With --node: the status listeners of all blob servers, for the store's requests and cost.")
+private List<String> blobStatusUrls = new ArrayList<>();
+
+Workload readWorkload() throws IOException {
         Workload workload = Workload.readFile(workloadFile);
         return seed == null ? workload : workload.withSeed(seed);
     }
@@ -69,18 +76,17 @@ final class WorkloadOptions {
 
     private BenchCluster openCluster(Workload workload) throws IOException {
         if (nodeAddresses.isEmpty()) {
-            if (secretsFile != null || caFile != null || !schedulerAddresses.isEmpty()) {
-                throw new IllegalArgumentException("--secrets-file, --tls-ca and --scheduler need --node");
+            if (secretsFile != null || caFile != null || !schedulerAddresses.isEmpty() || !blobStatusUrls.isEmpty()) {
+                throw new IllegalArgumentException("--secrets-file, --tls-ca, --scheduler and --blob-status-url need --node");
             }
-            return localOptions.configureCluster(workload, UnaryOperator.identity());
-        }
+            return localOptions.configureCluster(workload, builder -> storeLatency == null ? builder : builder.setStoreLatency(storeLatency)); }
+if (storeLatency != null) { throw new IllegalArgumentException("With --node, pass --store-latency to the blob servers instead"); }
         if (secretsFile == null) {
             throw new IllegalArgumentException("--node needs --secrets-file");
         }
         return BenchCluster.connectRemote(
                 nodeAddresses,
-                schedulerAddresses,
-                Secrets.load(secretsFile).adminToken(),
+                schedulerAddresses, blobStatusUrls, Secrets.load(secretsFile).adminToken(),
                 caFile == null ? TlsSettings.DISABLED : TlsSettings.createForClient(caFile));
     }
 }

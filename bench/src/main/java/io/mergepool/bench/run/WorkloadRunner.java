@@ -89,7 +89,8 @@ public final class WorkloadRunner {
                     .formatted(generator.listTenants().size()));
             timeStep(stepSeconds, "create_tables", generator::createTables);
             timeStep(stepSeconds, "preload", generator::preloadTables);
-            timeStep(stepSeconds, "preload_drain", () -> {
+            listener.handleMessage("Preloaded in %.0f s; merging the backlog".formatted(stepSeconds.get("preload")));
+timeStep(stepSeconds, "preload_drain", () -> {
                 if (!cluster.drainBacklog(generator.listTables(), PRELOAD_DRAIN_TIMEOUT)) {
                     throw new IllegalStateException("The preloaded rows were not merged within %d s"
                             .formatted(PRELOAD_DRAIN_TIMEOUT.toSeconds()));
@@ -126,6 +127,7 @@ public final class WorkloadRunner {
         pauses.addWarning(context.events());
         if (!stoppedEarly) {
             statistics.checkLatencyLimits();
+monitor.getBacklog().checkGrowth();
         }
         return createReport();
     }
@@ -261,7 +263,7 @@ public final class WorkloadRunner {
                 stoppedEarly,
                 failures.findFirstKind()
                         .map(Failures.Kind::toString)
-                        .orElse(backlog.isSustained() ? null : "backlog_growth"),
+                        .orElse(backlog.isSustained() ? null : Failures.Kind.BACKLOG_GROWTH.toString()),
                 failures.listDescriptions(),
                 context.events().listWarnings(),
                 check.getWrongAnswerCount(),
@@ -270,7 +272,7 @@ public final class WorkloadRunner {
                 statistics.getOperationCount(),
                 backlog.getInstalledJobCount(),
                 divideByMillionRows(clusterCpuSeconds),
-                statistics.computeP99ByClass(),
+                monitor.findBlobs().map(blobs -> blobs.getCosts().computeDollarsPerNodeMonth(workload, cluster.listNodeAddresses().size())).orElse(Map.of()), statistics.computeP99ByClass(),
                 statistics.computeWorstP99ByClass(),
                 pauses.getLongestPauseMs(),
                 TimeSeries.roundFigure(

@@ -1,5 +1,8 @@
 package io.mergepool.bench.run;
 
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.bench.load.LoadListener.Response;
@@ -24,8 +27,8 @@ final class LimitCheckTest {
     LimitCheckTest() throws IOException {}
 
     @ParameterizedTest
-    @CsvSource({"100, 1000, 10, true", "100, 1000, 11, false", "100, 199, 199, true", "10, 1000, 1000, true"})
-    void appliesP99LimitToCheckedPhasesWithEnoughSamples(int dueSeconds, int count, int slowCount, boolean passes) {
+    @CsvSource({"100, 1000, 10, true", "100, 1000, 11, false", "100, 199, 3, false", "100, 20, 2, true", "10, 1000, 1000, true"})
+    void appliesP99LimitToCheckedPhases(int dueSeconds, int count, int slowCount, boolean passes) {
         RunOptions options =
                 new RunOptions(new LoadOptions(1, ""), true, ProgressListener.createPrinter(System.out, 1));
         RequestStatistics statistics =
@@ -57,8 +60,40 @@ final class LimitCheckTest {
                             .build());
         }
 
-        assertThat(monitor.isSustained()).isEqualTo(isSustained);
-    }
+        monitor.checkGrowth();
+
+assertThat(monitor.isSustained()).isEqualTo(isSustained);
+assertThat(failures.isEmpty()).isEqualTo(isSustained); }
+
+@ParameterizedTest
+@ValueSource(booleans = {false, true})
+void poolsSmallCellsOverPhasesOrGroups(boolean hasSeveralGroups) {
+ RunOptions options = new RunOptions(new LoadOptions(1, ""), false, ProgressListener.createPrinter(System.out, 1));
+ RequestStatistics statistics = new RequestStatistics(workload, options, RunClock.startAfter(Duration.ZERO), failures);
+ List<Tenant> tenants = Tenant.listTenants(workload, "");
+ for (int index = 0; index < 300; index++) {
+  boolean isSecondCell = index % 2 == 1;
+  Tenant tenant = isSecondCell && hasSeveralGroups ? tenants.getLast() : tenants.getFirst();
+  long dueNanos = RunClock.toNanos(isSecondCell && !hasSeveralGroups ? 250 : 100);
+  long endNanos = dueNanos + RunClock.toNanos(index < 4 ? 0.26 : 0.24);
+  statistics.handleResponse(new Response(tenant, RequestClass.WRITE, dueNanos, endNanos, endNanos, 1));
+ }
+
+ statistics.checkLatencyLimits();
+
+ assertThat(failures.listDescriptions()).singleElement().asString().contains("sampleCount=300");
+}
+
+@Test
+void pricesRequestsOfEachPhase() {
+ RequestCosts costs = new RequestCosts();
+ for (long second = 0; second <= 240; second++) {
+  long saleSeconds = Math.max(0, second - 60);
+  costs.addSample(second + 0.01, Map.of("PUT", 6 * saleSeconds, "LIST", 6 * saleSeconds, "GET", 60 * second, "POST", second));
+ }
+
+ assertThat(costs.computeDollarsPerNodeMonth(workload, 6)).isEqualTo(Map.of("warmup", 10.512, "normal", 10.512, "sale", 36.792));
+}
 
     @Test
     void reportsPeakBetweenSamplesAndRefusals() {

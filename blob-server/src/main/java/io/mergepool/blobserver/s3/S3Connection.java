@@ -1,5 +1,7 @@
 package io.mergepool.blobserver.s3;
 
+import java.util.concurrent.ThreadLocalRandom;
+import io.mergepool.common.StoreLatency;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -45,7 +47,7 @@ public final class S3Connection extends ChannelInboundHandlerAdapter {
     private final SignatureVerifier verifier;
     private final S3Operations operations;
     private final S3Metrics metrics;
-    private final Duration addedLatency;
+    private final StoreLatency addedLatency;
     private @Nullable S3Exchange exchange;
     private @Nullable IncomingRequest incoming;
     private @Nullable S3Error rejection;
@@ -56,7 +58,7 @@ public final class S3Connection extends ChannelInboundHandlerAdapter {
             SignatureVerifier verifier,
             S3Operations operations,
             S3Metrics metrics,
-            Duration addedLatency) {
+            StoreLatency addedLatency) {
         this.network = network;
         this.verifier = verifier;
         this.operations = operations;
@@ -70,7 +72,7 @@ public final class S3Connection extends ChannelInboundHandlerAdapter {
             SignatureVerifier verifier,
             S3Operations operations,
             S3Metrics metrics,
-            Duration addedLatency) {
+            StoreLatency addedLatency) {
         pipeline.addLast(
                 new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
                 new HttpServerCodec(new HttpDecoderConfig()
@@ -150,10 +152,11 @@ public final class S3Connection extends ChannelInboundHandlerAdapter {
         };
         // The client now waits for the response, so the connection is idle. Its next request is likely to be similar.
         network.assignEventLoop(context.channel(), request.operation().isBulk(), () -> {
-            if (addedLatency.isZero()) {
+            long delayNanos = addedLatency.drawNanos(ThreadLocalRandom.current());
+if (delayNanos == 0) {
                 execution.run();
             } else {
-                var _ = context.executor().schedule(execution, addedLatency.toNanos(), TimeUnit.NANOSECONDS);
+                var _ = context.executor().schedule(execution, delayNanos, TimeUnit.NANOSECONDS);
             }
         });
     }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends the response to one request. Thread-safe, as long as calls do not overlap. */
 final class S3Exchange {
     private final ChannelHandlerContext context;
-    private final HttpMethod method;
+    private final String operationName;
     private final boolean isKeepAlive;
     private final S3Metrics metrics;
     private final long startNanos = System.nanoTime();
@@ -39,7 +39,7 @@ final class S3Exchange {
 
     S3Exchange(ChannelHandlerContext context, HttpRequest request, S3Metrics metrics) {
         this.context = context;
-        this.method = request.method();
+        this.operationName = S3Metrics.getOperationName(request);
         this.isKeepAlive =
                 HttpUtil.isKeepAlive(request) && request.decoderResult().isSuccess();
         this.metrics = metrics;
@@ -99,7 +99,7 @@ final class S3Exchange {
         metrics.recordSentBytes(content.readableBytes());
         if (!isResponseStarted) {
             isResponseStarted = true;
-            metrics.recordRequest(method, response.status(), System.nanoTime() - startNanos);
+            metrics.recordRequest(operationName, response.status(), System.nanoTime() - startNanos);
             response.headers().set(HttpHeaderNames.DATE, formatDate(System.currentTimeMillis()));
             HttpUtil.setKeepAlive(response, isKeepAlive);
             var _ = context.write(response, context.voidPromise());

@@ -1,5 +1,6 @@
 package io.mergepool.blobserver.s3;
 
+import io.netty.handler.codec.http.HttpRequest;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -12,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Counts the S3 listener's requests and bytes. Thread-safe. */
 public final class S3Metrics {
-    private record RequestKind(String method, int status) {}
+    private record RequestKind(String operation, int status) {}
 
     private static final Set<HttpMethod> KNOWN_METHODS =
             Set.of(HttpMethod.GET, HttpMethod.HEAD, HttpMethod.PUT, HttpMethod.POST, HttpMethod.DELETE);
@@ -30,14 +31,20 @@ public final class S3Metrics {
         this.sentBytes = registry.counter("mergepool.blob.bytes", "direction", "read");
     }
 
-    void recordRequest(HttpMethod method, HttpResponseStatus status, long elapsedNanos) {
+    /** Returns the HTTP method, or LIST for a listing, which Amazon S3 prices differently from another GET. */
+static String getOperationName(HttpRequest request) {
+if (request.method().equals(HttpMethod.GET) && request.uri().contains("list-type=2")) { return "LIST"; }
+return KNOWN_METHODS.contains(request.method()) ? request.method().name() : "OTHER";
+}
+
+void recordRequest(String operation, HttpResponseStatus status, long elapsedNanos) {
         requestCounters
                 .computeIfAbsent(
-                        new RequestKind(KNOWN_METHODS.contains(method) ? method.name() : "OTHER", status.code()),
+                        new RequestKind(operation, status.code()),
                         kind -> registry.counter(
                                 "mergepool.blob.requests",
                                 "operation",
-                                kind.method(),
+                                kind.operation(),
                                 "status",
                                 Integer.toString(kind.status())))
                 .increment();

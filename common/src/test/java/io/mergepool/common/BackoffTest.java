@@ -1,0 +1,24 @@
+package io.mergepool.common;
+
+import java.util.random.RandomGenerator;
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.SplittableRandom;
+import static org.assertj.core.api.Assertions.assertThat;
+
+final class BackoffTest {
+    @ParameterizedTest
+    @CsvSource({"0, 0, 10", "3, 0, 80", "6, 0, 500", "2147483647, 0, 500", "0, 100, 100", "9, 2000, 2000"})
+    void drawsDelayFromUpperHalfOfLimit(int retryIndex, long minLimitMillis, long expectedLimitMillis) {
+        Backoff backoff = Backoff.ofMillis(10, 500).withMinLimit(Duration.ofMillis(minLimitMillis));
+        Duration expectedLimit = Duration.ofMillis(expectedLimitMillis);
+        RandomGenerator random = new SplittableRandom(1);
+
+        assertThat(backoff.computeLimit(retryIndex)).isEqualTo(expectedLimit);
+        assertThat(Stream.generate(() -> backoff.computeDelay(retryIndex, random)).limit(100))
+                .doesNotHaveDuplicates()
+                .allSatisfy(delay -> assertThat(delay).isBetween(expectedLimit.dividedBy(2), expectedLimit));
+    }
+}
