@@ -1,6 +1,5 @@
 package io.mergepool.blobserver;
 
-import io.mergepool.common.StoreLatency;
 import com.google.common.net.HostAndPort;
 import io.mergepool.blobserver.network.TransferBudget;
 import io.mergepool.common.ErrorCode;
@@ -10,6 +9,7 @@ import io.mergepool.common.Secrets;
 import io.mergepool.common.SecurityOptions;
 import io.mergepool.common.ShutdownSignal;
 import io.mergepool.common.StatusServer;
+import io.mergepool.common.StoreLatency;
 import io.mergepool.common.TlsSettings;
 import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
@@ -99,8 +99,12 @@ public final class BlobServerCommand implements Callable<Integer> {
 
     // Gains: the latency of a cloud object store on a test machine. Off because it slows every request down. Turn on
     // for benchmarks. See journal/blob-data-path.md.
-    @Option(names = "--store-latency", paramLabel = "P50,P99", converter = StoreLatency.Converter.class, description = "Log-normal delay of each blob request, in milliseconds. Needs --enable-fault-injection.")
-private StoreLatency storeLatency = StoreLatency.NONE;
+    @Option(
+            names = "--store-latency",
+            paramLabel = "P50,P99",
+            converter = StoreLatency.Converter.class,
+            description = "Log-normal delay of each blob request, in milliseconds. Needs --enable-fault-injection.")
+    private StoreLatency storeLatency = StoreLatency.NONE;
 
     // Gains: a restart while another server is lost. Off because a server on an old disk could then discard
     // acknowledged writes. Turn on for one start, if the lost server cannot be replaced and this disk is known to be

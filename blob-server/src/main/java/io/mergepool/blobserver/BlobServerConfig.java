@@ -1,9 +1,9 @@
 package io.mergepool.blobserver;
 
-import io.mergepool.common.StoreLatency;
 import com.google.common.net.HostAndPort;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.StoreLatency;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -30,7 +30,7 @@ public record BlobServerConfig(
         boolean isRecoveryGateDisabled) {
     /** @param minFreeBytes disk space that bodies leave for the Raft log, so that deletes work on a full disk */
     public record SpaceLimits(long maxStoredBytes, long minFreeBytes) {
-        static final SpaceLimits DEFAULT = new SpaceLimits(Long.MAX_VALUE, 256L << 20);
+        public static final SpaceLimits DEFAULT = new SpaceLimits(Long.MAX_VALUE, 256L << 20);
     }
 
     /**
@@ -46,7 +46,7 @@ public record BlobServerConfig(
             Duration repairInterval,
             Duration scrubInterval,
             int snapshotEntryCount) {
-        static final Timing DEFAULT = new Timing(
+        public static final Timing DEFAULT = new Timing(
                 Duration.ofMillis(350),
                 Duration.ofMinutes(5),
                 Duration.ofSeconds(60),
@@ -54,7 +54,7 @@ public record BlobServerConfig(
                 Duration.ofHours(6),
                 20_000);
 
-        Timing withElectionTimeout(Duration timeout) {
+        public Timing withElectionTimeout(Duration timeout) {
             return new Timing(
                     timeout, uploadTimeout, replicationDelay, repairInterval, scrubInterval, snapshotEntryCount);
         }
@@ -72,7 +72,7 @@ public record BlobServerConfig(
         checkSetting(
                 !hasDedicatedCpus || System.getProperty("os.name").equals("Linux"), "--dedicated-cpus needs Linux");
         checkSetting(cacheBytes >= 0, "Expected --cache-bytes >= 0: " + cacheBytes);
-        
+
         checkSetting(
                 timing.electionTimeout().toMillis() >= 50,
                 "Expected --election-timeout-millis >= 50: "

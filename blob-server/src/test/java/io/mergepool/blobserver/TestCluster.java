@@ -1,6 +1,5 @@
 package io.mergepool.blobserver;
 
-import io.mergepool.common.StoreLatency;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.HostAndPort;
@@ -8,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.mergepool.common.ListenerOptions;
 import io.mergepool.common.LoopbackPorts;
 import io.mergepool.common.Secrets;
+import io.mergepool.common.StoreLatency;
 import io.mergepool.common.TlsSettings;
 import io.mergepool.protocol.StoreLocation;
 import io.mergepool.store.ObjectStore;

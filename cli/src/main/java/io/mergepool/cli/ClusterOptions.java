@@ -1,8 +1,8 @@
 package io.mergepool.cli;
 
-import io.mergepool.common.StoreLatency;
 import io.mergepool.cluster.ClusterConfiguration;
 import io.mergepool.cluster.Role;
+import io.mergepool.common.StoreLatency;
 import io.mergepool.common.TlsSettings;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -58,8 +58,12 @@ final class ClusterOptions {
     @Option(names = "--enable-fault-injection", description = "Accept the test hooks that benchmarks use.")
     private @Nullable Boolean isFaultInjectionEnabled;
 
-    @Option(names = "--store-latency", paramLabel = "P50,P99", converter = StoreLatency.Converter.class, description = "Log-normal delay of each blob request, in milliseconds. Needs --enable-fault-injection.")
-private @Nullable StoreLatency storeLatency;
+    @Option(
+            names = "--store-latency",
+            paramLabel = "P50,P99",
+            converter = StoreLatency.Converter.class,
+            description = "Log-normal delay of each blob request, in milliseconds. Needs --enable-fault-injection.")
+    private @Nullable StoreLatency storeLatency;
 
     ClusterConfiguration applyTo(ClusterConfiguration configuration) {
         ClusterConfiguration.Builder builder = configuration.toBuilder();

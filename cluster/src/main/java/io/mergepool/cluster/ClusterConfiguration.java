@@ -1,8 +1,8 @@
 package io.mergepool.cluster;
 
-import io.mergepool.common.StoreLatency;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.StoreLatency;
 import io.mergepool.common.TlsSettings;
 import java.util.Arrays;
 import java.util.Collections;
@@ -30,7 +30,8 @@ public record ClusterConfiguration(
         int maxExecutorCount,
         int slotsPerExecutor,
         long maxBacklogRows,
-        int blobLatencyMillis, int blobLatencyP99Millis,
+        int blobLatencyMillis,
+        int blobLatencyP99Millis,
         boolean isFaultInjectionEnabled,
         boolean isShortLived,
         TlsSettings tls,
@@ -46,7 +47,9 @@ public record ClusterConfiguration(
         checkRange("minExecutorCount", minExecutorCount, 0, maxExecutorCount);
         checkRange("slotsPerExecutor", slotsPerExecutor, 1, 1024);
         checkRange("maxBacklogRows", maxBacklogRows, 0, Long.MAX_VALUE);
-        if (blobLatencyMillis != 0 && !isFaultInjectionEnabled) { throw new MergepoolException(ErrorCode.INVALID_ARGUMENT, "--store-latency needs --enable-fault-injection"); }
+        if (blobLatencyMillis != 0 && !isFaultInjectionEnabled) {
+            throw new MergepoolException(ErrorCode.INVALID_ARGUMENT, "--store-latency needs --enable-fault-injection");
+        }
         roles = Map.copyOf(roles);
     }
 
@@ -72,9 +75,11 @@ public record ClusterConfiguration(
         return builder;
     }
 
-    StoreLatency getStoreLatency() { return new StoreLatency(blobLatencyMillis, Math.max(blobLatencyMillis, blobLatencyP99Millis)); }
+    StoreLatency getStoreLatency() {
+        return new StoreLatency(blobLatencyMillis, Math.max(blobLatencyMillis, blobLatencyP99Millis));
+    }
 
-public RoleSettings getRoleSettings(Role role) {
+    public RoleSettings getRoleSettings(Role role) {
         return roles.getOrDefault(role, RoleSettings.DEFAULT);
     }
 
@@ -164,7 +169,8 @@ public RoleSettings getRoleSettings(Role role) {
             return this;
         }
 
-        public Builder setStoreLatency(StoreLatency value) { storeLatency = value;
+        public Builder setStoreLatency(StoreLatency value) {
+            storeLatency = value;
             return this;
         }
 
@@ -197,7 +203,9 @@ public RoleSettings getRoleSettings(Role role) {
                     minExecutorCount,
                     maxExecutorCount,
                     slotsPerExecutor,
-                    maxBacklogRows, storeLatency.p50Millis(), storeLatency.p99Millis(),
+                    maxBacklogRows,
+                    storeLatency.p50Millis(),
+                    storeLatency.p99Millis(),
                     isFaultInjectionEnabled,
                     isShortLived,
                     tls,

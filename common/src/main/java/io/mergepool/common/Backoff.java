@@ -1,8 +1,9 @@
 package io.mergepool.common;
 
-import java.util.random.RandomGenerator;
-import java.time.Duration;
 import com.google.common.collect.Comparators;
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+
 /** Exponential backoff with jitter. Stateless: the caller counts its failures and supplies the randomness. */
 public record Backoff(Duration initialLimit, Duration maxLimit) {
     public Backoff {

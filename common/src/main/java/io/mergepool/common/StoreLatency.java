@@ -1,8 +1,8 @@
 package io.mergepool.common;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import picocli.CommandLine.ITypeConverter;
 
 /** A log-normal delay with the given median and 99th percentile. Equal values give a constant delay. */
@@ -23,7 +23,8 @@ public record StoreLatency(int p50Millis, int p99Millis) {
                 throw new MergepoolException(ErrorCode.INVALID_ARGUMENT, "Expected P50,P99 in milliseconds: " + text);
             }
             int p50Millis = Integer.parseInt(matcher.group(1));
-            return new StoreLatency(p50Millis, matcher.group(2) == null ? p50Millis : Integer.parseInt(matcher.group(2)));
+            return new StoreLatency(
+                    p50Millis, matcher.group(2) == null ? p50Millis : Integer.parseInt(matcher.group(2)));
         }
     }
 
@@ -31,7 +32,8 @@ public record StoreLatency(int p50Millis, int p99Millis) {
         if ((p50Millis != 0 || p99Millis != 0) && (p50Millis <= 0 || p50Millis > p99Millis || p99Millis > MAX_MILLIS)) {
             throw new MergepoolException(
                     ErrorCode.INVALID_ARGUMENT,
-                    "Expected 0 < P50 <= P99 <= %d, or 0: --store-latency=%d,%d".formatted(MAX_MILLIS, p50Millis, p99Millis));
+                    "Expected 0 < P50 <= P99 <= %d, or 0: --store-latency=%d,%d"
+                            .formatted(MAX_MILLIS, p50Millis, p99Millis));
         }
     }
 

@@ -1,12 +1,13 @@
 package io.mergepool.common;
 
-import java.util.random.RandomGenerator;
-import java.time.Duration;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Stream;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class BackoffTest {
     @ParameterizedTest
@@ -17,7 +18,8 @@ final class BackoffTest {
         RandomGenerator random = new SplittableRandom(1);
 
         assertThat(backoff.computeLimit(retryIndex)).isEqualTo(expectedLimit);
-        assertThat(Stream.generate(() -> backoff.computeDelay(retryIndex, random)).limit(100))
+        assertThat(Stream.generate(() -> backoff.computeDelay(retryIndex, random))
+                        .limit(100))
                 .doesNotHaveDuplicates()
                 .allSatisfy(delay -> assertThat(delay).isBetween(expectedLimit.dividedBy(2), expectedLimit));
     }

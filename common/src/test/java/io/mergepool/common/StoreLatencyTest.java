@@ -1,14 +1,15 @@
 package io.mergepool.common;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.random.RandomGenerator;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.LongStream;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class StoreLatencyTest {
     @ParameterizedTest
@@ -17,7 +18,10 @@ final class StoreLatencyTest {
         StoreLatency latency = new StoreLatency.Converter().convert(text);
         RandomGenerator random = new SplittableRandom(1);
 
-        long[] nanos = LongStream.generate(() -> latency.drawNanos(random)).limit(100_000).sorted().toArray();
+        long[] nanos = LongStream.generate(() -> latency.drawNanos(random))
+                .limit(100_000)
+                .sorted()
+                .toArray();
 
         assertThat(nanos[50_000] / 1e6).isCloseTo(expectedP50Millis, withinPercentage(2));
         assertThat(nanos[99_000] / 1e6).isCloseTo(expectedP99Millis, withinPercentage(2));

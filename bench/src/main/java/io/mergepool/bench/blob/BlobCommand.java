@@ -1,6 +1,5 @@
 package io.mergepool.bench.blob;
 
-import io.mergepool.common.StoreLatency;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -12,6 +11,7 @@ import io.mergepool.cluster.Role;
 import io.mergepool.cluster.Signal;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.StoreLatency;
 import io.mergepool.common.TlsSettings;
 import io.mergepool.protocol.StoreLocation;
 import io.mergepool.store.S3ObjectStore;

@@ -1,10 +1,10 @@
 package io.mergepool.bench.check;
 
-import java.lang.foreign.Arena;
 import com.google.common.collect.Lists;
 import io.mergepool.bench.check.Answer.SampledRow;
 import io.mergepool.bench.workload.QuerySpecification;
 import io.mergepool.bench.workload.Tenant;
+import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -38,14 +38,17 @@ public final class HistoryChecker {
     /** Returns tasks that check every logged answer. Each replays the log once, for one interval of time. */
     public List<Runnable> createLogTasks() {
         List<Answer> answers = history.listAnswersBySendTime();
-        int taskCount = Math.clamp((keySpace.getKeyCount() + history.countOperations()) / KEYS_AND_OPERATIONS_PER_TASK, 1, MAX_TASK_COUNT);
+        int taskCount = Math.clamp(
+                (keySpace.getKeyCount() + history.countOperations()) / KEYS_AND_OPERATIONS_PER_TASK, 1, MAX_TASK_COUNT);
         return Lists.partition(answers, answers.size() / taskCount + 1).stream()
                 .<Runnable>map(interval -> () -> {
                     try (Arena arena = Arena.ofConfined()) {
-ReferenceTable reference = new ReferenceTable(history, keySpace.getKeyCount(), arena);
-                    for (Answer answer : interval) {
-                        reference.replayUntil(answer.sendNanos());
-                        checkAnswer(answer, reference); } }
+                        ReferenceTable reference = new ReferenceTable(history, keySpace.getKeyCount(), arena);
+                        for (Answer answer : interval) {
+                            reference.replayUntil(answer.sendNanos());
+                            checkAnswer(answer, reference);
+                        }
+                    }
                 })
                 .toList();
     }

@@ -1,8 +1,8 @@
 package io.mergepool.bench.check;
 
 import java.lang.foreign.Arena;
-import java.lang.foreign.ValueLayout;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -23,12 +23,14 @@ final class ReferenceTable {
     private final int[] appliedCounts;
 
     /** @param arena holds the states, because each checking task has a copy of four bytes a key */
-ReferenceTable(TenantHistory history, int keyCount, Arena arena) {
+    ReferenceTable(TenantHistory history, int keyCount, Arena arena) {
         writerLogs = history.getWriterLogs();
         states = arena.allocate(ValueLayout.JAVA_INT, keyCount);
         appliedCounts = new int[writerLogs.size()];
         int preloadedRowCount = history.getTenant().group().preloadedRows();
-for (int index = 0; index < preloadedRowCount; index++) { states.setAtIndex(ValueLayout.JAVA_INT, index, applyOperation(0, false)); }
+        for (int index = 0; index < preloadedRowCount; index++) {
+            states.setAtIndex(ValueLayout.JAVA_INT, index, applyOperation(0, false));
+        }
     }
 
     static int applyOperation(int state, boolean isDelete) {
@@ -55,7 +57,10 @@ for (int index = 0; index < preloadedRowCount; index++) { states.setAtIndex(Valu
             for (int offset = appliedCounts[writer]; offset < end; offset++) {
                 int operation = log.getOperation(offset);
                 int index = WriterLog.getKeyIndex(operation);
-                states.setAtIndex(ValueLayout.JAVA_INT, index, applyOperation(getAcknowledgedState(index), WriterLog.isDelete(operation)));
+                states.setAtIndex(
+                        ValueLayout.JAVA_INT,
+                        index,
+                        applyOperation(getAcknowledgedState(index), WriterLog.isDelete(operation)));
             }
             appliedCounts[writer] = end;
         }

@@ -1,7 +1,5 @@
 package io.mergepool.bench.load;
 
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import com.google.common.collect.Lists;
 import io.mergepool.bench.check.CheckResult;
 import io.mergepool.bench.check.HistoryChecker;
@@ -18,7 +16,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,7 @@ public final class LoadGenerator implements AutoCloseable {
     private static final int MAX_PRELOAD_BATCH_ROWS = 20_000;
     private static final int MAX_PRELOAD_BATCH_BYTES = 4 << 20;
     private static final int PRELOAD_PARALLELISM = 32;
-private static final int MAX_SCAN_PARALLELISM = 24;
+    private static final int MAX_SCAN_PARALLELISM = 24;
     /** Further writers run on virtual threads. */
     private static final int MAX_WRITER_THREAD_COUNT = 1024;
 
@@ -83,8 +83,8 @@ private static final int MAX_SCAN_PARALLELISM = 24;
     }
 
     /** Advances all tables at the same relative pace, so that every shard has work for its owner and the pool. */
-public void preloadTables() throws InterruptedException {
-NavigableMap<Double, List<TaskGroup.Task>> tasksByProgress = new TreeMap<>();
+    public void preloadTables() throws InterruptedException {
+        NavigableMap<Double, List<TaskGroup.Task>> tasksByProgress = new TreeMap<>();
         for (TenantLoad load : loads) {
             long maxRowBytes = (long) load.getTenant().getTable().columns().size()
                     * Math.max(16, load.getTenant().getTable().getMaxValueBytes() / 4);
@@ -92,9 +92,13 @@ NavigableMap<Double, List<TaskGroup.Task>> tasksByProgress = new TreeMap<>();
                     MAX_PRELOAD_BATCH_BYTES / maxRowBytes,
                     workload.limits().maxBacklogRowsPerNode() / (2 * PRELOAD_PARALLELISM));
             List<TaskGroup.Task> tasks = load.createPreloadTasks(Math.clamp(batchSize, 1, MAX_PRELOAD_BATCH_ROWS));
-for (int index = 0; index < tasks.size(); index++) { tasksByProgress.computeIfAbsent((double) index / tasks.size(), _ -> new ArrayList<>()).add(tasks.get(index)); }
-}
-TaskGroup.runAll(tasksByProgress.values().stream().flatMap(List::stream).toList(), PRELOAD_PARALLELISM);
+            for (int index = 0; index < tasks.size(); index++) {
+                tasksByProgress
+                        .computeIfAbsent((double) index / tasks.size(), _ -> new ArrayList<>())
+                        .add(tasks.get(index));
+            }
+        }
+        TaskGroup.runAll(tasksByProgress.values().stream().flatMap(List::stream).toList(), PRELOAD_PARALLELISM);
     }
 
     /** Starts the workload's phases at time 0 of {@code clock}. */

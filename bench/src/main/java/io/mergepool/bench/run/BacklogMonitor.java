@@ -1,6 +1,5 @@
 package io.mergepool.bench.run;
 
-import java.util.function.Predicate;
 import io.mergepool.bench.workload.Phase;
 import io.mergepool.bench.workload.Workload;
 import io.mergepool.protocol.NodeStatus;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the storage nodes' status: backlog against its bound, refusals and merges. Thread-safe. */
@@ -134,9 +134,11 @@ final class BacklogMonitor {
      * Returns the most by which a node's mean backlog in the last third of a scored phase exceeds its mean in the middle
      * third, as a fraction of the bound.
      */
-    double computeGrowthFraction() { return computeGrowthFraction(Phase::isScored); }
+    double computeGrowthFraction() {
+        return computeGrowthFraction(Phase::isScored);
+    }
 
-private synchronized double computeGrowthFraction(Predicate<Phase> isIncluded) {
+    private synchronized double computeGrowthFraction(Predicate<Phase> isIncluded) {
         double maxGrowthRows = 0;
         for (int index = 0; index < workload.phases().size(); index++) {
             Phase phase = workload.phases().get(index);
@@ -154,15 +156,20 @@ private synchronized double computeGrowthFraction(Predicate<Phase> isIncluded) {
     }
 
     /** Fails the run if the backlog grows in a scored phase, unless that allows backpressure and no latency is limited. */
-void checkGrowth() {
- boolean hasLatencyLimits = !workload.limits().maxP99Ms().isEmpty();
- double growthFraction = computeGrowthFraction(phase -> phase.isScored() && (hasLatencyLimits || !phase.allowBackpressure()));
- if (growthFraction >= MAX_SUSTAINED_GROWTH_FRACTION) {
-  failures.addFailure(Failures.Kind.BACKLOG_GROWTH, "", "a node's mean backlog grew by %.1f%% of the bound in the last third of a scored phase; the limit is %.0f%%".formatted(100 * growthFraction, 100 * MAX_SUSTAINED_GROWTH_FRACTION));
- }
-}
+    void checkGrowth() {
+        boolean hasLatencyLimits = !workload.limits().maxP99Ms().isEmpty();
+        double growthFraction =
+                computeGrowthFraction(phase -> phase.isScored() && (hasLatencyLimits || !phase.allowBackpressure()));
+        if (growthFraction >= MAX_SUSTAINED_GROWTH_FRACTION) {
+            failures.addFailure(
+                    Failures.Kind.BACKLOG_GROWTH,
+                    "",
+                    "a node's mean backlog grew by %.1f%% of the bound in the last third of a scored phase; the limit is %.0f%%"
+                            .formatted(100 * growthFraction, 100 * MAX_SUSTAINED_GROWTH_FRACTION));
+        }
+    }
 
-boolean isSustained() {
+    boolean isSustained() {
         return computeGrowthFraction() < MAX_SUSTAINED_GROWTH_FRACTION;
     }
 

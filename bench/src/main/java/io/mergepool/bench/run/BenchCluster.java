@@ -1,7 +1,5 @@
 package io.mergepool.bench.run;
 
-import io.mergepool.cluster.ProcessStatus;
-import io.mergepool.common.StoreLatency;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.mergepool.bench.load.TaskGroup;
@@ -10,9 +8,11 @@ import io.mergepool.bench.workload.Workload;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.cluster.ClusterConfiguration;
 import io.mergepool.cluster.LocalCluster;
+import io.mergepool.cluster.ProcessStatus;
 import io.mergepool.cluster.Role;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.StoreLatency;
 import io.mergepool.common.TlsSettings;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.Empty;
@@ -36,7 +36,7 @@ public final class BenchCluster implements AutoCloseable {
 
     private final List<String> nodeAddresses;
     private final List<String> blobStatusUrls;
-private final MergepoolClient adminClient;
+    private final MergepoolClient adminClient;
     private final @Nullable MergepoolClient poolClient;
     private final Optional<CpuSets> cpuSets;
     private final @Nullable LocalProcesses processes;
@@ -45,10 +45,14 @@ private final MergepoolClient adminClient;
 
     private BenchCluster(
             List<String> nodeAddresses,
-            List<String> schedulerAddresses, List<String> blobStatusUrls, String adminToken, TlsSettings tls, Optional<CpuSets> cpuSets,
+            List<String> schedulerAddresses,
+            List<String> blobStatusUrls,
+            String adminToken,
+            TlsSettings tls,
+            Optional<CpuSets> cpuSets,
             @Nullable LocalProcesses processes) {
         this.cpuSets = cpuSets;
-this.blobStatusUrls = blobStatusUrls;
+        this.blobStatusUrls = blobStatusUrls;
         this.nodeAddresses = nodeAddresses;
         this.adminClient = MergepoolClient.connect(nodeAddresses, adminToken, tls);
         this.poolClient =
@@ -63,13 +67,19 @@ this.blobStatusUrls = blobStatusUrls;
      * @param blobStatusUrls may be empty, which disables the store's figures
      */
     public static BenchCluster connectRemote(
-            List<String> nodeAddresses, List<String> schedulerAddresses, List<String> blobStatusUrls, String adminToken, TlsSettings tls) {
-        return new BenchCluster(nodeAddresses, schedulerAddresses, blobStatusUrls, adminToken, tls, Optional.empty(), null);
+            List<String> nodeAddresses,
+            List<String> schedulerAddresses,
+            List<String> blobStatusUrls,
+            String adminToken,
+            TlsSettings tls) {
+        return new BenchCluster(
+                nodeAddresses, schedulerAddresses, blobStatusUrls, adminToken, tls, Optional.empty(), null);
     }
 
     /** Connects to a server on this machine that the caller has pinned to one of {@code cpuSets}. */
     public static BenchCluster connectPinned(String address, String adminToken, Optional<CpuSets> cpuSets) {
-        return new BenchCluster(List.of(address), List.of(), List.of(), adminToken, TlsSettings.DISABLED, cpuSets, null);
+        return new BenchCluster(
+                List.of(address), List.of(), List.of(), adminToken, TlsSettings.DISABLED, cpuSets, null);
     }
 
     /**
@@ -117,7 +127,10 @@ this.blobStatusUrls = blobStatusUrls;
         Runtime.getRuntime().addShutdownHook(shutdownHook);
         return new BenchCluster(
                 cluster.listAddresses(Role.STORAGE_NODE),
-                cluster.listAddresses(Role.SCHEDULER), cluster.listProcesses(Role.BLOB_SERVER).stream().map(ProcessStatus::statusUrl).toList(),
+                cluster.listAddresses(Role.SCHEDULER),
+                cluster.listProcesses(Role.BLOB_SERVER).stream()
+                        .map(ProcessStatus::statusUrl)
+                        .toList(),
                 cluster.getSecrets().adminToken(),
                 configuration.tls(),
                 cpuSets,
@@ -136,9 +149,11 @@ this.blobStatusUrls = blobStatusUrls;
         return nodeAddresses;
     }
 
-    List<String> listBlobStatusUrls() { return blobStatusUrls; }
+    List<String> listBlobStatusUrls() {
+        return blobStatusUrls;
+    }
 
-public MergepoolClient getAdminClient() {
+    public MergepoolClient getAdminClient() {
         return adminClient;
     }
 

@@ -1,11 +1,5 @@
 package io.mergepool.bench.run;
 
-import java.util.List;
-import java.util.concurrent.ConcurrentHashMap;
-import com.google.common.base.Splitter;
-import io.mergepool.cluster.LocalCluster;
-import io.mergepool.cluster.ProcessStatus;
-import io.mergepool.cluster.Role;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Proxy;
@@ -13,8 +7,10 @@ import java.net.URI;
 import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 

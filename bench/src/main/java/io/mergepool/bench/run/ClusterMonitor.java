@@ -28,7 +28,9 @@ final class ClusterMonitor implements AutoCloseable {
         this.cluster = cluster;
         this.backlog = new BacklogMonitor(workload, allowsInheritedBacklog, failures);
         this.resources = cluster.findLocalCluster().map(local -> new ResourceMonitor(local, workload, failures));
-        this.blobs = Optional.of(cluster.listBlobStatusUrls()).filter(urls -> !urls.isEmpty()).map(BlobMonitor::new);
+        this.blobs = Optional.of(cluster.listBlobStatusUrls())
+                .filter(urls -> !urls.isEmpty())
+                .map(BlobMonitor::new);
         sampleTotals(0);
     }
 
@@ -39,10 +41,10 @@ final class ClusterMonitor implements AutoCloseable {
         repeatTask(clock, 1, () -> samplePool(clock.getSeconds() - 1));
         repeatTask(clock, 1, () -> recordSecond(clock.getSeconds() - 1));
         blobs.ifPresent(monitor -> repeatTask(clock, 1, () -> {
- monitor.sampleServers(clock.getSeconds());
- series.putValue(clock.getSeconds() - 1, "total_blob_requests", monitor.getRequestCountsByOperation());
- series.putValue(clock.getSeconds() - 1, "total_blob_bytes", monitor.getBytesByDirection());
-}));
+            monitor.sampleServers(clock.getSeconds());
+            series.putValue(clock.getSeconds() - 1, "total_blob_requests", monitor.getRequestCountsByOperation());
+            series.putValue(clock.getSeconds() - 1, "total_blob_bytes", monitor.getBytesByDirection());
+        }));
         resources.ifPresent(monitor -> {
             repeatTask(clock, PROCESS_INTERVAL_SECONDS, monitor::sampleProcesses);
             repeatTask(

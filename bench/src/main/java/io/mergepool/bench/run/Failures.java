@@ -21,7 +21,8 @@ public final class Failures {
         DISK,
         BACKLOG_BOUND,
         BACKPRESSURE,
-        LATENCY, BACKLOG_GROWTH,
+        LATENCY,
+        BACKLOG_GROWTH,
         DRAIN_TIMEOUT;
 
         @Override

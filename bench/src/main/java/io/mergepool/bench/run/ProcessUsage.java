@@ -1,11 +1,11 @@
 package io.mergepool.bench.run;
 
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A process's CPU time since its start, and its resident memory.
@@ -17,7 +17,10 @@ record ProcessUsage(double cpuSeconds, long residentBytes) {
 
     /** Returns empty once the process is gone. */
     static Optional<ProcessUsage> readUsage(long pid) {
-        long residentBytes = Stream.of("RssAnon", "RssShmem").flatMap(name -> readStatusField(pid, name).stream()).mapToLong(value -> Long.parseLong(value.replace("kB", "").strip()) * 1024).sum();
+        long residentBytes = Stream.of("RssAnon", "RssShmem")
+                .flatMap(name -> readStatusField(pid, name).stream())
+                .mapToLong(value -> Long.parseLong(value.replace("kB", "").strip()) * 1024)
+                .sum();
         return ProcessHandle.of(pid)
                 .flatMap(process -> process.info().totalCpuDuration())
                 .map((Duration cpuTime) -> new ProcessUsage(cpuTime.toMillis() / 1e3, residentBytes));

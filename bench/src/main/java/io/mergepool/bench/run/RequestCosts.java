@@ -1,13 +1,14 @@
 package io.mergepool.bench.run;
 
+import io.mergepool.bench.workload.Phase;
+import io.mergepool.bench.workload.Workload;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.LinkedHashMap;
-import io.mergepool.bench.workload.Phase;
+import java.util.Map;
 import java.util.NavigableMap;
-import io.mergepool.bench.workload.Workload;
+import java.util.TreeMap;
+
 /** Converts store requests to dollars at Amazon S3 Standard's list prices in us-east-1. Thread-safe. */
 final class RequestCosts {
     private static final double SECONDS_PER_MONTH = 730 * 3600;
@@ -33,7 +34,8 @@ final class RequestCosts {
             double seconds = last.getKey() - first.getKey();
             if (seconds > 0) {
                 double dollars = computeDollars(last.getValue()) - computeDollars(first.getValue());
-                dollarsByPhase.put(phase.name(), TimeSeries.roundFigure(dollars / seconds * SECONDS_PER_MONTH / nodeCount));
+                dollarsByPhase.put(
+                        phase.name(), TimeSeries.roundFigure(dollars / seconds * SECONDS_PER_MONTH / nodeCount));
             }
         }
         return dollarsByPhase;
@@ -41,7 +43,8 @@ final class RequestCosts {
 
     private Map.Entry<Double, Map<String, Long>> findNearestSample(double seconds) {
         return Collections.min(
-                requestCountsBySeconds.entrySet(), Comparator.comparingDouble(sample -> Math.abs(sample.getKey() - seconds)));
+                requestCountsBySeconds.entrySet(),
+                Comparator.comparingDouble(sample -> Math.abs(sample.getKey() - seconds)));
     }
 
     private static double computeDollars(Map<String, Long> requestCounts) {

@@ -1,8 +1,5 @@
 package io.mergepool.bench.run;
 
-import java.util.stream.Collectors;
-import java.util.Objects;
-import java.util.function.Function;
 import io.mergepool.bench.load.LoadListener;
 import io.mergepool.bench.load.RunClock;
 import io.mergepool.bench.workload.Phase;
@@ -18,9 +15,12 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
 
 /** Latencies, acknowledged rows and errors as the clients see them. Thread-safe. */
@@ -40,16 +40,16 @@ final class RequestStatistics implements LoadListener {
     }
 
     /** The cells of one class that are compared with its limit together. */
-private record Pool(List<CellKey> keys, Histogram micros) {
- /** Counts the samples that are missing from {@link #MIN_SAMPLE_COUNT} as 0, which gives the lowest possible p99. */
- double computeP99Ms() {
-  Histogram padded = micros.copy();
-  padded.recordValueWithCount(0, Math.max(0, MIN_SAMPLE_COUNT - micros.getTotalCount()));
-  return getPercentileMs(padded, 99);
- }
-}
+    private record Pool(List<CellKey> keys, Histogram micros) {
+        /** Counts the samples that are missing from {@link #MIN_SAMPLE_COUNT} as 0, which gives the lowest possible p99. */
+        double computeP99Ms() {
+            Histogram padded = micros.copy();
+            padded.recordValueWithCount(0, Math.max(0, MIN_SAMPLE_COUNT - micros.getTotalCount()));
+            return getPercentileMs(padded, 99);
+        }
+    }
 
-/** The responses and errors that arrived in one second. Guarded by its own monitor. */
+    /** The responses and errors that arrived in one second. Guarded by its own monitor. */
     private static final class Second {
         final Map<RequestClass, Histogram> micros = new EnumMap<>(RequestClass.class);
         long operationCount;
@@ -189,32 +189,35 @@ private record Pool(List<CellKey> keys, Histogram micros) {
     // The methods below are called after the requests have ended.
 
     void checkLatencyLimits() {
- listPools().stream().filter(pool -> pool.computeP99Ms() > getLimitMs(pool.keys().getFirst())).forEach(this::addLatencyFailure);
-}
+        listPools().stream()
+                .filter(pool -> pool.computeP99Ms() > getLimitMs(pool.keys().getFirst()))
+                .forEach(this::addLatencyFailure);
+    }
 
-/** Puts each cell that has a limit into one pool. Cells with too few samples are pooled over phases, then over groups. */
-private List<Pool> listPools() {
- List<CellKey> remainingKeys = new ArrayList<>(cells.keySet());
- remainingKeys.removeIf(key -> Double.isInfinite(getLimitMs(key)));
- List<Pool> pools = new ArrayList<>(removePools(remainingKeys, key -> key, MIN_SAMPLE_COUNT));
- pools.addAll(removePools(remainingKeys, key -> Map.entry(key.group(), key.requestClass()), MIN_SAMPLE_COUNT));
- pools.addAll(removePools(remainingKeys, CellKey::requestClass, 1));
- return pools;
-}
+    /** Puts each cell that has a limit into one pool. Cells with too few samples are pooled over phases, then over groups. */
+    private List<Pool> listPools() {
+        List<CellKey> remainingKeys = new ArrayList<>(cells.keySet());
+        remainingKeys.removeIf(key -> Double.isInfinite(getLimitMs(key)));
+        List<Pool> pools = new ArrayList<>(removePools(remainingKeys, key -> key, MIN_SAMPLE_COUNT));
+        pools.addAll(removePools(remainingKeys, key -> Map.entry(key.group(), key.requestClass()), MIN_SAMPLE_COUNT));
+        pools.addAll(removePools(remainingKeys, CellKey::requestClass, 1));
+        return pools;
+    }
 
-/** Groups {@code keys} by {@code classifier}, and removes and returns the groups with {@code minSampleCount} samples. */
-private List<Pool> removePools(List<CellKey> keys, Function<CellKey, Object> classifier, int minSampleCount) {
- List<Pool> pools = new ArrayList<>();
- for (List<CellKey> pooledKeys : keys.stream().collect(Collectors.groupingBy(classifier)).values()) {
-  Histogram micros = new Histogram(3);
-  pooledKeys.forEach(key -> micros.add(Objects.requireNonNull(cells.get(key)).micros));
-  if (micros.getTotalCount() >= minSampleCount) {
-   pools.add(new Pool(pooledKeys, micros));
-   keys.removeAll(pooledKeys);
-  }
- }
- return pools;
-}
+    /** Groups {@code keys} by {@code classifier}, and removes and returns the groups with {@code minSampleCount} samples. */
+    private List<Pool> removePools(List<CellKey> keys, Function<CellKey, Object> classifier, int minSampleCount) {
+        List<Pool> pools = new ArrayList<>();
+        for (List<CellKey> pooledKeys :
+                keys.stream().collect(Collectors.groupingBy(classifier)).values()) {
+            Histogram micros = new Histogram(3);
+            pooledKeys.forEach(key -> micros.add(Objects.requireNonNull(cells.get(key)).micros));
+            if (micros.getTotalCount() >= minSampleCount) {
+                pools.add(new Pool(pooledKeys, micros));
+                keys.removeAll(pooledKeys);
+            }
+        }
+        return pools;
+    }
 
     /** Returns the p99 of each class over all groups, in the scored phases or in all phases if none is scored. */
     Map<String, Double> computeP99ByClass() {
@@ -235,7 +238,9 @@ private List<Pool> removePools(List<CellKey> keys, Function<CellKey, Object> cla
     /** Returns each class's highest p99 among the pools that are compared with a limit. */
     Map<String, Double> computeWorstP99ByClass() {
         Map<String, Double> worstP99s = new TreeMap<>();
-        listPools().forEach(pool -> worstP99s.merge(pool.keys().getFirst().requestClass().toString(), pool.computeP99Ms(), Math::max));
+        listPools()
+                .forEach(pool -> worstP99s.merge(
+                        pool.keys().getFirst().requestClass().toString(), pool.computeP99Ms(), Math::max));
         return worstP99s;
     }
 
@@ -300,15 +305,28 @@ private List<Pool> removePools(List<CellKey> keys, Function<CellKey, Object> cla
     }
 
     private void addLatencyFailure(Pool pool) {
-CellKey key = pool.keys().getFirst();
+        CellKey key = pool.keys().getFirst();
         failures.addFailure(
                 Failures.Kind.LATENCY,
                 key.toString(),
                 "p99 of %s is %.1f ms, above the limit of %.0f ms (group=%s, phase=%s, sampleCount=%d)"
                         .formatted(
                                 key.requestClass(),
-                                pool.computeP99Ms(), getLimitMs(key), pool.keys().stream().map(CellKey::group).distinct().sorted().collect(Collectors.joining("+")),
-pool.keys().stream().map(CellKey::phaseIndex).distinct().sorted().map(index -> workload.phases().get(index).name()).collect(Collectors.joining("+")), pool.micros().getTotalCount()));
+                                pool.computeP99Ms(),
+                                getLimitMs(key),
+                                pool.keys().stream()
+                                        .map(CellKey::group)
+                                        .distinct()
+                                        .sorted()
+                                        .collect(Collectors.joining("+")),
+                                pool.keys().stream()
+                                        .map(CellKey::phaseIndex)
+                                        .distinct()
+                                        .sorted()
+                                        .map(index ->
+                                                workload.phases().get(index).name())
+                                        .collect(Collectors.joining("+")),
+                                pool.micros().getTotalCount()));
     }
 
     /** Returns the expected number of requests in a cell, plus eight standard deviations of a Poisson count. */

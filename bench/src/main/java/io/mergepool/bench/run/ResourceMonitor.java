@@ -23,7 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class ResourceMonitor {
     /** @param usage has the highest sample of the resident memory */
-private record TrackedProcess(String role, double initialCpuSeconds, ProcessUsage usage) {}
+    private record TrackedProcess(String role, double initialCpuSeconds, ProcessUsage usage) {}
 
     private final LocalCluster cluster;
     private final Workload workload;

@@ -1,16 +1,15 @@
 package io.mergepool.bench.run;
 
-import io.mergepool.common.StoreLatency;
 import io.mergepool.bench.load.LoadOptions;
 import io.mergepool.bench.workload.Workload;
 import io.mergepool.common.Secrets;
+import io.mergepool.common.StoreLatency;
 import io.mergepool.common.TlsSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,10 +25,14 @@ final class WorkloadOptions {
     @Option(names = "--seed", description = "Replaces the workload's seed.")
     private @Nullable Long seed;
 
-    @Option(names = "--store-latency", paramLabel = "P50,P99", converter = StoreLatency.Converter.class, description = "Replaces the workload's blob_latency_ms with a log-normal delay, in milliseconds.")
-private @Nullable StoreLatency storeLatency;
+    @Option(
+            names = "--store-latency",
+            paramLabel = "P50,P99",
+            converter = StoreLatency.Converter.class,
+            description = "Replaces the workload's blob_latency_ms with a log-normal delay, in milliseconds.")
+    private @Nullable StoreLatency storeLatency;
 
-@Mixin
+    @Mixin
     private LocalClusterOptions localOptions;
 
     @Option(
@@ -52,10 +55,14 @@ private @Nullable StoreLatency storeLatency;
     @Option(names = "--tls-ca", paramLabel = "FILE", description = "With --node: connect with TLS and trust this CA.")
     private @Nullable Path caFile;
 
-    @Option(names = "--blob-status-url", paramLabel = "URL", split = ",", description = "With --node: the status listeners of all blob servers, for the store's requests and cost.")
-private List<String> blobStatusUrls = new ArrayList<>();
+    @Option(
+            names = "--blob-status-url",
+            paramLabel = "URL",
+            split = ",",
+            description = "With --node: the status listeners of all blob servers, for the store's requests and cost.")
+    private List<String> blobStatusUrls = new ArrayList<>();
 
-Workload readWorkload() throws IOException {
+    Workload readWorkload() throws IOException {
         Workload workload = Workload.readFile(workloadFile);
         return seed == null ? workload : workload.withSeed(seed);
     }
@@ -77,16 +84,23 @@ Workload readWorkload() throws IOException {
     private BenchCluster openCluster(Workload workload) throws IOException {
         if (nodeAddresses.isEmpty()) {
             if (secretsFile != null || caFile != null || !schedulerAddresses.isEmpty() || !blobStatusUrls.isEmpty()) {
-                throw new IllegalArgumentException("--secrets-file, --tls-ca, --scheduler and --blob-status-url need --node");
+                throw new IllegalArgumentException(
+                        "--secrets-file, --tls-ca, --scheduler and --blob-status-url need --node");
             }
-            return localOptions.configureCluster(workload, builder -> storeLatency == null ? builder : builder.setStoreLatency(storeLatency)); }
-if (storeLatency != null) { throw new IllegalArgumentException("With --node, pass --store-latency to the blob servers instead"); }
+            return localOptions.configureCluster(
+                    workload, builder -> storeLatency == null ? builder : builder.setStoreLatency(storeLatency));
+        }
+        if (storeLatency != null) {
+            throw new IllegalArgumentException("With --node, pass --store-latency to the blob servers instead");
+        }
         if (secretsFile == null) {
             throw new IllegalArgumentException("--node needs --secrets-file");
         }
         return BenchCluster.connectRemote(
                 nodeAddresses,
-                schedulerAddresses, blobStatusUrls, Secrets.load(secretsFile).adminToken(),
+                schedulerAddresses,
+                blobStatusUrls,
+                Secrets.load(secretsFile).adminToken(),
                 caFile == null ? TlsSettings.DISABLED : TlsSettings.createForClient(caFile));
     }
 }

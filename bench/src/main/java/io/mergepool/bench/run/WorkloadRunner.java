@@ -90,7 +90,7 @@ public final class WorkloadRunner {
             timeStep(stepSeconds, "create_tables", generator::createTables);
             timeStep(stepSeconds, "preload", generator::preloadTables);
             listener.handleMessage("Preloaded in %.0f s; merging the backlog".formatted(stepSeconds.get("preload")));
-timeStep(stepSeconds, "preload_drain", () -> {
+            timeStep(stepSeconds, "preload_drain", () -> {
                 if (!cluster.drainBacklog(generator.listTables(), PRELOAD_DRAIN_TIMEOUT)) {
                     throw new IllegalStateException("The preloaded rows were not merged within %d s"
                             .formatted(PRELOAD_DRAIN_TIMEOUT.toSeconds()));
@@ -127,7 +127,7 @@ timeStep(stepSeconds, "preload_drain", () -> {
         pauses.addWarning(context.events());
         if (!stoppedEarly) {
             statistics.checkLatencyLimits();
-monitor.getBacklog().checkGrowth();
+            monitor.getBacklog().checkGrowth();
         }
         return createReport();
     }
@@ -272,7 +272,12 @@ monitor.getBacklog().checkGrowth();
                 statistics.getOperationCount(),
                 backlog.getInstalledJobCount(),
                 divideByMillionRows(clusterCpuSeconds),
-                monitor.findBlobs().map(blobs -> blobs.getCosts().computeDollarsPerNodeMonth(workload, cluster.listNodeAddresses().size())).orElse(Map.of()), statistics.computeP99ByClass(),
+                monitor.findBlobs()
+                        .map(blobs -> blobs.getCosts()
+                                .computeDollarsPerNodeMonth(
+                                        workload, cluster.listNodeAddresses().size()))
+                        .orElse(Map.of()),
+                statistics.computeP99ByClass(),
                 statistics.computeWorstP99ByClass(),
                 pauses.getLongestPauseMs(),
                 TimeSeries.roundFigure(

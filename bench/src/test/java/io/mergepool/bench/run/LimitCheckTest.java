@@ -1,8 +1,5 @@
 package io.mergepool.bench.run;
 
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.bench.load.LoadListener.Response;
@@ -15,9 +12,12 @@ import io.mergepool.protocol.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Uses flash-sale.json: its scored phase is [60 s, 240 s), its bound 1,000,000 rows and its write limit 250 ms. */
 final class LimitCheckTest {
@@ -27,7 +27,13 @@ final class LimitCheckTest {
     LimitCheckTest() throws IOException {}
 
     @ParameterizedTest
-    @CsvSource({"100, 1000, 10, true", "100, 1000, 11, false", "100, 199, 3, false", "100, 20, 2, true", "10, 1000, 1000, true"})
+    @CsvSource({
+        "100, 1000, 10, true",
+        "100, 1000, 11, false",
+        "100, 199, 3, false",
+        "100, 20, 2, true",
+        "10, 1000, 1000, true"
+    })
     void appliesP99LimitToCheckedPhases(int dueSeconds, int count, int slowCount, boolean passes) {
         RunOptions options =
                 new RunOptions(new LoadOptions(1, ""), true, ProgressListener.createPrinter(System.out, 1));
@@ -62,38 +68,44 @@ final class LimitCheckTest {
 
         monitor.checkGrowth();
 
-assertThat(monitor.isSustained()).isEqualTo(isSustained);
-assertThat(failures.isEmpty()).isEqualTo(isSustained); }
+        assertThat(monitor.isSustained()).isEqualTo(isSustained);
+        assertThat(failures.isEmpty()).isEqualTo(isSustained);
+    }
 
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void poolsSmallCellsOverPhasesOrGroups(boolean hasSeveralGroups) {
- RunOptions options = new RunOptions(new LoadOptions(1, ""), false, ProgressListener.createPrinter(System.out, 1));
- RequestStatistics statistics = new RequestStatistics(workload, options, RunClock.startAfter(Duration.ZERO), failures);
- List<Tenant> tenants = Tenant.listTenants(workload, "");
- for (int index = 0; index < 300; index++) {
-  boolean isSecondCell = index % 2 == 1;
-  Tenant tenant = isSecondCell && hasSeveralGroups ? tenants.getLast() : tenants.getFirst();
-  long dueNanos = RunClock.toNanos(isSecondCell && !hasSeveralGroups ? 250 : 100);
-  long endNanos = dueNanos + RunClock.toNanos(index < 4 ? 0.26 : 0.24);
-  statistics.handleResponse(new Response(tenant, RequestClass.WRITE, dueNanos, endNanos, endNanos, 1));
- }
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void poolsSmallCellsOverPhasesOrGroups(boolean hasSeveralGroups) {
+        RunOptions options =
+                new RunOptions(new LoadOptions(1, ""), false, ProgressListener.createPrinter(System.out, 1));
+        RequestStatistics statistics =
+                new RequestStatistics(workload, options, RunClock.startAfter(Duration.ZERO), failures);
+        List<Tenant> tenants = Tenant.listTenants(workload, "");
+        for (int index = 0; index < 300; index++) {
+            boolean isSecondCell = index % 2 == 1;
+            Tenant tenant = isSecondCell && hasSeveralGroups ? tenants.getLast() : tenants.getFirst();
+            long dueNanos = RunClock.toNanos(isSecondCell && !hasSeveralGroups ? 250 : 100);
+            long endNanos = dueNanos + RunClock.toNanos(index < 4 ? 0.26 : 0.24);
+            statistics.handleResponse(new Response(tenant, RequestClass.WRITE, dueNanos, endNanos, endNanos, 1));
+        }
 
- statistics.checkLatencyLimits();
+        statistics.checkLatencyLimits();
 
- assertThat(failures.listDescriptions()).singleElement().asString().contains("sampleCount=300");
-}
+        assertThat(failures.listDescriptions()).singleElement().asString().contains("sampleCount=300");
+    }
 
-@Test
-void pricesRequestsOfEachPhase() {
- RequestCosts costs = new RequestCosts();
- for (long second = 0; second <= 240; second++) {
-  long saleSeconds = Math.max(0, second - 60);
-  costs.addSample(second + 0.01, Map.of("PUT", 6 * saleSeconds, "LIST", 6 * saleSeconds, "GET", 60 * second, "POST", second));
- }
+    @Test
+    void pricesRequestsOfEachPhase() {
+        RequestCosts costs = new RequestCosts();
+        for (long second = 0; second <= 240; second++) {
+            long saleSeconds = Math.max(0, second - 60);
+            costs.addSample(
+                    second + 0.01,
+                    Map.of("PUT", 6 * saleSeconds, "LIST", 6 * saleSeconds, "GET", 60 * second, "POST", second));
+        }
 
- assertThat(costs.computeDollarsPerNodeMonth(workload, 6)).isEqualTo(Map.of("warmup", 10.512, "normal", 10.512, "sale", 36.792));
-}
+        assertThat(costs.computeDollarsPerNodeMonth(workload, 6))
+                .isEqualTo(Map.of("warmup", 10.512, "normal", 10.512, "sale", 36.792));
+    }
 
     @Test
     void reportsPeakBetweenSamplesAndRefusals() {

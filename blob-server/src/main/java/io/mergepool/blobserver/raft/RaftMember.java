@@ -1,6 +1,7 @@
 package io.mergepool.blobserver.raft;
 
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Futures;
 import com.google.protobuf.ByteString;
 import io.mergepool.blobserver.BlobServerConfig;
 import io.mergepool.blobserver.Threads;
@@ -14,14 +15,14 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -54,16 +55,17 @@ public final class RaftMember implements Closeable {
     static final int MAX_ENTRY_BYTES = 4 << 20;
 
     private static final long COMMIT_TIMEOUT_SECONDS = 10;
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(30);
     private static final RaftGroupId GROUP_ID =
             RaftGroupId.valueOf(UUID.nameUUIDFromBytes("mergepool-blob".getBytes(StandardCharsets.UTF_8)));
 
     private final Peers peers;
     private final RaftServer server;
     private final RaftServer.Division division;
-    private final RaftTransport transport;
+    private final RaftRequestHandler requestHandler;
     private final RaftDirectory raftDirectory;
     private final IndexStateMachine stateMachine;
-    private final ExecutorService requestExecutor = Executors.newCachedThreadPool(Threads.createFactory("blob-raft"));
+
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong lastCallId = new AtomicLong();
 
@@ -80,7 +82,7 @@ public final class RaftMember implements Closeable {
         stateMachine = new IndexStateMachine(index);
         Path directory = config.dataDirectory().resolve("raft");
         raftDirectory = new RaftDirectory(directory.resolve(GROUP_ID.getUuid().toString()));
-        transport = new RaftTransport(peers, gate, raftDirectory);
+        RaftTransport transport = new RaftTransport(peers, gate, raftDirectory);
         RaftProperties properties = createProperties(directory, config.timing());
         // A power loss can tear the last entry, and by default Ratis then refuses to start. A truncated log is an old
         // disk, which the gate makes safe; a single server cannot tell a torn entry from lost ones.
@@ -114,6 +116,7 @@ public final class RaftMember implements Closeable {
                             .formatted(directory, Throwables.getRootCause(error).getMessage()),
                     error);
         }
+        requestHandler = new RaftRequestHandler(division, gate, raftDirectory);
     }
 
     private static RaftProperties createProperties(Path directory, BlobServerConfig.Timing timing) {
@@ -177,7 +180,7 @@ public final class RaftMember implements Closeable {
 
     /** Returns the serialized reply to another server's request. Does not block. */
     public CompletableFuture<ByteString> handleRequest(PeerRequest request) {
-        return transport.handleRequest(division, request, requestExecutor);
+        return requestHandler.handleRequest(request);
     }
 
     /** Starts an election at once, unless this server has stopped following {@code leaderName} in {@code term}. */
@@ -185,14 +188,19 @@ public final class RaftMember implements Closeable {
         // Ratis offers this only as the last step of a leadership transfer, which compares logs with the leader's.
         TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
         if (lastEntry != null && lastEntry.getTerm() == term) {
-            server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
-                    .setServerRequest(RaftRpcRequestProto.newBuilder()
-                            .setRequestorId(RaftPeerId.valueOf(leaderName).toByteString())
-                            .setReplyId(server.getId().toByteString())
-                            .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(GROUP_ID.toByteString())))
+            requestHandler.startElection(StartLeaderElectionRequestProto.newBuilder()
+                    .setServerRequest(createHeader(leaderName, server.getId().toString()))
                     .setLeaderLastEntry(lastEntry.toProto())
                     .build());
         }
+    }
+
+    static RaftRpcRequestProto createHeader(String senderName, String receiverName) {
+        return RaftRpcRequestProto.newBuilder()
+                .setRequestorId(RaftPeerId.valueOf(senderName).toByteString())
+                .setReplyId(RaftPeerId.valueOf(receiverName).toByteString())
+                .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(GROUP_ID.toByteString()))
+                .build();
     }
 
     public RaftStatus getStatus() {
@@ -229,9 +237,18 @@ public final class RaftMember implements Closeable {
         return stateMachine.getFailure();
     }
 
+    /** Has a timeout, because Ratis can deadlock with its log's cache eviction while it closes (RATIS-2719). */
     @Override
     public void close() throws IOException {
-        server.close();
-        requestExecutor.shutdownNow();
+        FutureTask<RaftServer> closing = new FutureTask<>(() -> {
+            server.close();
+            return server;
+        });
+        Threads.createFactory("blob-raft-close").newThread(closing).start();
+        try {
+            Futures.getChecked(closing, IOException.class, CLOSE_TIMEOUT);
+        } finally {
+            requestHandler.close();
+        }
     }
 }

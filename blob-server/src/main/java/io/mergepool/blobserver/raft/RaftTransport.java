@@ -14,13 +14,9 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
@@ -36,7 +32,6 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
-import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
@@ -44,11 +39,9 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
-import org.apache.ratis.util.JavaUtils;
-import org.apache.ratis.util.function.CheckedSupplier;
 
 /**
- * Carries Ratis's messages over the peer connections, behind the {@link RecoveryGate}. Ratis loads {@link Type} by name.
+ * Sends Ratis's requests over the peer connections, behind the {@link RecoveryGate}. Ratis loads {@link Type} by name.
  */
 final class RaftTransport implements RaftServerRpc, ServerFactory {
     /** Returns the transport that {@link #register} stored. */
@@ -87,62 +80,18 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         parameters.put(getRpcType().name(), this, RaftTransport.class);
     }
 
-    /**
-     * Passes a request from another server to {@code division} and returns the serialized reply. Does not block: a
-     * request that may change this server's term or role runs on {@code executor}.
-     */
-    CompletableFuture<ByteString> handleRequest(RaftServer.Division division, PeerRequest request, Executor executor) {
-        RaftServer server = division.getRaftServer();
-        if (!request.hasAppendEntries()) {
-            return callOn(executor, () -> handleVoteOrSnapshot(server, request));
-        }
-        return callOn(Runnable::run, () -> {
-                    AppendEntriesRequestProto append = AppendEntriesRequestProto.parseFrom(
-                            request.getAppendEntries().toByteArray());
-                    gate.checkLeader(append.getLeaderTerm());
-                    return append;
-                })
-                .thenCompose(append -> {
-                    DivisionInfo state = division.getInfo();
-                    boolean isRoutine = state.isFollower() && state.getCurrentTerm() == append.getLeaderTerm();
-                    return callOn(isRoutine ? Runnable::run : executor, () -> server.appendEntriesAsync(append));
-                })
-                .thenCompose(Function.identity())
-                .thenCompose(reply -> callOn(Runnable::run, () -> syncAndSerialize(reply)));
-    }
-
-    private static <T> CompletableFuture<T> callOn(Executor executor, CheckedSupplier<T, IOException> task) {
-        return CompletableFuture.supplyAsync(() -> JavaUtils.callAsUnchecked(task, CompletionException::new), executor);
-    }
-
-    private ByteString handleVoteOrSnapshot(RaftServer server, PeerRequest request) throws IOException {
-        if (request.hasRequestVote()) {
-            RequestVoteRequestProto vote =
-                    RequestVoteRequestProto.parseFrom(request.getRequestVote().toByteArray());
-            gate.checkCandidate(vote);
-            return syncAndSerialize(server.requestVote(vote));
-        }
-        InstallSnapshotRequestProto install = InstallSnapshotRequestProto.parseFrom(
-                request.getInstallSnapshot().toByteArray());
-        gate.checkLeader(install.getLeaderTerm());
-        InstallSnapshotReplyProto reply = server.installSnapshot(install);
-        if (install.getSnapshotChunk().getDone()) {
-            directory.syncAll();
-        }
-        return syncAndSerialize(reply);
-    }
-
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         gate.checkCandidate(request);
+        directory.syncLogDirectory();
         return RequestVoteReplyProto.parseFrom(callPeer(
-                request.getServerRequest(), PeerRequest.newBuilder().setRequestVote(syncAndSerialize(request))));
+                request.getServerRequest(), PeerRequest.newBuilder().setRequestVote(serializeMessage(request))));
     }
 
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
-        AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(
-                callPeer(request.getServerRequest(), PeerRequest.newBuilder().setAppendEntries(serialize(request))));
+        AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(callPeer(
+                request.getServerRequest(), PeerRequest.newBuilder().setAppendEntries(serializeMessage(request))));
         FollowerInfo follower =
                 followers.get(request.getServerRequest().getReplyId().toStringUtf8());
         // Ratis never lowers a match index, and would keep resending from it. An unchecked exception makes it replace
@@ -171,8 +120,8 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
-        return InstallSnapshotReplyProto.parseFrom(
-                callPeer(request.getServerRequest(), PeerRequest.newBuilder().setInstallSnapshot(serialize(request))));
+        return InstallSnapshotReplyProto.parseFrom(callPeer(
+                request.getServerRequest(), PeerRequest.newBuilder().setInstallSnapshot(serializeMessage(request))));
     }
 
     @Override
@@ -201,12 +150,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         }
     }
 
-    private ByteString syncAndSerialize(MessageLite message) throws IOException {
-        directory.syncLogDirectory();
-        return serialize(message);
-    }
-
-    private static ByteString serialize(MessageLite message) {
+    static ByteString serializeMessage(MessageLite message) {
         return UnsafeByteOperations.unsafeWrap(message.toByteArray());
     }
 

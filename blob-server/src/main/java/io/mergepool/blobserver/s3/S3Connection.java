@@ -1,13 +1,12 @@
 package io.mergepool.blobserver.s3;
 
-import java.util.concurrent.ThreadLocalRandom;
-import io.mergepool.common.StoreLatency;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.mergepool.blobserver.S3Error;
 import io.mergepool.blobserver.disk.Chunks;
 import io.mergepool.blobserver.network.Network;
+import io.mergepool.common.StoreLatency;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
@@ -24,7 +23,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
-import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -153,7 +152,7 @@ public final class S3Connection extends ChannelInboundHandlerAdapter {
         // The client now waits for the response, so the connection is idle. Its next request is likely to be similar.
         network.assignEventLoop(context.channel(), request.operation().isBulk(), () -> {
             long delayNanos = addedLatency.drawNanos(ThreadLocalRandom.current());
-if (delayNanos == 0) {
+            if (delayNanos == 0) {
                 execution.run();
             } else {
                 var _ = context.executor().schedule(execution, delayNanos, TimeUnit.NANOSECONDS);

@@ -1,10 +1,10 @@
 package io.mergepool.blobserver.s3;
 
-import io.netty.handler.codec.http.HttpRequest;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Map;
 import java.util.Set;
@@ -32,12 +32,14 @@ public final class S3Metrics {
     }
 
     /** Returns the HTTP method, or LIST for a listing, which Amazon S3 prices differently from another GET. */
-static String getOperationName(HttpRequest request) {
-if (request.method().equals(HttpMethod.GET) && request.uri().contains("list-type=2")) { return "LIST"; }
-return KNOWN_METHODS.contains(request.method()) ? request.method().name() : "OTHER";
-}
+    static String getOperationName(HttpRequest request) {
+        if (request.method().equals(HttpMethod.GET) && request.uri().contains("list-type=2")) {
+            return "LIST";
+        }
+        return KNOWN_METHODS.contains(request.method()) ? request.method().name() : "OTHER";
+    }
 
-void recordRequest(String operation, HttpResponseStatus status, long elapsedNanos) {
+    void recordRequest(String operation, HttpResponseStatus status, long elapsedNanos) {
         requestCounters
                 .computeIfAbsent(
                         new RequestKind(operation, status.code()),
