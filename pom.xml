@@ -15,6 +15,7 @@
   <modules>
     <module>protocol</module>
     <module>common</module>
+    <module>memory</module>
     <module>format</module>
     <module>merge</module>
     <module>store</module>
@@ -252,6 +253,11 @@
       <dependency>
         <groupId>io.mergepool</groupId>
         <artifactId>mergepool-common</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.mergepool</groupId>
+        <artifactId>mergepool-memory</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

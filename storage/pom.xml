@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>io.mergepool</groupId>
+      <artifactId>mergepool-memory</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.mergepool</groupId>
       <artifactId>mergepool-format</artifactId>
     </dependency>
     <dependency>

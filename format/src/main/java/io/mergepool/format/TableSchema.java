@@ -1,5 +1,7 @@
 package io.mergepool.format;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.ColumnMessage;
@@ -16,6 +18,8 @@ public record TableSchema(List<Column> columns, List<Integer> keyColumnIndexes, 
     public static final String SEQUENCE_COLUMN_NAME = "_seq";
     public static final String DELETED_COLUMN_NAME = "_deleted";
     public static final int MAX_COLUMN_COUNT = 1024;
+
+    private static final Interner<TableSchema> INTERNER = Interners.newWeakInterner();
 
     public TableSchema {
         columns = List.copyOf(columns);
@@ -51,8 +55,9 @@ public record TableSchema(List<Column> columns, List<Integer> keyColumnIndexes, 
         return columns.stream().map(Column::type).toList();
     }
 
+    /** Equal schemas share one instance, since a node may hold a wide one for each of thousands of shards. */
     public static TableSchema fromMessage(SchemaMessage message) {
-        return new TableSchema(
+        return INTERNER.intern(new TableSchema(
                 message.getColumnsList().stream()
                         .map(column -> new Column(
                                 column.getName(),
@@ -62,7 +67,7 @@ public record TableSchema(List<Column> columns, List<Integer> keyColumnIndexes, 
                 message.getKeyColumnIndexesList(),
                 message.hasPartitionColumnIndex()
                         ? OptionalInt.of(message.getPartitionColumnIndex())
-                        : OptionalInt.empty());
+                        : OptionalInt.empty()));
     }
 
     public SchemaMessage toMessage() {

@@ -8,10 +8,10 @@ import io.mergepool.frontend.flight.CallAuthenticator;
 import io.mergepool.frontend.flight.FlightRequestHandler;
 import io.mergepool.frontend.flight.IdleStreamMonitor;
 import io.mergepool.frontend.flight.StatementCache;
+import io.mergepool.memory.MemoryManager;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.Warehouse;
-import io.mergepool.query.operator.MemoryAccount;
 import io.mergepool.query.operator.Session;
 import java.util.function.BooleanSupplier;
 
@@ -23,14 +23,14 @@ import java.util.function.BooleanSupplier;
 public final class FlightSqlService implements BindableService, AutoCloseable {
     private final Warehouse warehouse;
     private final SqlLimits limits;
-    private final MemoryAccount memory;
+    private final MemoryManager memory;
     private final StatementCache statements = new StatementCache();
     private final IdleStreamMonitor idleMonitor;
 
-    public FlightSqlService(Warehouse warehouse, SqlLimits limits) {
+    public FlightSqlService(Warehouse warehouse, SqlLimits limits, MemoryManager memory) {
         this.warehouse = warehouse;
         this.limits = limits;
-        this.memory = new MemoryAccount(limits.totalMemoryBytes());
+        this.memory = memory;
         this.idleMonitor = new IdleStreamMonitor(limits.idleTimeout());
     }
 
@@ -49,11 +49,6 @@ public final class FlightSqlService implements BindableService, AutoCloseable {
     /** Rebuilds the mutation that a node passed to {@link Warehouse#mutate}. May block on the catalog. */
     public RowMutation decodeMutation(TableDefinition table, byte[] encodedMutation) {
         return statements.decodeMutation(createSession(table.tenantName(), () -> false), table, encodedMutation);
-    }
-
-    /** Returns the memory that running statements and buffered writes hold. */
-    public long getUsedMemoryBytes() {
-        return memory.getUsedBytes();
     }
 
     private Session createSession(String tenantName, BooleanSupplier cancellationCheck) {

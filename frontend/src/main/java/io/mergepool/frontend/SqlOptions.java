@@ -2,7 +2,6 @@ package io.mergepool.frontend;
 
 import io.mergepool.query.SqlLimits;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The storage node's flags for {@link SqlLimits}. */
@@ -12,14 +11,8 @@ public final class SqlOptions {
     @Option(
             names = "--query-memory-bytes",
             paramLabel = "BYTES",
-            description = "The memory limit of one statement. Default: 512 MiB, at most --sql-memory-bytes.")
-    private @Nullable Long queryMemoryBytes;
-
-    @Option(
-            names = "--sql-memory-bytes",
-            paramLabel = "BYTES",
-            description = "The memory limit of all statements and buffered writes. Default: a third of the heap limit.")
-    private long totalMemoryBytes = DEFAULTS.totalMemoryBytes();
+            description = "The memory limit of one statement. Default: 512 MiB, at most a sixth of the heap limit.")
+    private long queryMemoryBytes = DEFAULTS.queryMemoryBytes();
 
     @Option(
             names = "--query-timeout-seconds",
@@ -36,9 +29,6 @@ public final class SqlOptions {
 
     public SqlLimits getLimits() {
         return new SqlLimits(
-                queryMemoryBytes == null ? Math.min(DEFAULTS.queryMemoryBytes(), totalMemoryBytes) : queryMemoryBytes,
-                totalMemoryBytes,
-                Duration.ofSeconds(queryTimeoutSeconds),
-                Duration.ofSeconds(idleTimeoutSeconds));
+                queryMemoryBytes, Duration.ofSeconds(queryTimeoutSeconds), Duration.ofSeconds(idleTimeoutSeconds));
     }
 }

@@ -278,7 +278,7 @@ class IngestTest {
             FlightClient.ClientStreamListener stream = server.flightClient.startPut(
                     createDescriptor(Map.of()), root, responses, SqlServerFixture.createHeaders("acme"));
             stream.putNext();
-            SqlServerFixture.waitUntil(() -> server.service.getUsedMemoryBytes() > 0);
+            SqlServerFixture.waitUntil(() -> server.getReservedBytes() > 0);
             stream.error(new IllegalStateException("The producer failed"));
             server.waitUntilReleased();
         }

@@ -3,12 +3,9 @@ package io.mergepool.frontend;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.mergepool.common.ErrorCode;
-import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.TableDefinition;
-import io.mergepool.query.operator.MemoryAccount;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -29,8 +26,8 @@ class LimitsTest {
 
     private static SqlServerFixture startServer(long memoryBytes, Duration queryTimeout, Duration idleTimeout)
             throws Exception {
-        SqlServerFixture server = new SqlServerFixture(
-                new InMemoryWarehouse(), new SqlLimits(memoryBytes, 1L << 30, queryTimeout, idleTimeout));
+        SqlServerFixture server =
+                new SqlServerFixture(new InMemoryWarehouse(), new SqlLimits(memoryBytes, queryTimeout, idleTimeout));
         server.executeUpdate("CREATE TABLE t (k INT PRIMARY KEY, s VARCHAR)");
         TableDefinition table = server.warehouse.findTable("acme", "t").orElseThrow();
         RowBatchBuilder rows = new RowBatchBuilder(table.schema().getColumnTypes());
@@ -60,19 +57,6 @@ class LimitsTest {
                             "SELECT count(*) FROM (VALUES (1), (2)) AS v (k) LEFT JOIN t ON t.k % 10 = v.k"))
                     .isEqualTo("4000");
         }
-    }
-
-    @Test
-    void refusesWithRetryLaterAtNodeMemoryLimit() {
-        MemoryAccount node = new MemoryAccount(100);
-        try (MemoryAccount first = node.createChild(80);
-                MemoryAccount second = node.createChild(80)) {
-            first.reserveBytes(70);
-            assertThatThrownBy(() -> second.reserveBytes(40))
-                    .matches(error -> MergepoolException.hasCode(error, ErrorCode.RETRY_LATER));
-            second.reserveBytes(30);
-        }
-        assertThat(node.getUsedBytes()).isZero();
     }
 
     @Test

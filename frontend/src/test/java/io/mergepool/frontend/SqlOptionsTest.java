@@ -17,18 +17,13 @@ class SqlOptionsTest {
     void mapsEveryFlag() {
         assertThat(parseLimits()).isEqualTo(SqlLimits.createDefault());
         assertThat(parseLimits(
-                        "--query-memory-bytes=1",
-                        "--sql-memory-bytes=2",
-                        "--query-timeout-seconds=3",
-                        "--stream-idle-timeout-seconds=4"))
-                .isEqualTo(new SqlLimits(1, 2, Duration.ofSeconds(3), Duration.ofSeconds(4)));
-        assertThat(parseLimits("--sql-memory-bytes=1000").queryMemoryBytes()).isEqualTo(1000);
+                        "--query-memory-bytes=1", "--query-timeout-seconds=3", "--stream-idle-timeout-seconds=4"))
+                .isEqualTo(new SqlLimits(1, Duration.ofSeconds(3), Duration.ofSeconds(4)));
     }
 
     @Test
     void refusesInconsistentLimits() {
-        assertThatThrownBy(() -> parseLimits("--query-memory-bytes=3", "--sql-memory-bytes=2"))
-                .hasMessageContaining("queryMemoryBytes=3, totalMemoryBytes=2");
+        assertThatThrownBy(() -> parseLimits("--query-memory-bytes=0")).hasMessageContaining("queryMemoryBytes=0");
         assertThatThrownBy(() -> parseLimits("--query-timeout-seconds=0")).hasMessageContaining("queryTimeout=PT0S");
     }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.Any;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
+import io.mergepool.memory.MemoryManager;
+import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.StatementHandle;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.value.SqlValues;
@@ -40,6 +42,7 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 final class SqlServerFixture implements AutoCloseable {
     final InMemoryWarehouse warehouse;
     final FlightSqlService service;
+    final MemoryManager memory;
     final Connection connection;
     final BufferAllocator allocator = new RootAllocator();
     final FlightClient flightClient;
@@ -51,8 +54,14 @@ final class SqlServerFixture implements AutoCloseable {
     }
 
     SqlServerFixture(InMemoryWarehouse warehouse, SqlLimits limits) throws IOException, SQLException {
+        this(warehouse, limits, MemoryManager.createUnlimited());
+    }
+
+    SqlServerFixture(InMemoryWarehouse warehouse, SqlLimits limits, MemoryManager memory)
+            throws IOException, SQLException {
+        this.memory = memory;
         this.warehouse = warehouse;
-        service = new FlightSqlService(warehouse, limits);
+        service = new FlightSqlService(warehouse, limits, memory);
         warehouse.mutationDecoder = service::decodeMutation;
         server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                 .maxInboundMessageSize(SqlLimits.MAX_WRITE_BYTES)
@@ -63,6 +72,10 @@ final class SqlServerFixture implements AutoCloseable {
         flightClient = FlightClient.builder(allocator, Location.forGrpcInsecure("127.0.0.1", server.getPort()))
                 .build();
         sqlClient = new FlightSqlClient(flightClient);
+    }
+
+    long getReservedBytes() {
+        return memory.getReservedBytes(MemoryUse.INGEST) + memory.getReservedBytes(MemoryUse.STATEMENT);
     }
 
     int getPort() {
@@ -139,7 +152,7 @@ final class SqlServerFixture implements AutoCloseable {
     /** Waits until every scan is closed and all memory is released. */
     void waitUntilReleased() throws InterruptedException {
         waitUntil(() -> warehouse.openScanCount.get() == 0);
-        waitUntil(() -> service.getUsedMemoryBytes() == 0);
+        waitUntil(() -> getReservedBytes() == 0);
     }
 
     static void waitUntil(BooleanSupplier condition) throws InterruptedException {

@@ -9,6 +9,7 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.format.batch.RowMutation;
 import io.mergepool.frontend.FlightSqlService;
+import io.mergepool.memory.MemoryManager;
 import io.mergepool.node.admin.AdminAuthorization;
 import io.mergepool.node.admin.AdminGrpcService;
 import io.mergepool.node.admin.TableMaintenance;
@@ -84,6 +85,7 @@ final class StorageNode implements AutoCloseable {
             NodeSettings settings,
             ObjectStore store,
             FileCache fileCache,
+            MemoryManager memory,
             MeterRegistry registry,
             Consumer<Throwable> fatalErrorHandler)
             throws IOException {
@@ -119,6 +121,7 @@ final class StorageNode implements AutoCloseable {
                         workerThreads,
                         backgroundThreads,
                         jobQueue,
+                        memory,
                         registry));
         createdHost.complete(host);
         rowClusterer = new RowClusterer(host::listTables);
@@ -143,7 +146,9 @@ final class StorageNode implements AutoCloseable {
         ShardOwner localOwner = new LocalShardOwner(host, catalog, this::decodeMutation, requestThreads);
         ShardRouter router = new ShardRouter(catalog, peers, host.getNodeId(), localOwner, requestThreads);
         sql = new FlightSqlService(
-                new GroupWarehouse(catalog, tenants, tables, router, this::decodeMutation), settings.sqlLimits());
+                new GroupWarehouse(catalog, tenants, tables, router, this::decodeMutation),
+                settings.sqlLimits(),
+                memory);
         AdminGrpcService admin = new AdminGrpcService(
                 tenants,
                 tables,

@@ -5,6 +5,8 @@ import io.mergepool.common.SecurityOptions;
 import io.mergepool.common.ShutdownSignal;
 import io.mergepool.common.StatusServer;
 import io.mergepool.frontend.SqlOptions;
+import io.mergepool.memory.MemoryManager;
+import io.mergepool.memory.MemoryMetrics;
 import io.mergepool.shard.ShardHostConfiguration;
 import io.mergepool.shard.wal.LogConfiguration;
 import io.mergepool.shard.write.BacklogBound;
@@ -130,16 +132,18 @@ public final class StorageNodeCommand implements Callable<Integer> {
                 Duration.ofSeconds(sweepIntervalSeconds),
                 Duration.ofMillis(slotIntervalMillis),
                 sqlOptions.getLimits());
+        MemoryManager memory = MemoryManager.createForProcess();
         try (ShutdownSignal signal = ShutdownSignal.install();
                 StatusServer status = StatusServer.start(listener, settings.tls());
                 S3ObjectStore store = new S3ObjectStore(
                         settings.storeLocation(), settings.secrets(), settings.tls(), status.getRegistry());
                 LocalFileCache fileCache =
                         new LocalFileCache(store, dataDirectory.resolve("cache"), cacheBytes, downloadBytesPerSecond)) {
+            MemoryMetrics.registerMeters(memory, status.getRegistry());
             CompletableFuture<Void> shutdownRequest = CompletableFuture.runAsync(
                     signal::awaitRequest, task -> Thread.ofPlatform().daemon().start(task));
             while (!shutdownRequest.isDone()) {
-                runIncarnation(settings, store, fileCache, status, shutdownRequest);
+                runIncarnation(settings, store, fileCache, memory, status, shutdownRequest);
             }
         }
         return 0;
@@ -149,13 +153,14 @@ public final class StorageNodeCommand implements Callable<Integer> {
             NodeSettings settings,
             ObjectStore store,
             FileCache fileCache,
+            MemoryManager memory,
             StatusServer status,
             CompletableFuture<Void> shutdownRequest)
             throws IOException, InterruptedException {
         // The gauges of one incarnation are removed with it, so that the next can register the same names.
         MeterRegistry registry = new CompositeMeterRegistry().add(status.getRegistry());
         try (StorageNode node =
-                new StorageNode(settings, store, fileCache, registry, StorageNodeCommand::haltProcess)) {
+                new StorageNode(settings, store, fileCache, memory, registry, StorageNodeCommand::haltProcess)) {
             node.start();
             status.setReadinessCheck(node::isReady);
             CompletableFuture.anyOf(shutdownRequest, node.getTermination()).join();

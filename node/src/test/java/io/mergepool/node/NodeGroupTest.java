@@ -9,6 +9,7 @@ import io.mergepool.common.ListenerOptions;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.Secrets;
 import io.mergepool.common.TlsSettings;
+import io.mergepool.memory.MemoryManager;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.JobDelay;
@@ -277,7 +278,13 @@ class NodeGroupTest {
                 SqlLimits.createDefault());
         LocalFileCache fileCache = new LocalFileCache(store, directory.resolve(name), 1 << 28, 1 << 30);
         resources.add(fileCache);
-        StorageNode node = new StorageNode(settings, store, fileCache, new SimpleMeterRegistry(), fatalErrors::add);
+        StorageNode node = new StorageNode(
+                settings,
+                store,
+                fileCache,
+                MemoryManager.createUnlimited(),
+                new SimpleMeterRegistry(),
+                fatalErrors::add);
         resources.add(node);
         node.start();
         return node;

@@ -6,11 +6,10 @@ import java.time.Duration;
  * Resource limits of one node's SQL service.
  *
  * @param queryMemoryBytes memory that one statement may hold in joins, sorts, groups and subqueries
- * @param totalMemoryBytes memory that all statements and buffered writes may hold together
  * @param queryTimeout execution time of one statement, not counting the time it waits for the client to read
  * @param idleTimeout time after which a stream that the client neither reads nor writes is ended
  */
-public record SqlLimits(long queryMemoryBytes, long totalMemoryBytes, Duration queryTimeout, Duration idleTimeout) {
+public record SqlLimits(long queryMemoryBytes, Duration queryTimeout, Duration idleTimeout) {
     /** The decoded size of one atomic write, and the size of gRPC message that the server must accept. */
     public static final int MAX_WRITE_BYTES = 64 << 20;
 
@@ -26,10 +25,8 @@ public record SqlLimits(long queryMemoryBytes, long totalMemoryBytes, Duration q
     public static final int MAX_EXPRESSION_DEPTH = 256;
 
     public SqlLimits {
-        if (queryMemoryBytes <= 0 || totalMemoryBytes < queryMemoryBytes) {
-            throw new IllegalArgumentException(
-                    "Expected 0 < queryMemoryBytes <= totalMemoryBytes: queryMemoryBytes=%d, totalMemoryBytes=%d"
-                            .formatted(queryMemoryBytes, totalMemoryBytes));
+        if (queryMemoryBytes <= 0) {
+            throw new IllegalArgumentException("Expected queryMemoryBytes > 0: queryMemoryBytes=" + queryMemoryBytes);
         }
         if (!queryTimeout.isPositive() || !idleTimeout.isPositive()) {
             throw new IllegalArgumentException(
@@ -37,12 +34,10 @@ public record SqlLimits(long queryMemoryBytes, long totalMemoryBytes, Duration q
         }
     }
 
-    /** Returns the defaults, which keep all statements within a third of this process's heap. */
+    /** Returns the defaults. A statement at its limit fits beside a full backlog. */
     public static SqlLimits createDefault() {
-        long totalMemoryBytes = Runtime.getRuntime().maxMemory() / 3;
         return new SqlLimits(
-                Math.min(512L << 20, totalMemoryBytes),
-                totalMemoryBytes,
+                Math.min(512L << 20, Runtime.getRuntime().maxMemory() / 6),
                 Duration.ofMinutes(5),
                 Duration.ofMinutes(10));
     }

@@ -2,6 +2,7 @@ package io.mergepool.shard;
 
 import io.mergepool.common.EventLoop;
 import io.mergepool.common.JobQueue;
+import io.mergepool.memory.MemoryManager;
 import io.mergepool.storage.cache.FileCache;
 import io.mergepool.store.ObjectStore;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -24,4 +25,5 @@ public record ShardHostEnvironment(
         Executor workers,
         Executor background,
         JobQueue jobQueue,
+        MemoryManager memory,
         MeterRegistry meterRegistry) {}

@@ -239,10 +239,13 @@ public final class StorageShardHost implements ShardHost {
 
     @Override
     public CompletableFuture<Void> write(ShardId shard, byte[] encodedRows, @Nullable RequestId requestId) {
-        int rowCount = new EncodedBatch(encodedRows, 0, encodedRows.length).getRowCount();
+        EncodedBatch batch = new EncodedBatch(encodedRows, 0, encodedRows.length);
         ProducerState producer = ProducerTable.createState(requestId);
         CompletableFuture<Long> completion = new CompletableFuture<>();
-        writeQueue.addWrite(shard, new ShardWriter.Write(rowCount, encodedRows, producer, completion));
+        writeQueue.addWrite(
+                shard,
+                new ShardWriter.Write(
+                        batch.getRowCount(), encodedRows, batch.getExpandedBytes(), producer, completion));
         return completion.thenAccept(_ -> {});
     }
 

@@ -9,6 +9,7 @@ import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.vector.LongVector;
+import io.mergepool.memory.MemoryManager;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StoreLocation;
 import io.mergepool.shard.wal.LogConfiguration;
@@ -76,6 +77,7 @@ final class WritePathBenchmark {
                         Executors.newFixedThreadPool(2),
                         Executors.newCachedThreadPool(),
                         createProxy(JobQueue.class, (_, _, _) -> null),
+                        MemoryManager.createUnlimited(),
                         registry));
         host.start().join();
         List<ShardId> shards = IntStream.range(0, SHARD_COUNT)

@@ -78,6 +78,7 @@ final class BucketChecker implements SimulatedBucket.Listener {
         removed.removeAll(manifest.getFilesList());
         List<FileMetadata> added = new ArrayList<>(manifest.getFilesList());
         added.removeAll(history.manifest.getFilesList());
+        long flushedSequence = history.manifest.getFlushedSequence();
         history.manifest = manifest;
         for (FileMetadata file : removed) {
             liveNames.remove(file.getName());
@@ -96,12 +97,20 @@ final class BucketChecker implements SimulatedBucket.Listener {
                 return;
             }
             if (file.getKind() == FileKind.DELTA) {
-                DeltaFile.read(body.get())
-                        .blocks()
-                        .forEach(block -> TestTable.applyChanges(history.rows, TestTable.listChanges(block)));
+                TestTable.applyChanges(
+                        history.rows,
+                        DeltaFile.read(body.get()).blocks().stream()
+                                .flatMap(block -> TestTable.listChanges(block).stream())
+                                .skip(Math.max(0, flushedSequence + 1 - file.getMinSequence()))
+                                .toList());
             }
         }
         if (!manifest.getIsDropped() && !(added.isEmpty() && removed.isEmpty())) {
+            // A flush may copy the rows of delta files into its own. checkFiles compares the rows.
+            removed.removeIf(file -> file.getKind() == FileKind.DELTA
+                    && added.stream()
+                            .anyMatch(other -> other.getKind() == FileKind.DELTA
+                                    && other.getMinSequence() <= file.getMinSequence()));
             installCount += cluster.attemptChecker.checkInstalls(removed, added);
             checkFiles(history);
         }

@@ -3,6 +3,7 @@ package io.mergepool.simulation;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.executor.JobOwner;
+import io.mergepool.memory.MemoryManager;
 import io.mergepool.poolclient.PoolJobQueue;
 import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.ShardId;
@@ -63,6 +64,7 @@ final class SimulatedNode {
                                 simulator.drawMillis(0, simulator.drawBoolean(0.1) ? 1500 : 20),
                                 () -> runWithReadFaults(task)),
                         jobQueue,
+                        MemoryManager.createUnlimited(),
                         new SimpleMeterRegistry()));
         jobOwner = cluster.attemptChecker.observeOwner(this);
         jobQueue.start();

@@ -245,12 +245,12 @@ class ShardHostTest {
 
     @Test
     void refusesWritesAtBoundAlsoAfterRestartUntilMergeInstalls() {
-        script.upsertRows(1, LongStream.range(0, 999).toArray());
+        script.upsertRows(1, LongStream.range(0, 940).toArray());
         script.upsertRows(2, 1);
         assertThatThrownBy(() -> script.upsertRows(3, 1)).isInstanceOfSatisfying(MergepoolException.class, error -> {
             assertThat(error.getCode()).isEqualTo(ErrorCode.RETRY_LATER);
             assertThat(error.getRetryAfter()).isPositive();
-            assertThat(error).hasMessageContaining("1000 of 1000 rows");
+            assertThat(error).hasMessageContaining("941 rows, with 941 of the node's 1000 in use");
         });
         script.restartOwner();
         assertFailsWith(ErrorCode.RETRY_LATER, () -> script.upsertRows(3, 1));

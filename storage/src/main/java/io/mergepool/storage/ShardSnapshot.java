@@ -1,5 +1,6 @@
 package io.mergepool.storage;
 
+import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.key.Keys;
 import io.mergepool.storage.file.BaseFile;
@@ -20,12 +21,14 @@ import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable view of one shard, in which each key has at most one visible row. It pins its base files until it is
- * closed. For one thread at a time; {@link #close} is idempotent and thread-safe.
+ * closed. Thread-safe; {@link #close} is idempotent.
  *
  * <p>No bitmap is copied. A read takes the latest bits and then restores those that the change log shows were cleared
  * since the snapshot was taken.
@@ -43,6 +46,7 @@ public final class ShardSnapshot implements AutoCloseable {
     private final long liveRowCount;
     private final FilePins pins;
     private final AtomicBoolean isClosed = new AtomicBoolean();
+    private final CompletableFuture<MergepoolException> revocation = new CompletableFuture<>();
     /** The locations hidden between the snapshot and lastAppliedChange, as blocks of bits. */
     private final Map<Long, long[]> overlay = new HashMap<>();
 
@@ -68,12 +72,13 @@ public final class ShardSnapshot implements AutoCloseable {
         this.lastSequence = original.lastSequence;
         this.liveRowCount = original.liveRowCount;
         this.lastAppliedChange = original.lastAppliedChange;
+        original.overlay.forEach((blockIndex, block) -> overlay.put(blockIndex, block.clone()));
         this.pins = original.pins;
         pins.acquireFileSet(fileSet);
     }
 
-    /** Returns a snapshot of the same rows with its own pins. This snapshot must be open and never read. */
-    public ShardSnapshot duplicate() {
+    /** Returns a snapshot of the same rows with its own pins. This snapshot must be open. */
+    public synchronized ShardSnapshot duplicate() {
         return new ShardSnapshot(this);
     }
 
@@ -91,12 +96,14 @@ public final class ShardSnapshot implements AutoCloseable {
         if (segment.isVisible(rowIndex)) {
             return true;
         }
-        updateOverlay();
-        return (getOverlayWord(segment.firstLocation + rowIndex) & (1L << rowIndex)) != 0;
+        synchronized (this) {
+            updateOverlay();
+            return (getOverlayWord(segment.firstLocation + rowIndex) & (1L << rowIndex)) != 0;
+        }
     }
 
     /** Returns a bitmap in which bit {@code row - baseRow} is set for each visible row in [startRow, endRow). */
-    public long[] readVisibleBits(Segment segment, int baseRow, int startRow, int endRow) {
+    public synchronized long[] readVisibleBits(Segment segment, int baseRow, int startRow, int endRow) {
         int firstWord = startRow >>> 6;
         long[] words = Arrays.copyOfRange(segment.visibleBits, firstWord, Math.ceilDiv(endRow, Long.SIZE));
         updateOverlay();
@@ -181,6 +188,25 @@ public final class ShardSnapshot implements AutoCloseable {
         long[] block =
                 overlay.computeIfAbsent(location >>> OVERLAY_BLOCK_BITS, _ -> new long[OVERLAY_BLOCK_WORD_COUNT]);
         block[getOverlayWordIndex(location)] |= 1L << location;
+    }
+
+    /** Releases the change log entries that the snapshot has not yet read, and returns the heap size of its overlay. */
+    synchronized long applyChangeLog() {
+        updateOverlay();
+        return overlay.size() * (64L + OVERLAY_BLOCK_WORD_COUNT * Long.BYTES);
+    }
+
+    /** Calls {@code handler}, which must cause {@link #close} without blocking, if the node needs the snapshot's memory. */
+    public void setRevocationHandler(Consumer<MergepoolException> handler) {
+        var _ = revocation.thenAccept(handler);
+    }
+
+    void revokeSnapshot(MergepoolException error) {
+        revocation.complete(error);
+    }
+
+    boolean isClosed() {
+        return isClosed.get();
     }
 
     @Override

@@ -4,9 +4,10 @@ import com.google.common.base.Preconditions;
 import com.google.common.collect.Lists;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.format.Column;
 import io.mergepool.format.TableSchema;
+import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.DeltaFile;
+import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.key.KeyCodec;
@@ -21,8 +22,6 @@ import io.mergepool.storage.index.SequenceHints;
 import io.mergepool.storage.memtable.ClusteredRun;
 import io.mergepool.storage.memtable.ClusteringJob;
 import io.mergepool.storage.memtable.ClusteringPolicy;
-import io.mergepool.storage.memtable.KeyHashIndex;
-import io.mergepool.storage.memtable.MemoryRun;
 import io.mergepool.storage.memtable.Memtable;
 import io.mergepool.storage.scan.PageLoader;
 import io.mergepool.storage.visibility.ChangeLogEntry;
@@ -51,7 +50,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardTable implements AutoCloseable {
     private static final int CONCURRENT_OPEN_COUNT = 16;
-    private static final int BLOCKS_PER_REPLAYED_BATCH = 32;
 
     private final TableSchema schema;
     private final KeyCodec keyCodec;
@@ -92,14 +90,15 @@ public final class ShardTable implements AutoCloseable {
 
     /** Reads and publishes the delta files among {@code files}, whose rows must follow all others. Blocks. */
     public void publishDeltaFiles(List<FileMetadata> files) {
-        cache.readFiles(SequenceRanges.sortDeltaFiles(files), data -> publishDeltaFile(DeltaFile.read(data)));
+        cache.readFiles(SequenceRanges.sortDeltaFiles(files), this::publishDeltaFile);
     }
 
-    private void publishDeltaFile(DeltaFile delta) {
-        long sequence = delta.firstSequence();
+    private void publishDeltaFile(byte[] data) {
+        List<EncodedBatch> fileBlocks = DeltaFile.readBlocks(data, data.length);
+        long sequence = DeltaFile.getFirstSequence(data);
         // A block is often one small write, and larger batches cost less per row.
-        for (List<RowBatch> blocks : Lists.partition(delta.blocks(), BLOCKS_PER_REPLAYED_BATCH)) {
-            RowBatch rows = RowBatches.concatenate(blocks);
+        for (List<EncodedBatch> blocks : BatchCodec.groupBySize(fileBlocks, EncodedBatch::estimateLogicalBytes)) {
+            RowBatch rows = EncodedBatch.decodeAll(blocks);
             publish(prepare(rows), sequence);
             sequence += rows.rowCount();
         }
@@ -349,34 +348,20 @@ public final class ShardTable implements AutoCloseable {
         return state.liveRowCount();
     }
 
-    /**
-     * Returns an upper estimate of the heap size of in-memory rows. Their encoding has every string once, and the memory
-     * has those of key columns twice.
-     */
-    public static long estimateMemoryBytes(TableSchema schema, long rowCount, long encodedBytes) {
-        long rowBytes = KeyHashIndex.BYTES_PER_ROW + MemoryRun.BYTES_PER_ROW;
-        for (Column column : schema.columns()) {
-            rowBytes += switch (column.type().kind()) {
-                case BOOLEAN -> 1;
-                case INT, DATE, VARCHAR -> Integer.BYTES + 1;
-                default -> Long.BYTES;
-            };
+    /** Returns the latest in-memory rows, or none once the table is closed. */
+    public Memtable getMemtable() {
+        synchronized (pins) {
+            return isClosed ? new Memtable(schema) : state.memoryRows();
         }
-        boolean hasStringKey = false;
-        for (int columnIndex : schema.keyColumnIndexes()) {
-            rowBytes += Long.BYTES;
-            hasStringKey |= schema.columns().get(columnIndex).type().isBytes();
-        }
-        return rowCount * rowBytes + (hasStringKey ? 2 : 1) * encodedBytes;
     }
 
-    /** Returns the approximate heap size of the in-memory rows, their index and the bitmaps. */
-    public long getMemoryBytes() {
-        ShardState current = state;
-        return current.memoryRows().getMemoryBytes()
-                + current.fileSet().files.stream()
-                        .mapToLong(file -> 8L * file.visibleBits.length)
-                        .sum();
+    /** Returns the approximate heap size of everything but the memtable. */
+    public long estimateMetadataBytes() {
+        long sizeBytes = hiddenRowLog.getMemoryBytes();
+        for (BaseFile file : state.fileSet().files) {
+            sizeBytes += file.estimateMemoryBytes();
+        }
+        return sizeBytes;
     }
 
     /**

@@ -95,14 +95,14 @@ final class RowClusteringTest {
                 32 * textCount,
                 sequence -> sequence % 32 * textCount + sequence / 32,
                 sequence -> "x".repeat(1000) + sequence / 32);
-        long memoryBytes = table.getMemoryBytes();
+        long memoryBytes = table.getMemtable().measureSize().usedBytes();
         AtomicInteger pageCount = new AtomicInteger();
 
         clusterRows(POLICY);
         table.clusterRows(POLICY, Long.MAX_VALUE, pageCount::incrementAndGet);
 
         assertThat(listRunRowCounts()).isEmpty();
-        assertThat(table.getMemoryBytes()).isEqualTo(memoryBytes);
+        assertThat(table.getMemtable().measureSize().usedBytes()).isEqualTo(memoryBytes);
         assertThat(pageCount).hasValue(0);
     }
 

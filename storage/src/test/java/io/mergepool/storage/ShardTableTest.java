@@ -14,6 +14,7 @@ import io.mergepool.protocol.Aggregate;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.storage.file.BaseFile;
+import io.mergepool.storage.memtable.MemtableSize;
 import io.mergepool.storage.scan.ColumnPageCache;
 import io.mergepool.storage.scan.Scans;
 import java.math.BigDecimal;
@@ -92,9 +93,9 @@ final class ShardTableTest {
     @Test
     void installFreesTheInMemoryRows() {
         shard.writeDeltaFile(IntStream.range(0, 20_000), false);
-        assertThat(shard.table.getMemoryBytes()).isGreaterThan(1_000_000);
+        assertThat(shard.table.getMemtable().measureSize().usedBytes()).isGreaterThan(1_000_000);
         compactShard();
-        assertThat(shard.table.getMemoryBytes()).isLessThan(3000);
+        assertThat(shard.table.getMemtable().measureSize().usedBytes()).isLessThan(3000);
     }
 
     @ParameterizedTest
@@ -103,9 +104,10 @@ final class ShardTableTest {
         try (ModelShard other = new ModelShard(definition, new SplittableRandom(1), 1 << 30)) {
             FileMetadata delta = other.writeDeltaFile(IntStream.range(0, 40_000), false);
 
-            long estimatedBytes =
-                    ShardTable.estimateMemoryBytes(definition.schema, delta.getRowCount(), delta.getSizeBytes());
-            assertThat(other.table.getMemoryBytes()).isBetween(estimatedBytes / 2, estimatedBytes);
+            long estimatedBytes = MemtableSize.createEstimator(definition.schema)
+                    .estimateBytes(delta.getRowCount(), delta.getExpandedBytes());
+            assertThat(other.table.getMemtable().measureSize().usedBytes())
+                    .isBetween(estimatedBytes / 2, estimatedBytes);
         }
     }
 

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /**
  * Converts a {@link RowBatch} to and from compact, self-describing bytes; docs/file-formats.md has the layout. The
@@ -24,6 +25,8 @@ public final class BatchCodec {
     static final int HAS_NULLS = 0x80;
 
     private static final int MAX_INITIAL_OUTPUT_BYTES = 16 << 20;
+
+    private static final int MAX_GROUP_BYTES = 8 << 20;
 
     private BatchCodec() {}
 
@@ -83,6 +86,22 @@ public final class BatchCodec {
                     "The batch has %d rows; the limit is %d".formatted(batch.rowCount(), MAX_ROW_COUNT));
         }
         return batch.rowCount();
+    }
+
+    /** Cuts {@code batches} into consecutive groups that decode to at most 8 MiB, or consist of one batch. */
+    public static <T> List<List<T>> groupBySize(List<T> batches, ToLongFunction<T> getDecodedBytes) {
+        List<List<T>> groups = new ArrayList<>();
+        long groupBytes = 0;
+        for (T batch : batches) {
+            long decodedBytes = getDecodedBytes.applyAsLong(batch);
+            if (groups.isEmpty() || groupBytes + decodedBytes > MAX_GROUP_BYTES) {
+                groups.add(new ArrayList<>());
+                groupBytes = 0;
+            }
+            groups.getLast().add(batch);
+            groupBytes += decodedBytes;
+        }
+        return groups;
     }
 
     /** Decodes one or more batches that have the same column types into one. */

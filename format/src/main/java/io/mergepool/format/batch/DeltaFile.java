@@ -76,10 +76,12 @@ public record DeltaFile(long firstSequence, List<RowBatch> blocks) {
         output.putInt(MAGIC).putInt(FORMAT_VERSION).putInt(/* checksum */ 0).putLong(firstSequence);
         long rowCount = 0;
         long tombstoneCount = 0;
+        long expandedBytes = 0;
         for (byte[] encodedBatch : encodedBatches) {
-            EncodedBatch.Header header = EncodedBatch.Header.read(new ByteInput(encodedBatch, 0, encodedBatch.length));
-            rowCount += header.rowCount();
-            tombstoneCount += header.countTombstones(encodedBatch);
+            EncodedBatch block = new EncodedBatch(encodedBatch, 0, encodedBatch.length);
+            rowCount += block.getRowCount();
+            tombstoneCount += block.countTombstones();
+            expandedBytes += block.getExpandedBytes();
             output.putInt(encodedBatch.length).put(encodedBatch);
         }
         Preconditions.checkArgument(rowCount > 0, "Delta file %s has no rows", name);
@@ -94,8 +96,18 @@ public record DeltaFile(long firstSequence, List<RowBatch> blocks) {
                         .setMinSequence(firstSequence)
                         .setMaxSequence(firstSequence + rowCount - 1)
                         .setSizeBytes(data.length)
+                        .setExpandedBytes(expandedBytes)
                         .setChecksum(Bytes.computeCrc32c(data, 0, data.length))
                         .build());
+    }
+
+    /** Returns the sum of {@link EncodedBatch#getExpandedBytes} over a file's blocks, or its size if that is not stored. */
+    public static long getExpandedBytes(FileMetadata file) {
+        return file.getExpandedBytes() == 0 ? file.getSizeBytes() : file.getExpandedBytes();
+    }
+
+    public static long sumExpandedBytes(List<FileMetadata> files) {
+        return files.stream().mapToLong(DeltaFile::getExpandedBytes).sum();
     }
 
     private static int computeBodyChecksum(byte[] data, int size) {

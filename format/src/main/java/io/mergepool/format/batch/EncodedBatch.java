@@ -14,6 +14,7 @@ import io.mergepool.format.vector.ColumnBuffer;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ public final class EncodedBatch {
     private static final int MAX_ESTIMATED_LENGTH_BITS = 6;
 
     /** What precedes the columns. */
-    record Header(int rowCount, int columnCount, int tombstonesOffset) {
+    private record Header(int rowCount, int columnCount, int tombstonesOffset) {
         static Header read(ByteInput input) {
             int version = input.readByte();
             checkFormat(version == BatchCodec.FORMAT_VERSION, "format version", version);
@@ -35,12 +36,6 @@ public final class EncodedBatch {
                     rowCount,
                     columnCount,
                     input.readByte() == 0 ? ABSENT : input.consume(BitPacking.getPackedLength(rowCount, 1)));
-        }
-
-        int countTombstones(byte[] data) {
-            return tombstonesOffset == ABSENT
-                    ? 0
-                    : Presence.fromPresentBits(data, tombstonesOffset).countValues(0, rowCount);
         }
     }
 
@@ -61,6 +56,7 @@ public final class EncodedBatch {
     }
 
     private final byte[] data;
+    private final int encodedBytes;
     private final int rowCount;
     private final int tombstonesOffset;
     private final List<EncodedColumn> columns;
@@ -69,6 +65,7 @@ public final class EncodedBatch {
 
     public EncodedBatch(byte[] data, int offset, int length) {
         this.data = data;
+        this.encodedBytes = length;
         ByteInput input = new ByteInput(data, offset, length);
         Header header = Header.read(input);
         rowCount = header.rowCount;
@@ -119,6 +116,17 @@ public final class EncodedBatch {
         return rowCount;
     }
 
+    int countTombstones() {
+        return tombstonesOffset == ABSENT
+                ? 0
+                : Presence.fromPresentBits(data, tombstonesOffset).countValues(0, rowCount);
+    }
+
+    public byte[] copyEncoding() {
+        int endOffset = columnOffsets[columns.size()];
+        return Arrays.copyOfRange(data, endOffset - encodedBytes, endOffset);
+    }
+
     /** Returns whether the columns have the physical forms of {@code types}. */
     public boolean hasColumnTypes(List<ColumnType> types) {
         boolean isMatch = types.size() == columns.size();
@@ -142,18 +150,34 @@ public final class EncodedBatch {
     public long estimateLogicalBytes() {
         long logicalBytes = (long) rowCount * columns.size() * Long.BYTES;
         for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
-            EncodedColumn column = columns.get(columnIndex);
-            Strings strings = column.strings;
-            if (strings == null || column.values == null) {
-                logicalBytes += strings == null ? 0 : strings.totalLength;
-            } else if (strings.lengths.bitWidth <= MAX_ESTIMATED_LENGTH_BITS) {
-                logicalBytes += (long) strings.totalLength * column.values.count / Math.max(1, strings.lengths.count);
-            } else {
-                logicalBytes += RowBatches.getDataLength(
-                        decodeColumn(List.of(this), columnIndex, true, new long[rowCount]), rowCount);
-            }
+            logicalBytes += estimateStringBytes(columnIndex);
         }
         return logicalBytes;
+    }
+
+    /** Returns about the encoded size if each row had its strings in full, without dictionaries or packing. */
+    public long getExpandedBytes() {
+        long expandedBytes = encodedBytes;
+        for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+            Strings strings = columns.get(columnIndex).strings;
+            if (strings != null) {
+                // The strings end their column.
+                expandedBytes += estimateStringBytes(columnIndex) - (columnOffsets[columnIndex + 1] - strings.offset);
+            }
+        }
+        return expandedBytes;
+    }
+
+    private long estimateStringBytes(int columnIndex) {
+        EncodedColumn column = columns.get(columnIndex);
+        Strings strings = column.strings;
+        if (strings == null || column.values == null) {
+            return strings == null ? 0 : strings.totalLength;
+        }
+        return strings.lengths.bitWidth <= MAX_ESTIMATED_LENGTH_BITS
+                ? (long) strings.totalLength * column.values.count / Math.max(1, strings.lengths.count)
+                : RowBatches.getDataLength(
+                        decodeColumn(List.of(this), columnIndex, true, new long[rowCount]), rowCount);
     }
 
     public RowBatch decode() {
@@ -161,7 +185,7 @@ public final class EncodedBatch {
     }
 
     /** Decodes one or more batches with the same column types into one. Only a single batch keeps its dictionaries. */
-    static RowBatch decodeAll(List<EncodedBatch> batches) {
+    public static RowBatch decodeAll(List<EncodedBatch> batches) {
         List<EncodedColumn> firstColumns = batches.getFirst().columns;
         int rowCount = 0;
         for (EncodedBatch batch : batches) {

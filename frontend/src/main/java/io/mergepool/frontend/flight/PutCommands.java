@@ -6,10 +6,11 @@ import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.mergepool.frontend.arrow.ArrowStreamDecoder;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.StatementHandle;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.operator.Batches;
-import io.mergepool.query.operator.MemoryAccount;
 import io.mergepool.query.operator.Session;
 import io.mergepool.query.value.SqlValues;
 import java.util.ArrayList;
@@ -80,7 +81,7 @@ record PutCommands(Session session, CallAuthenticator.Caller caller, StatementCa
         private final boolean readsBatches;
         private final boolean isTagged;
         private final Function<List<@Nullable Object[]>, MessageLite> action;
-        private final MemoryAccount memory;
+        private final MemoryReservation memory;
         private final List<@Nullable Object[]> rows = new ArrayList<>();
         private boolean hasColumns;
 
@@ -92,7 +93,7 @@ record PutCommands(Session session, CallAuthenticator.Caller caller, StatementCa
             this.readsBatches = readsBatches;
             this.isTagged = TaggedParameters.areRequested(caller.headers());
             this.action = action;
-            this.memory = session.nodeMemory().createChild(session.limits().queryMemoryBytes());
+            this.memory = session.createReservation(MemoryUse.STATEMENT);
         }
 
         @Override

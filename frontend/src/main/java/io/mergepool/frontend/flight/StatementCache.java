@@ -13,10 +13,11 @@ import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.RowMutation;
 import io.mergepool.frontend.arrow.ArrowResultEncoder;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.MutationMessage;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.query.TableDefinition;
-import io.mergepool.query.operator.MemoryAccount;
 import io.mergepool.query.operator.Session;
 import io.mergepool.sql.plan.StatementPlanner;
 import io.mergepool.sql.statement.BoundMutation;
@@ -81,7 +82,7 @@ public final class StatementCache {
 
     private static CachedStatement planStatement(
             Session session, String sql, Function<String, Optional<TableDefinition>> tableFinder) {
-        try (MemoryAccount memory = session.nodeMemory().createChild(Long.MAX_VALUE)) {
+        try (MemoryReservation memory = session.createReservation(MemoryUse.INGEST)) {
             memory.reserveBytes(Math.min(
                     PLANNING_BYTES_PER_CHARACTER * sql.length(),
                     session.limits().queryMemoryBytes()));

@@ -1,6 +1,7 @@
 package io.mergepool.query.operator;
 
 import io.mergepool.format.ColumnType;
+import io.mergepool.memory.MemoryReservation;
 import io.mergepool.query.expression.Comparison;
 import io.mergepool.query.value.Casts;
 import io.mergepool.query.value.SqlValues;
@@ -56,7 +57,7 @@ public record AggregateFunction(Kind kind, int argumentIndex, boolean isDistinct
             this.distinctValues = function.isDistinct() ? new HashSet<>() : null;
         }
 
-        void addRow(@Nullable Object[] row, MemoryAccount memory) {
+        void addRow(@Nullable Object[] row, MemoryReservation memory) {
             Object value = function.argumentIndex() < 0 ? (Object) true : row[function.argumentIndex()];
             if (value == null || (function.filterIndex() >= 0 && !Boolean.TRUE.equals(row[function.filterIndex()]))) {
                 return;

@@ -2,6 +2,7 @@ package io.mergepool.query.operator;
 
 import com.google.common.collect.Iterables;
 import io.mergepool.format.batch.BatchIterator;
+import io.mergepool.memory.MemoryReservation;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.value.SqlValues;
 import java.util.Arrays;
@@ -37,7 +38,7 @@ public final class AggregateOperator implements Operator {
         if (pushedRows != null) {
             return pushedRows;
         }
-        MemoryAccount memory = context.createMemoryAccount();
+        MemoryReservation memory = context.createReservation();
         Map<List<@Nullable Object>, Group> groups = new LinkedHashMap<>();
         if (groupColumnIndexes.isEmpty()) {
             groups.put(List.of(), createGroup(Expression.EMPTY_ROW, memory));
@@ -58,7 +59,7 @@ public final class AggregateOperator implements Operator {
                 .withCloseAction(memory::close);
     }
 
-    private Group createGroup(@Nullable Object[] values, MemoryAccount memory) {
+    private Group createGroup(@Nullable Object[] values, MemoryReservation memory) {
         memory.reserveBytes(GROUP_BYTES
                 + SqlValues.estimateSizeBytes(values)
                 + (long) AggregateFunction.Accumulator.SIZE_BYTES * functions.size());

@@ -1,5 +1,6 @@
 package io.mergepool.query.operator;
 
+import io.mergepool.memory.MemoryReservation;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.value.SqlValues;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ public record JoinOperator(Side left, Side right, Expression condition) implemen
 
     @Override
     public RowCursor openRows(QueryContext context, long rowLimit) {
-        MemoryAccount memory = context.createMemoryAccount();
+        MemoryReservation memory = context.createReservation();
         BufferedInput leftInput = new BufferedInput(left, 0, memory);
         BufferedInput rightInput = new BufferedInput(right, left.columnCount(), memory);
         Runnable closeAction = () -> {
@@ -47,12 +48,12 @@ public record JoinOperator(Side left, Side right, Expression condition) implemen
     private static final class BufferedInput {
         final Side side;
         final int columnOffset;
-        final MemoryAccount memory;
+        final MemoryReservation memory;
         final List<@Nullable Object[]> rows = new ArrayList<>();
         RowCursor cursor = () -> null;
         private int readCount;
 
-        BufferedInput(Side side, int columnOffset, MemoryAccount memory) {
+        BufferedInput(Side side, int columnOffset, MemoryReservation memory) {
             this.side = side;
             this.columnOffset = columnOffset;
             this.memory = memory;

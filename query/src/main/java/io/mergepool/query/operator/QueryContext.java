@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchIterator;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.TableSnapshot;
@@ -22,7 +24,7 @@ public final class QueryContext implements AutoCloseable {
     private static final int CHECK_INTERVAL_MASK = 255;
 
     private final Session session;
-    private final MemoryAccount memory;
+    private final MemoryReservation memory;
     private final Instant startTime;
     private final Map<Integer, @Nullable Object[]> correlatedRows = new HashMap<>();
     private final IdentityHashMap<Object, Object> cachedValues = new IdentityHashMap<>(2);
@@ -38,7 +40,7 @@ public final class QueryContext implements AutoCloseable {
 
     public QueryContext(Session session, @Nullable Object[] parameters, Instant startTime) {
         this.session = session;
-        this.memory = session.nodeMemory().createChild(session.limits().queryMemoryBytes());
+        this.memory = session.createReservation(MemoryUse.STATEMENT);
         this.parameters = parameters;
         this.startTime = startTime;
         this.deadlineNanos = System.nanoTime() + session.limits().queryTimeout().toNanos();
@@ -100,13 +102,13 @@ public final class QueryContext implements AutoCloseable {
     }
 
     /** Returns the account for memory that is held until the execution ends. */
-    MemoryAccount getMemory() {
+    public MemoryReservation getMemory() {
         return memory;
     }
 
     /** Returns an account for memory that one cursor holds. */
-    MemoryAccount createMemoryAccount() {
-        return memory.createChild(Long.MAX_VALUE);
+    MemoryReservation createReservation() {
+        return memory.createChild();
     }
 
     /** Excludes time spent waiting for the client from the timeout. */

@@ -1,5 +1,6 @@
 package io.mergepool.query.operator;
 
+import io.mergepool.memory.MemoryReservation;
 import io.mergepool.query.value.SqlValues;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,9 +13,9 @@ final class RowIndex<T> {
     private static final int ENTRY_BYTES = 160;
 
     private final Map<List<@Nullable Object>, List<T>> entriesByKey = new HashMap<>();
-    private final MemoryAccount memory;
+    private final MemoryReservation memory;
 
-    RowIndex(MemoryAccount memory) {
+    RowIndex(MemoryReservation memory) {
         this.memory = memory;
     }
 

@@ -1,5 +1,8 @@
 package io.mergepool.query.operator;
 
+import io.mergepool.memory.MemoryManager;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.Warehouse;
 import java.util.function.BooleanSupplier;
@@ -12,6 +15,12 @@ import java.util.function.BooleanSupplier;
 public record Session(
         Warehouse warehouse,
         SqlLimits limits,
-        MemoryAccount nodeMemory,
+        MemoryManager memory,
         String tenantName,
-        BooleanSupplier cancellationCheck) {}
+        BooleanSupplier cancellationCheck) {
+    /** Returns a reservation of the tenant. One for a statement has the limit of a statement. */
+    public MemoryReservation createReservation(MemoryUse use) {
+        return memory.createReservation(
+                tenantName, use, use == MemoryUse.STATEMENT ? limits.queryMemoryBytes() : Long.MAX_VALUE);
+    }
+}

@@ -2,6 +2,7 @@ package io.mergepool.query.operator;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.mergepool.memory.MemoryReservation;
 import io.mergepool.query.value.SqlValues;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ public record SetOperator(Kind kind, boolean keepsDuplicates, Operator left, Ope
 
     @Override
     public RowCursor openRows(QueryContext context, long rowLimit) {
-        MemoryAccount memory = context.createMemoryAccount();
+        MemoryReservation memory = context.createReservation();
         RowCursor rows = kind == Kind.UNION ? concatenateInputs(context) : filterLeftInput(context, memory);
         if (!keepsDuplicates) {
             Multiset<List<@Nullable Object>> returnedRows = HashMultiset.create();
@@ -52,7 +53,7 @@ public record SetOperator(Kind kind, boolean keepsDuplicates, Operator left, Ope
         };
     }
 
-    private RowCursor filterLeftInput(QueryContext context, MemoryAccount memory) {
+    private RowCursor filterLeftInput(QueryContext context, MemoryReservation memory) {
         Multiset<List<@Nullable Object>> rightRows = HashMultiset.create();
         try (RowCursor cursor = right.openRows(context, NO_LIMIT)) {
             for (@Nullable Object[] row = cursor.readRow(); row != null; row = cursor.readRow()) {
@@ -66,7 +67,8 @@ public record SetOperator(Kind kind, boolean keepsDuplicates, Operator left, Ope
     }
 
     /** Adds {@code row} and returns how often it was there before. */
-    private static int countRow(Multiset<List<@Nullable Object>> rows, @Nullable Object[] row, MemoryAccount memory) {
+    private static int countRow(
+            Multiset<List<@Nullable Object>> rows, @Nullable Object[] row, MemoryReservation memory) {
         int previousCount = rows.add(SqlValues.toRowKey(row), 1);
         if (previousCount == 0) {
             memory.reserveBytes(ENTRY_BYTES + SqlValues.estimateSizeBytes(row));

@@ -1,5 +1,6 @@
 package io.mergepool.query.operator;
 
+import io.mergepool.memory.MemoryReservation;
 import io.mergepool.query.value.SqlValues;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,7 +15,7 @@ public record SortOperator(Operator input, List<SortKey> keys) implements Operat
 
     @Override
     public RowCursor openRows(QueryContext context, long rowLimit) {
-        MemoryAccount memory = context.createMemoryAccount();
+        MemoryReservation memory = context.createReservation();
         Comparator<@Nullable Object[]> order = (left, right) -> {
             context.countStep();
             return compareRows(left, right);

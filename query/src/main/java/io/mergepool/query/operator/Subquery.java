@@ -2,6 +2,7 @@ package io.mergepool.query.operator;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
+import io.mergepool.memory.MemoryReservation;
 import io.mergepool.query.expression.Comparison;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.value.SqlValues;
@@ -95,7 +96,7 @@ public final class Subquery {
 
     /** Supplies the result of an uncorrelated subquery that another node has computed. */
     public void setRows(QueryContext context, List<@Nullable Object[]> rows) {
-        SubqueryResult result = new SubqueryResult(context.createMemoryAccount());
+        SubqueryResult result = new SubqueryResult(context.createReservation());
         rows.forEach(result::addRow);
         context.getCachedValue(this, ResultCache.class, ResultCache::new)
                 .results
@@ -116,7 +117,7 @@ public final class Subquery {
             cache.results.clear();
             cache.sizeBytes = 0;
         }
-        result = new SubqueryResult(context.createMemoryAccount());
+        result = new SubqueryResult(context.createReservation());
         result.memory.reserveBytes(RESULT_BYTES + SqlValues.estimateSizeBytes(outerValues));
         try (RowCursor cursor = plan.openRows(context, rowLimit)) {
             for (@Nullable Object[] row = cursor.readRow(); row != null; row = cursor.readRow()) {
@@ -137,12 +138,12 @@ public final class Subquery {
     }
 
     private static final class SubqueryResult {
-        final MemoryAccount memory;
+        final MemoryReservation memory;
         final List<@Nullable Object[]> rows = new ArrayList<>();
         final List<@Nullable Object[]> rowsWithNull = new ArrayList<>();
         private @Nullable Set<List<@Nullable Object>> rowKeys;
 
-        SubqueryResult(MemoryAccount memory) {
+        SubqueryResult(MemoryReservation memory) {
             this.memory = memory;
         }
 

@@ -1,5 +1,6 @@
 package io.mergepool.shard.compaction;
 
+import io.mergepool.format.batch.DeltaFile;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.JobStatus;
@@ -149,6 +150,7 @@ public final class MergePlanner {
             fullTargetSequence = 0;
         }
         Set<String> busyNames = jobs.getJobFileNames();
+        busyNames.addAll(shard.getFlusher().getReplacedFileNames());
         Set<String> freeDeltaNames = KeyRanges.getNames(KeyRanges.selectFiles(files, FileKind.DELTA));
         freeDeltaNames.removeAll(busyNames);
         flushNanosByDeltaName.keySet().retainAll(freeDeltaNames);
@@ -168,10 +170,11 @@ public final class MergePlanner {
     }
 
     private boolean reachesDeltaThreshold(List<FileMetadata> deltas) {
-        long bytes = KeyRanges.sumBytes(deltas);
+        long bytes = DeltaFile.sumExpandedBytes(deltas);
         double threshold =
                 DELTA_SHARE_FRACTION / shard.getHostShardCount() * (1 - backlog.getFraction() / EAGER_BACKLOG_FRACTION);
-        return bytes >= ShardFlusher.TARGET_DELTA_BYTES
-                || shard.computeBacklogFraction(KeyRanges.sumRows(deltas), bytes) >= threshold;
+        return !shard.isLoaded()
+                || bytes >= ShardFlusher.TARGET_DELTA_BYTES
+                || shard.getBacklog().computeFraction(KeyRanges.sumRows(deltas), bytes) >= threshold;
     }
 }

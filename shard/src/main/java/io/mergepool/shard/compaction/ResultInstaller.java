@@ -114,6 +114,14 @@ final class ResultInstaller {
                         .setIsSinglePartition(isSinglePartition)
                         .build())
                 .toList();
+        if (!shard.isLoaded()) {
+            // The table holds none of the files. The next open computes their visibility.
+            shard.getManifestWriter().editManifest(manifest -> replaceFiles(manifest, inputs, outputs, runId), () -> {
+                countInstall(job);
+                finishInstall(job, startNanos);
+            });
+            return;
+        }
         context.handleResult(
                 context.computeInBackground(() -> shard.getTable().prepareInstall(inputs, outputs)),
                 prepared -> {
@@ -158,20 +166,25 @@ final class ResultInstaller {
                 .build();
     }
 
-    private void publishOutputs(MergeJob job, PreparedInstall prepared, long startNanos) {
+    private void countInstall(MergeJob job) {
         context.metrics.installedJobs.increment();
         context.metrics.mergeInputRows.increment((double) job.checkpoint.getInputRowCount());
         context.metrics.mergeOutputRows.increment((double) KeyRanges.sumRows(job.checkpoint.getOutputsList()));
+    }
+
+    private void finishInstall(MergeJob job, long startNanos) {
+        context.metrics.installDuration.record(context.loop.getNanoTime() - startNanos, TimeUnit.NANOSECONDS);
+        LOGGER.debug("Installed {}", jobs.describeJob(job));
+        jobs.removeJob(job);
+        shard.getCollector().addCandidates(KeyRanges.getNames(job.inputs));
+        jobs.getPlanner().planMerges();
+    }
+
+    private void publishOutputs(MergeJob job, PreparedInstall prepared, long startNanos) {
+        countInstall(job);
         context.handleResult(
                 CompletableFuture.runAsync(() -> shard.getTable().commitInstall(prepared), shard::executeSerially),
-                _ -> {
-                    context.metrics.installDuration.record(
-                            context.loop.getNanoTime() - startNanos, TimeUnit.NANOSECONDS);
-                    LOGGER.debug("Installed {}", jobs.describeJob(job));
-                    jobs.removeJob(job);
-                    shard.getCollector().addCandidates(KeyRanges.getNames(job.inputs));
-                    jobs.getPlanner().planMerges();
-                },
+                _ -> finishInstall(job, startNanos),
                 error -> {
                     prepared.close();
                     shard.handleTableError(error);

@@ -3,38 +3,35 @@ package io.mergepool.shard.ownership;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
-import io.mergepool.protocol.FileKind;
-import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
-import io.mergepool.shard.compaction.KeyRanges;
 import io.mergepool.shard.compaction.ShardJobs;
 import io.mergepool.shard.gc.ShardCollector;
-import io.mergepool.shard.wal.Commit;
 import io.mergepool.shard.wal.WriteAheadLog;
-import io.mergepool.shard.write.Backlog;
 import io.mergepool.shard.write.MutationSequencer;
+import io.mergepool.shard.write.ShardBacklog;
 import io.mergepool.shard.write.ShardFlusher;
 import io.mergepool.shard.write.ShardWriter;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.ShardTable;
-import java.util.List;
+import io.mergepool.storage.memtable.Memtable;
+import io.mergepool.storage.memtable.MemtableSize;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One term of a shard on this node, from its opening to its release. It connects the shard's state machines. */
 public final class OwnedShard {
-    private record ManifestBacklog(long rowCount, long bytes, long fileCount) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(OwnedShard.class);
 
     private final HostContext context;
     private final ShardSet shardSet;
-    private final Backlog backlog;
+    private final ShardBacklog backlog;
     private final ShardId id;
     private final String tenantName;
     private final TableSchema schema;
@@ -47,27 +44,26 @@ public final class OwnedShard {
     private final ShardJobs jobs;
     private final ShardCollector collector;
     private final CompletableFuture<Void> release = new CompletableFuture<>();
-    private ManifestBacklog manifestBacklog = new ManifestBacklog(0, 0, 0);
+    private @Nullable Memtable measuredMemtable;
+    private MemtableSize memtableSize = MemtableSize.ZERO;
     private volatile boolean isServing = true;
     private boolean isReleasing;
 
-    OwnedShard(HostContext context, ShardSet shardSet, StoredManifest claimed, ShardTable table) {
+    OwnedShard(HostContext context, ShardSet shardSet, StoredManifest claimed, ShardTable table, ShardBacklog backlog) {
         this.context = context;
         this.shardSet = shardSet;
-        this.backlog = shardSet.backlog;
+        this.backlog = backlog;
         this.id = claimed.manifest().getShard();
         this.tenantName = claimed.manifest().getTenantName();
         this.schema = TableSchema.fromMessage(claimed.manifest().getSchema());
         this.table = table;
         this.serialExecutor = MoreExecutors.newSequentialExecutor(context.environment.workers());
         this.manifestWriter = new ManifestWriter(context, claimed, this::handleManifestChange);
-        this.writer = new ShardWriter(context, this, shardSet.log, backlog);
+        this.writer = new ShardWriter(context, this, shardSet.log);
         this.mutationSequencer = new MutationSequencer(context, this, writer);
-        this.flusher = new ShardFlusher(context, this);
-        this.jobs = new ShardJobs(context, this, shardSet.jobDirectory, backlog);
+        this.flusher = new ShardFlusher(context, this, shardSet.flushPolicy);
+        this.jobs = new ShardJobs(context, this, shardSet.jobDirectory, shardSet.backlog);
         this.collector = new ShardCollector(context, this, shardSet.membership);
-        backlog.recordInheritedRows(
-                KeyRanges.sumRows(KeyRanges.selectFiles(claimed.manifest().getFilesList(), FileKind.DELTA)));
     }
 
     public ShardId getId() {
@@ -118,18 +114,13 @@ public final class OwnedShard {
         return shardSet.getShardCount();
     }
 
-    /** Returns the heap size of rows in the backlog, which is what the byte bound counts. */
-    private long estimateHeapBytes(long rowCount, long encodedBytes) {
-        return ShardTable.estimateMemoryBytes(schema, rowCount, encodedBytes);
+    public ShardBacklog getBacklog() {
+        return backlog;
     }
 
-    public void addBacklog(long rowCount, long encodedBytes, long fileCount) {
-        backlog.addUsage(tenantName, rowCount, estimateHeapBytes(rowCount, encodedBytes), fileCount);
-    }
-
-    /** Returns the fraction of the node's row or byte bound, whichever is higher, that the given rows make up. */
-    public double computeBacklogFraction(long rowCount, long encodedBytes) {
-        return backlog.computeFraction(rowCount, estimateHeapBytes(rowCount, encodedBytes));
+    /** Returns false if the table is empty because the delta files did not fit in memory. Thread-safe. */
+    public boolean isLoaded() {
+        return backlog.isLoaded();
     }
 
     /** Thread-safe. Once false, it stays false. */
@@ -153,6 +144,7 @@ public final class OwnedShard {
 
     /** Thread-safe. Checks after taking the snapshot, so that a release cannot overlook its pins. */
     public ShardSnapshot acquireSnapshot() {
+        backlog.checkLoaded();
         ShardSnapshot snapshot;
         try {
             snapshot = table.acquireSnapshot();
@@ -163,6 +155,7 @@ public final class OwnedShard {
             snapshot.close();
             throw context.createNotOwnerError(id);
         }
+        shardSet.snapshotTracker.trackSnapshot(tenantName, table, snapshot);
         return snapshot;
     }
 
@@ -176,30 +169,23 @@ public final class OwnedShard {
         });
     }
 
-    public void handleCommit(Commit commit) {
-        if (commit.rowCount() > 0) {
-            shardSet.flushLargestShard();
+    void handleTick() {
+        jobs.handleTick();
+        if (isServing && backlog.isReadyToLoad()) {
+            // Placement opens the shard again.
+            var _ = releaseShard(false);
         }
+        Memtable memtable = table.getMemtable();
+        if (!memtable.equals(measuredMemtable)) {
+            measuredMemtable = memtable;
+            memtableSize = memtable.measureSize();
+        }
+        backlog.setMeasuredSize(memtableSize, flusher.getMemoryBytes(), table.estimateMetadataBytes());
     }
 
     void handleManifestChange() {
-        List<FileMetadata> deltas = KeyRanges.selectFiles(getManifest().getFilesList(), FileKind.DELTA);
-        setManifestBacklog(
-                release.isDone()
-                        ? new ManifestBacklog(0, 0, 0)
-                        : new ManifestBacklog(
-                                KeyRanges.sumRows(deltas),
-                                KeyRanges.sumBytes(deltas),
-                                deltas.size() + jobs.getPlanner().countExtraRuns()));
+        backlog.setFiles(getManifest().getFilesList(), jobs.getPlanner().countExtraRuns());
         jobs.getPlanner().planDueMerges();
-    }
-
-    private void setManifestBacklog(ManifestBacklog next) {
-        addBacklog(
-                next.rowCount() - manifestBacklog.rowCount(),
-                next.bytes() - manifestBacklog.bytes(),
-                next.fileCount() - manifestBacklog.fileCount());
-        manifestBacklog = next;
     }
 
     /** Returns Long.MAX_VALUE if the shard needs no WAL slot. */
@@ -227,6 +213,7 @@ public final class OwnedShard {
                     LOGGER.info(
                             "{} {}", isDropped ? "Dropped" : "Released", StoredManifest.describeShard(getManifest()));
                     shardSet.removeShard(id);
+                    backlog.close();
                     release.complete(null);
                 }));
     }
@@ -235,6 +222,7 @@ public final class OwnedShard {
     void abandonShard(MergepoolException error) {
         isServing = false;
         jobs.removeAllJobs();
+        backlog.close();
         writer.failWrites(error);
         mutationSequencer.failRequests(error);
         executeSerially(table::close);

@@ -1,5 +1,6 @@
 package io.mergepool.shard.ownership;
 
+import com.google.common.collect.Lists;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.Manifest;
@@ -11,9 +12,12 @@ import io.mergepool.shard.gc.GroupCollector;
 import io.mergepool.shard.wal.LogRecovery;
 import io.mergepool.shard.wal.WriteAheadLog;
 import io.mergepool.shard.write.Backlog;
+import io.mergepool.shard.write.FlushPolicy;
 import io.mergepool.shard.write.FlushSchedule;
+import io.mergepool.shard.write.ShardBacklog;
 import io.mergepool.shard.write.ShardFlusher;
 import io.mergepool.storage.ShardTable;
+import io.mergepool.storage.SnapshotTracker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -34,10 +38,6 @@ public final class ShardSet {
     private record DrainingShard(ShardId id, ShardTable table) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardSet.class);
-    /** The largest shard is flushed when the backlog is at this fraction of its bound, so deltas are as large as is safe. */
-    private static final double FLUSH_BACKLOG_FRACTION = 0.45;
-    /** While the pool is behind, this fraction of the bound must wait for a flush, so deltas do not become tiny. */
-    private static final double MIN_UNFLUSHED_FRACTION = 0.2;
 
     private static final Duration DELETION_INTERVAL = Duration.ofSeconds(1);
 
@@ -45,6 +45,8 @@ public final class ShardSet {
     public final GroupLeases membership;
     public final WriteAheadLog log;
     final Backlog backlog;
+    final FlushPolicy flushPolicy;
+    final SnapshotTracker snapshotTracker;
     public final JobDirectory jobDirectory;
     public final GroupCollector groupCollector;
 
@@ -61,6 +63,7 @@ public final class ShardSet {
 
     private final List<DrainingShard> drainingShards = new ArrayList<>();
     private CompletableFuture<Void> deletion = CompletableFuture.completedFuture(null);
+    private CompletableFuture<Void> snapshotUpdate = CompletableFuture.completedFuture(null);
     private long lastDeletionNanos;
     private long lastLogSweepNanos;
     private boolean isStopping;
@@ -70,7 +73,12 @@ public final class ShardSet {
         lease = new NodeLease(context);
         membership = new GroupLeases(context);
         log = new WriteAheadLog(context, lease);
-        backlog = new Backlog(context.loop, context.environment.random(), context.configuration.backlogBound());
+        backlog = new Backlog(
+                context.environment.random(),
+                context.configuration.backlogBound(),
+                context.environment.meterRegistry());
+        flushPolicy = new FlushPolicy(backlog, () -> Lists.transform(orderedShards, OwnedShard::getFlusher));
+        snapshotTracker = new SnapshotTracker(context.environment.memory());
         jobDirectory = new JobDirectory(context, lease, shardsById::get);
         recovery = new LogRecovery(context);
         tableOpener = new TableOpener(context);
@@ -147,18 +155,25 @@ public final class ShardSet {
     private CompletableFuture<Void> openShard(StoredManifest claimed) {
         Manifest manifest = claimed.manifest();
         CompletableFuture<Void> result = new CompletableFuture<>();
-        CompletableFuture<ShardTable> opening = tableOpener.openTable(manifest);
+        ShardBacklog shardBacklog = new ShardBacklog(context, backlog, manifest);
+        CompletableFuture<ShardTable> opening =
+                shardBacklog.isLoaded() ? tableOpener.openTable(manifest) : tableOpener.openEmptyTable(manifest);
         var _ = opening.whenComplete((table, error) -> context.loop.execute(() -> {
             if (context.termination.isDone()) {
+                shardBacklog.close();
                 Optional.ofNullable(table).ifPresent(ShardTable::close);
             } else if (error == null) {
-                OwnedShard shard = new OwnedShard(context, this, claimed, table);
+                OwnedShard shard = new OwnedShard(context, this, claimed, table, shardBacklog);
                 shardsById.put(shard.getId(), shard);
                 orderedShards.add(shard);
                 shard.handleManifestChange();
-                LOGGER.info("Serving {}", StoredManifest.describeShard(manifest));
+                LOGGER.info(
+                        "{} {}",
+                        shard.isLoaded() ? "Serving" : "Merging the backlog, which does not fit in memory, of",
+                        StoredManifest.describeShard(manifest));
                 result.complete(null);
             } else {
+                shardBacklog.close();
                 LOGGER.error("Cannot open {}", StoredManifest.describeShard(manifest), error);
                 context.handleResult(
                         claimed.swapManifest(context.store, StoredManifest.removeOwner(manifest, false)),
@@ -212,24 +227,6 @@ public final class ShardSet {
         return !drainingShards.isEmpty();
     }
 
-    /** Flushing only the largest shard keeps delta files, and so jobs, as large as the bound allows. */
-    void flushLargestShard() {
-        double waitingFraction = 0;
-        ShardFlusher largest = null;
-        for (OwnedShard shard : orderedShards) {
-            ShardFlusher flusher = shard.getFlusher();
-            waitingFraction += flusher.getWaitingFraction();
-            if (largest == null || flusher.getWaitingFraction() > largest.getWaitingFraction()) {
-                largest = flusher;
-            }
-        }
-        if (largest != null
-                && waitingFraction >= MIN_UNFLUSHED_FRACTION
-                && backlog.getFraction() >= FLUSH_BACKLOG_FRACTION) {
-            largest.startFlush();
-        }
-    }
-
     private void flushOldShards() {
         List<FlushSchedule.Candidate<ShardFlusher>> candidates = new ArrayList<>();
         for (OwnedShard shard : orderedShards) {
@@ -248,9 +245,14 @@ public final class ShardSet {
         long oldestUnflushedSlot = Long.MAX_VALUE;
         for (OwnedShard shard : List.copyOf(orderedShards)) {
             oldestUnflushedSlot = Math.min(oldestUnflushedSlot, shard.getOldestUnflushedSlot());
-            shard.getJobs().handleTick();
+            shard.handleTick();
         }
-        flushLargestShard();
+        flushPolicy.flushLargestShards();
+        if (snapshotUpdate.isDone() && snapshotTracker.hasSnapshots()) {
+            snapshotUpdate =
+                    CompletableFuture.runAsync(snapshotTracker::updateSnapshots, context.environment.background());
+            context.handleResult(snapshotUpdate, _ -> {});
+        }
         log.trimLog(oldestUnflushedSlot);
         jobDirectory.getSyntheticJobs().expireAttempts();
         for (DrainingShard shard : List.copyOf(drainingShards)) {

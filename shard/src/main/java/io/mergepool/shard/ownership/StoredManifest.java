@@ -2,10 +2,13 @@ package io.mergepool.shard.ownership;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.Manifest;
+import io.mergepool.protocol.SchemaMessage;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.store.RetryingStore;
@@ -17,13 +20,22 @@ import java.util.concurrent.CompletableFuture;
 
 /** A manifest and the ETag under which it is stored. */
 public record StoredManifest(Manifest manifest, String etag) {
+    /** The shards of a table share one copy of its schema. */
+    private static final Interner<SchemaMessage> SCHEMAS = Interners.newWeakInterner();
+
     public static CompletableFuture<Optional<StoredManifest>> readManifest(RetryingStore store, ShardId shard) {
         String key = BucketLayout.getManifestKey(shard);
         return store.get(key)
                 .thenApply(result -> result.map(object -> {
                     Manifest manifest = StoredMessages.decodeMessage(key, object.body(), Manifest.parser());
                     validateManifest(manifest);
-                    return new StoredManifest(manifest, object.etag());
+                    return new StoredManifest(
+                            manifest.hasSchema()
+                                    ? manifest.toBuilder()
+                                            .setSchema(SCHEMAS.intern(manifest.getSchema()))
+                                            .build()
+                                    : manifest,
+                            object.etag());
                 }));
     }
 

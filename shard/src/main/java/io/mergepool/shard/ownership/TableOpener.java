@@ -1,12 +1,19 @@
 package io.mergepool.shard.ownership;
 
+import com.google.common.primitives.Ints;
 import io.mergepool.format.TableSchema;
+import io.mergepool.memory.MemoryManager;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
+import io.mergepool.shard.compaction.KeyRanges;
+import io.mergepool.shard.write.ShardBacklog;
+import io.mergepool.shard.write.ShardFlusher;
 import io.mergepool.storage.ShardTable;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -15,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,17 +32,28 @@ import org.slf4j.LoggerFactory;
  * journal/node-failover.md.
  */
 final class TableOpener {
-    private record Prefetch(Set<FileMetadata> files, ShardTable table) {}
+    private record Prefetch(Set<FileMetadata> files, ShardTable table, MemoryReservation memory) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(TableOpener.class);
     private static final Duration PREFETCH_RETENTION = Duration.ofSeconds(10);
 
+    /** A delta file is in memory as its downloaded ranges, as one array, and in part as decoded rows. */
+    private static final int REPLAY_COPY_COUNT = 4;
+
+    /** Concurrent replays hold at most the heap capacity divided by this, beside the memtables that they fill. */
+    private static final int REPLAY_CAPACITY_DIVISOR = 8;
+
     private final HostContext context;
+    private final int maxReplayKibibytes;
+    private final Semaphore replayKibibytes;
     /** The futures do not fail. A prefetch belongs to whoever removes it. */
     private final Map<ShardId, CompletableFuture<Optional<Prefetch>>> prefetches = new LinkedHashMap<>();
 
     TableOpener(HostContext context) {
         this.context = context;
+        this.maxReplayKibibytes = Ints.saturatedCast(
+                context.environment.memory().getHeapCapacityBytes() / REPLAY_CAPACITY_DIVISOR / 1024);
+        this.replayKibibytes = new Semaphore(maxReplayKibibytes);
     }
 
     /** Completes when the table is open or has failed to open. Does nothing more while a prefetch is retained. */
@@ -48,9 +67,10 @@ final class TableOpener {
 
     private CompletableFuture<Optional<Prefetch>> startPrefetch(ShardId id) {
         CompletableFuture<Optional<Prefetch>> prefetch = StoredManifest.readManifest(context.store, id)
-                .thenCompose(stored -> context.computeInBackground(() -> stored.map(StoredManifest::manifest)
+                .thenCompose(stored -> stored.map(StoredManifest::manifest)
                         .filter(manifest -> !manifest.getIsDropped())
-                        .map(manifest -> new Prefetch(Set.copyOf(manifest.getFilesList()), readTable(manifest)))))
+                        .map(this::readIfMemoryIsFree)
+                        .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())))
                 .exceptionally(error -> {
                     // The owner may have deleted a file meanwhile.
                     LOGGER.debug("Cannot prefetch {}", BucketLayout.formatShard(id), error);
@@ -65,6 +85,34 @@ final class TableOpener {
                     }
                 }));
         return prefetch;
+    }
+
+    private CompletableFuture<Optional<Prefetch>> readIfMemoryIsFree(Manifest manifest) {
+        MemoryManager manager = context.environment.memory();
+        long sizeBytes = ShardBacklog.estimateLoadBytes(manifest);
+        if (manager.getReservedBytes(MemoryUse.MEMTABLE) + sizeBytes
+                > context.configuration.backlogBound().maxBytes()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        MemoryReservation memory = manager.createReservation(manifest.getTenantName(), MemoryUse.MEMTABLE);
+        memory.forceReserveBytes(sizeBytes);
+        return context.computeInBackground(() -> {
+            try {
+                return Optional.of(new Prefetch(Set.copyOf(manifest.getFilesList()), readTable(manifest), memory));
+            } catch (RuntimeException error) {
+                memory.close();
+                throw error;
+            }
+        });
+    }
+
+    /** Returns the table of an unloaded shard, which holds none of the files of {@code manifest}. */
+    CompletableFuture<ShardTable> openEmptyTable(Manifest manifest) {
+        return openTable(Manifest.newBuilder()
+                .setShard(manifest.getShard())
+                .setTenantName(manifest.getTenantName())
+                .setSchema(manifest.getSchema())
+                .build());
     }
 
     /** Completes on any thread, with a table that holds exactly the files of {@code manifest}. */
@@ -90,6 +138,7 @@ final class TableOpener {
             isReused = true;
             return prefetch.table();
         } finally {
+            prefetch.memory().close();
             if (!isReused) {
                 prefetch.table().close();
             }
@@ -97,10 +146,20 @@ final class TableOpener {
     }
 
     private ShardTable readTable(Manifest manifest) {
-        return ShardTable.open(
-                TableSchema.fromMessage(manifest.getSchema()),
-                manifest.getFilesList(),
-                context.environment.fileCache());
+        long deltaBytes = KeyRanges.sumBytes(KeyRanges.selectFiles(manifest.getFilesList(), FileKind.DELTA));
+        long replayBytes = REPLAY_COPY_COUNT * Math.min(deltaBytes, ShardFlusher.TARGET_DELTA_BYTES);
+        int kibibytes = (int) Math.min(maxReplayKibibytes, replayBytes / 1024);
+        replayKibibytes.acquireUninterruptibly(kibibytes);
+        try (MemoryReservation memory =
+                context.environment.memory().createReservation(manifest.getTenantName(), MemoryUse.LOG)) {
+            memory.forceReserveBytes(replayBytes);
+            return ShardTable.open(
+                    TableSchema.fromMessage(manifest.getSchema()),
+                    manifest.getFilesList(),
+                    context.environment.fileCache());
+        } finally {
+            replayKibibytes.release(kibibytes);
+        }
     }
 
     void discardPrefetches() {
@@ -109,7 +168,9 @@ final class TableOpener {
     }
 
     private static void discardPrefetch(CompletableFuture<Optional<Prefetch>> prefetch) {
-        var _ = prefetch.thenAccept(
-                result -> result.ifPresent(opened -> opened.table().close()));
+        var _ = prefetch.thenAccept(result -> result.ifPresent(opened -> {
+            opened.table().close();
+            opened.memory().close();
+        }));
     }
 }

@@ -12,5 +12,5 @@ public record Commit(
         WriteAheadLog.Position position,
         List<byte[]> encodedBatches,
         long rowCount,
-        long encodedBytes,
+        long expandedBytes,
         List<ProducerState> producers) {}

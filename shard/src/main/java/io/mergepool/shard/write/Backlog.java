@@ -1,140 +1,204 @@
 package io.mergepool.shard.write;
 
 import io.mergepool.common.ErrorCode;
-import io.mergepool.common.EventLoop;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.NodeStatus;
+import io.mergepool.shard.write.BacklogSize.Unit;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
-/** The node's un-compacted backlog by tenant, and admission at its bound; see docs/backpressure.md. */
+/**
+ * The node's un-compacted backlog by tenant, and admission below its bound; see docs/backpressure.md. A tenant's share
+ * is a multiple of the part of the bound that is still free, so it always leaves some to tenants that hold less.
+ */
 public final class Backlog {
-    private static final class Usage {
-        long rowCount;
-        long bytes;
-        long fileCount;
+    private static final int SHARE_TO_FREE_RATIO = 16;
 
-        void add(long rowCountChange, long bytesChange, long fileCountChange) {
-            rowCount += rowCountChange;
-            bytes += bytesChange;
-            fileCount += fileCountChange;
-        }
-    }
+    /** Takeovers load delta files up to this multiple of the byte bound. */
+    private static final double LOAD_LIMIT_FACTOR = 1.2;
+
+    /** Below this fraction of the bound, a write may exceed its tenant's share: waiting would free no more. */
+    private static final double OVERSIZED_WRITE_FRACTION = 0.5;
 
     private static final long MIN_RETRY_AFTER_MILLIS = 200;
     private static final long MAX_RETRY_AFTER_MILLIS = 400;
-    /** How long after a refusal the tenant's unused share is kept free for its retry. */
-    private static final Duration RESERVATION_DURATION = Duration.ofSeconds(2);
+    private static final List<Unit> UNITS = List.of(Unit.values());
 
-    private final EventLoop loop;
     private final RandomGenerator random;
-    private final BacklogBound bound;
-    private final Usage total = new Usage();
-    private final Map<String, Usage> usageByTenant = new HashMap<>();
-    /** The time of the last refusal, for tenants that have had no write admitted since. */
-    private final Map<String, Long> refusalNanosByTenant = new TreeMap<>();
+    private final MeterRegistry registry;
+    private final BacklogSize bound;
 
+    /** The share of a tenant that is alone on the node. */
+    private final BacklogSize maxShare;
+
+    private final Map<String, TenantUsage> tenants = new LinkedHashMap<>();
+    private BacklogSize total = BacklogSize.ZERO;
+
+    /** What reduces the shares: each tenant's loaded backlog, without what a takeover has added beyond maxShare. */
+    private BacklogSize sharedTotal = BacklogSize.ZERO;
+
+    private long loadedBytes;
     private long peakRowCount;
     private long inheritedRowCount;
 
-    public Backlog(EventLoop loop, RandomGenerator random, BacklogBound bound) {
-        this.loop = loop;
+    public Backlog(RandomGenerator random, BacklogBound bound, MeterRegistry registry) {
         this.random = random;
-        this.bound = bound;
+        this.registry = registry;
+        this.bound = new BacklogSize(bound.maxRowCount(), bound.maxBytes(), bound.maxFileCount());
+        this.maxShare = new BacklogSize(
+                computeMaxShare(bound.maxRowCount()),
+                computeMaxShare(bound.maxBytes()),
+                computeMaxShare(bound.maxFileCount()));
     }
 
-    public void addUsage(String tenantName, long rowCountChange, long bytesChange, long fileCountChange) {
-        total.add(rowCountChange, bytesChange, fileCountChange);
-        peakRowCount = Math.max(peakRowCount, total.rowCount);
-        Usage usage = usageByTenant.computeIfAbsent(tenantName, _ -> new Usage());
-        usage.add(rowCountChange, bytesChange, fileCountChange);
-        if (usage.rowCount == 0 && usage.bytes == 0 && usage.fileCount == 0) {
-            usageByTenant.remove(tenantName);
+    private static long computeMaxShare(long limit) {
+        return limit - limit / (SHARE_TO_FREE_RATIO + 1);
+    }
+
+    TenantUsage getTenant(String tenantName) {
+        return tenants.computeIfAbsent(tenantName, _ -> new TenantUsage(tenantName, registry));
+    }
+
+    /** Returns the tenants that have or had a shard on this node. */
+    public Set<String> getTenantNames() {
+        return Collections.unmodifiableSet(tenants.keySet());
+    }
+
+    void addSize(TenantUsage tenant, BacklogSize change, boolean isLoaded) {
+        total = total.addSize(change);
+        peakRowCount = Math.max(peakRowCount, total.rowCount());
+        if (isLoaded) {
+            BacklogSize previous = tenant.loadedSize;
+            BacklogSize next = previous.addSize(change);
+            tenant.loadedSize = next;
+            sharedTotal = sharedTotal.addSize(next.limitSize(maxShare)).subtractSize(previous.limitSize(maxShare));
+            loadedBytes += change.bytes();
+        } else {
+            BacklogSize previous = tenant.unloadedSize;
+            tenant.unloadedSize = previous.addSize(change);
         }
     }
 
-    /** Counts the backlog of a claimed shard, which the shard itself adds to the usage. */
+    /** Counts the backlog of a claimed shard, which the shard itself adds to the size. */
     public void recordInheritedRows(long rowCount) {
         inheritedRowCount += rowCount;
     }
 
     /** Returns the backlog as a fraction of its nearest limit. */
     public double getFraction() {
-        return computeFraction(total);
+        return Math.max(computeFraction(total.rowCount(), total.bytes()), getFileFraction());
     }
 
     public double getFileFraction() {
-        return (double) total.fileCount / bound.maxFileCount();
+        return (double) total.fileCount() / bound.fileCount();
+    }
+
+    /** Returns the fraction of the row or byte limit, whichever is lower, that is left to divide between tenants. */
+    double getFreeFraction() {
+        return 1 - computeFraction(sharedTotal.rowCount(), sharedTotal.bytes());
     }
 
     /** Returns the fraction of the row or byte limit, whichever is higher, that the given amounts make up. */
     public double computeFraction(long rowCount, long bytes) {
-        return Math.max((double) rowCount / bound.maxRowCount(), (double) bytes / bound.maxBytes());
+        return Math.max((double) rowCount / bound.rowCount(), (double) bytes / bound.bytes());
     }
 
-    private double computeFraction(@Nullable Usage usage) {
-        return usage == null
-                ? 0
-                : Math.max(
-                        computeFraction(usage.rowCount, usage.bytes), (double) usage.fileCount / bound.maxFileCount());
-    }
-
-    /** Returns the RETRY_LATER error for a write of {@code tenantName}, or nothing if the write is admitted. */
-    Optional<MergepoolException> findRefusal(String tenantName) {
-        double fraction = getFraction();
-        if (fraction < 1 && (refusalNanosByTenant.isEmpty() || fraction + computeReservation(tenantName) < 1)) {
-            refusalNanosByTenant.remove(tenantName);
-            return Optional.empty();
+    /** Returns the fraction of the nearest limit that {@code tenantName} may still add, or 0 if it is refused. */
+    public double getHeadroomFraction(String tenantName) {
+        TenantUsage tenant = tenants.get(tenantName);
+        BacklogSize size = tenant == null ? BacklogSize.ZERO : tenant.getSize();
+        double fraction = 1;
+        for (Unit unit : UNITS) {
+            fraction = Math.min(fraction, computeHeadroom(size, unit) / bound.getAmount(unit));
         }
-        refusalNanosByTenant.put(tenantName, loop.getNanoTime());
+        return Math.max(0, fraction);
+    }
+
+    private double computeHeadroom(BacklogSize tenantSize, Unit unit) {
+        return computeHeadroom(
+                tenantSize.getAmount(unit), (double) bound.getAmount(unit) - sharedTotal.getAmount(unit));
+    }
+
+    /** Returns the amount after whose addition a tenant holds exactly its share. */
+    private static double computeHeadroom(long tenantAmount, double freeAmount) {
+        return (SHARE_TO_FREE_RATIO * freeAmount - tenantAmount) / (SHARE_TO_FREE_RATIO + 1);
+    }
+
+    /** Returns whether the node has memory for {@code bytes} of a claimed shard's delta files. */
+    boolean canLoadBytes(TenantUsage tenant, long bytes) {
+        return bytes == 0
+                || bytes <= computeHeadroom(tenant.loadedSize.bytes(), LOAD_LIMIT_FACTOR * bound.bytes() - loadedBytes);
+    }
+
+    /** Returns the RETRY_LATER error for a write of {@code writeSize}, or nothing if the write is admitted. */
+    Optional<MergepoolException> findRefusal(TenantUsage tenant, BacklogSize writeSize) {
+        Optional<Unit> exceededUnit = findExceededUnit(tenant.getSize(), writeSize);
+        tenant.refusedSize = exceededUnit.isPresent() ? writeSize : BacklogSize.ZERO;
+        return exceededUnit.map(unit -> {
+            String name = unit.name().toLowerCase(Locale.ROOT);
+            return createRefusal(
+                    tenant,
+                    "backlog_" + name,
+                    "The tenant's un-compacted backlog is at its bound on this storage node: %d %s, with %d of the node's %d in use"
+                            .formatted(
+                                    tenant.getSize().getAmount(unit),
+                                    name,
+                                    total.getAmount(unit),
+                                    bound.getAmount(unit)));
+        });
+    }
+
+    private Optional<Unit> findExceededUnit(BacklogSize size, BacklogSize writeSize) {
+        for (Unit unit : UNITS) {
+            double headroom = computeHeadroom(size, unit);
+            if (headroom <= 0
+                    || (writeSize.getAmount(unit) > headroom
+                            && sharedTotal.getAmount(unit) >= OVERSIZED_WRITE_FRACTION * bound.getAmount(unit))) {
+                return Optional.of(unit);
+            }
+        }
+        return Optional.empty();
+    }
+
+    MergepoolException createRefusal(TenantUsage tenant, String cause, String description) {
+        tenant.countRefusal(cause);
         Duration retryAfter = Duration.ofMillis(random.nextLong(MIN_RETRY_AFTER_MILLIS, MAX_RETRY_AFTER_MILLIS));
-        String message = ("The storage node's un-compacted backlog %s: %d of %d rows, %d of %d bytes, %d of %d files."
-                        + " Retry after %d ms")
-                .formatted(
-                        fraction < 1
-                                ? "is near its bound, and the rest is reserved for tenants below their share"
-                                : "is at its bound",
-                        total.rowCount,
-                        bound.maxRowCount(),
-                        total.bytes,
-                        bound.maxBytes(),
-                        total.fileCount,
-                        bound.maxFileCount(),
-                        retryAfter.toMillis());
-        return Optional.of(new MergepoolException(ErrorCode.RETRY_LATER, message, null, retryAfter));
-    }
-
-    /** Returns the fraction of the bound that {@code tenantName} must leave to refused tenants below their share. */
-    private double computeReservation(String tenantName) {
-        long nowNanos = loop.getNanoTime();
-        refusalNanosByTenant.values().removeIf(nanos -> nowNanos - nanos >= RESERVATION_DURATION.toNanos());
-        Set<String> activeTenants = new HashSet<>(usageByTenant.keySet());
-        activeTenants.addAll(refusalNanosByTenant.keySet());
-        activeTenants.add(tenantName);
-        double share = 1.0 / activeTenants.size();
-        if (computeFraction(usageByTenant.get(tenantName)) < share) {
-            return 0;
-        }
-        return refusalNanosByTenant.keySet().stream()
-                .mapToDouble(name -> Math.max(0, share - computeFraction(usageByTenant.get(name))))
-                .sum();
+        return new MergepoolException(
+                ErrorCode.RETRY_LATER,
+                "%s. Retry after %d ms".formatted(description, retryAfter.toMillis()),
+                null,
+                retryAfter);
     }
 
     public void fillStatus(NodeStatus.Builder status) {
-        status.setBacklogRowCount(total.rowCount)
-                .setBacklogBytes(total.bytes)
-                .setBacklogFileCount(total.fileCount)
+        status.setBacklogRowCount(total.rowCount())
+                .setBacklogBytes(total.bytes())
+                .setBacklogFileCount(total.fileCount())
                 .setPeakBacklogRowCount(peakRowCount)
                 .setInheritedBacklogRowCount(inheritedRowCount)
-                .setMaxBacklogRowCount(bound.maxRowCount())
-                .setMaxBacklogBytes(bound.maxBytes())
-                .setMaxBacklogFileCount(bound.maxFileCount());
+                .setMaxBacklogRowCount(bound.rowCount())
+                .setMaxBacklogBytes(bound.bytes())
+                .setMaxBacklogFileCount(bound.fileCount());
+        tenants.forEach((tenantName, tenant) -> {
+            BacklogSize size = tenant.getSize();
+            if (!size.equals(BacklogSize.ZERO)) {
+                status.addTenantBacklogsBuilder()
+                        .setTenantName(tenantName)
+                        .setRowCount(size.rowCount())
+                        .setBytes(size.bytes())
+                        .setFileCount(size.fileCount())
+                        .setIsRefusingWrites(
+                                findExceededUnit(size, tenant.refusedSize).isPresent()
+                                        || tenant.unloadedSize.rowCount() > 0);
+            }
+        });
     }
 }

@@ -1,5 +1,7 @@
 package io.mergepool.shard.write;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.mergepool.format.batch.DeltaFile;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.Manifest;
@@ -7,6 +9,7 @@ import io.mergepool.protocol.ProducerState;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
+import io.mergepool.shard.compaction.KeyRanges;
 import io.mergepool.shard.ownership.OwnedShard;
 import io.mergepool.shard.ownership.StoredManifest;
 import io.mergepool.shard.wal.Commit;
@@ -17,28 +20,43 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Moves a shard's committed rows from the WAL into delta files, one file at a time. */
 public final class ShardFlusher {
     /** A flush starts at this size, and a delta file ends with the commit that reaches it. */
     public static final long TARGET_DELTA_BYTES = 32L << 20;
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardFlusher.class);
+
     private final HostContext context;
     private final OwnedShard shard;
+    private final FlushPolicy policy;
 
     private final Deque<Commit> waitingCommits = new ArrayDeque<>();
     private final List<Commit> flushingCommits = new ArrayList<>();
     private final List<CompletableFuture<Void>> flushRequests = new ArrayList<>();
     private long waitingRowCount;
     private long waitingBytes;
+    private double waitingFraction;
+
+    /** The size of the batches in waitingCommits and flushingCommits. */
+    private long encodedBytes;
+
+    /** The delta files whose blocks the running flush copies into its file. */
+    private List<FileMetadata> replacedFiles = List.of();
+
     private String flushingName = "";
 
-    public ShardFlusher(HostContext context, OwnedShard shard) {
+    public ShardFlusher(HostContext context, OwnedShard shard, FlushPolicy policy) {
         this.context = context;
         this.shard = shard;
+        this.policy = policy;
     }
 
     public static String createDeltaName(HostContext context, ShardId shard, long epoch) {
@@ -57,16 +75,46 @@ public final class ShardFlusher {
     void addCommit(Commit commit) {
         waitingCommits.add(commit);
         waitingRowCount += commit.rowCount();
-        waitingBytes += commit.encodedBytes();
+        waitingBytes += commit.expandedBytes();
+        encodedBytes += sumEncodedBytes(List.of(commit));
+        updateWaitingFraction();
         if (waitingBytes >= TARGET_DELTA_BYTES) {
             startFlush();
         }
-        shard.handleCommit(commit);
+        if (commit.rowCount() > 0) {
+            policy.flushLargestShards();
+        }
+    }
+
+    private static long sumEncodedBytes(List<Commit> commits) {
+        long sizeBytes = 0;
+        for (Commit commit : commits) {
+            for (byte[] batch : commit.encodedBatches()) {
+                sizeBytes += batch.length;
+            }
+        }
+        return sizeBytes;
+    }
+
+    private void updateWaitingFraction() {
+        double fraction = shard.getBacklog().computeFraction(waitingRowCount, waitingBytes);
+        policy.addWaitingFraction(fraction - waitingFraction);
+        waitingFraction = fraction;
+    }
+
+    /** Returns the heap size of the unflushed batches and of the file that is being uploaded. */
+    public long getMemoryBytes() {
+        return encodedBytes + sumEncodedBytes(flushingCommits) + KeyRanges.sumBytes(replacedFiles);
+    }
+
+    /** Returns the live files that no job may take, because the running flush replaces them. */
+    public Set<String> getReplacedFileNames() {
+        return KeyRanges.getNames(replacedFiles);
     }
 
     /** Returns the fraction of the backlog bound that waits for a flush to start. */
-    public double getWaitingFraction() {
-        return shard.computeBacklogFraction(waitingRowCount, waitingBytes);
+    double getWaitingFraction() {
+        return waitingFraction;
     }
 
     public long getWaitingBytes() {
@@ -99,13 +147,15 @@ public final class ShardFlusher {
         if (isFlushing() || waitingCommits.isEmpty()) {
             return;
         }
-        for (long bytes = 0; bytes < TARGET_DELTA_BYTES && !waitingCommits.isEmpty(); ) {
+        long flushBytes = 0;
+        while (flushBytes < TARGET_DELTA_BYTES && !waitingCommits.isEmpty()) {
             Commit commit = waitingCommits.removeFirst();
             flushingCommits.add(commit);
             waitingRowCount -= commit.rowCount();
-            waitingBytes -= commit.encodedBytes();
-            bytes += commit.encodedBytes();
+            waitingBytes -= commit.expandedBytes();
+            flushBytes += commit.expandedBytes();
         }
+        updateWaitingFraction();
         List<byte[]> encodedBatches = flushingCommits.stream()
                 .flatMap(commit -> commit.encodedBatches().stream())
                 .toList();
@@ -115,11 +165,57 @@ public final class ShardFlusher {
         }
         flushingName =
                 createDeltaName(context, shard.getId(), shard.getManifest().getEpoch());
+        replacedFiles =
+                policy.selectReplacedFiles(shard.getManifest(), shard.getJobs().getJobFileNames(), flushBytes);
+        if (replacedFiles.isEmpty()) {
+            uploadFile(encodedBatches);
+            return;
+        }
+        List<FileMetadata> files = replacedFiles;
         context.handleResult(
-                uploadDeltaFile(context, flushingName, shard.getManifest(), () -> encodedBatches), file -> {
-                    context.metrics.flushedFiles.increment();
-                    recordFlush(manifest -> StoredManifest.addDeltaFile(manifest, file));
+                context.computeInBackground(() -> prependBlocks(files, encodedBatches)), this::uploadFile, error -> {
+                    LOGGER.warn(
+                            "Cannot concatenate the delta files of {}",
+                            StoredManifest.describeShard(shard.getManifest()),
+                            error);
+                    replacedFiles = List.of();
+                    uploadFile(encodedBatches);
                 });
+    }
+
+    private List<byte[]> prependBlocks(List<FileMetadata> files, List<byte[]> encodedBatches) {
+        List<byte[]> blocks = new ArrayList<>();
+        context.environment
+                .fileCache()
+                .readFiles(
+                        files,
+                        data -> DeltaFile.readBlocks(data, data.length)
+                                .forEach(block -> blocks.add(block.copyEncoding())));
+        blocks.addAll(encodedBatches);
+        return blocks;
+    }
+
+    private void uploadFile(List<byte[]> blocks) {
+        context.handleResult(
+                uploadDeltaFile(context, flushingName, removeReplacedFiles(shard.getManifest()), () -> blocks),
+                file -> {
+                    context.metrics.flushedFiles.increment();
+                    recordFlush(manifest -> StoredManifest.addDeltaFile(removeReplacedFiles(manifest), file));
+                });
+    }
+
+    /** Returns {@code manifest} as if the rows of replacedFiles had not been flushed. */
+    private Manifest removeReplacedFiles(Manifest manifest) {
+        Set<String> names = getReplacedFileNames();
+        List<FileMetadata> otherFiles = manifest.getFilesList().stream()
+                .filter(file -> !names.contains(file.getName()))
+                .toList();
+        checkState(otherFiles.size() + names.size() == manifest.getFilesCount(), "Files %s are not all live", names);
+        return manifest.toBuilder()
+                .clearFiles()
+                .addAllFiles(otherFiles)
+                .setFlushedSequence(manifest.getFlushedSequence() - KeyRanges.sumRows(replacedFiles))
+                .build();
     }
 
     private void recordFlush(UnaryOperator<Manifest> addFile) {
@@ -133,7 +229,11 @@ public final class ShardFlusher {
 
     private void finishFlush() {
         // The manifest's delta files are counted by the shard.
-        flushingCommits.forEach(commit -> shard.addBacklog(-commit.rowCount(), -commit.encodedBytes(), 0));
+        flushingCommits.forEach(
+                commit -> shard.getBacklog().removeUnflushedRows(commit.rowCount(), commit.expandedBytes()));
+        encodedBytes -= sumEncodedBytes(flushingCommits);
+        shard.getCollector().addCandidates(getReplacedFileNames());
+        replacedFiles = List.of();
         flushingCommits.clear();
         flushingName = "";
         continueFlushing();

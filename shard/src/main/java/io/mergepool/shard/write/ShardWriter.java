@@ -4,6 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.protocol.ProducerState;
 import io.mergepool.protocol.WalBatch;
 import io.mergepool.protocol.WalSection;
@@ -29,7 +30,20 @@ public final class ShardWriter implements WriteAheadLog.Appender {
     /** @param completion receives the changed row count */
     @SuppressWarnings("ArrayRecordComponent")
     public record Write(
-            int rowCount, byte[] encodedRows, @Nullable ProducerState producer, CompletableFuture<Long> completion) {}
+            int rowCount,
+            byte[] encodedRows,
+            long expandedBytes,
+            @Nullable ProducerState producer,
+            CompletableFuture<Long> completion) {
+        Write(int rowCount, byte[] encodedRows, @Nullable ProducerState producer, CompletableFuture<Long> completion) {
+            this(
+                    rowCount,
+                    encodedRows,
+                    rowCount == 0 ? 0 : new EncodedBatch(encodedRows, 0, encodedRows.length).getExpandedBytes(),
+                    producer,
+                    completion);
+        }
+    }
 
     /** {@code prepared} belongs to the shard's serial executor. */
     private static final class Section {
@@ -52,7 +66,7 @@ public final class ShardWriter implements WriteAheadLog.Appender {
     private final HostContext context;
     private final OwnedShard shard;
     private final WriteAheadLog log;
-    private final Backlog backlog;
+
     private final ProducerTable producers;
     private final Deque<Write> queuedWrites = new ArrayDeque<>();
     private final Deque<Section> uncommittedSections = new ArrayDeque<>();
@@ -64,11 +78,11 @@ public final class ShardWriter implements WriteAheadLog.Appender {
     /** Serial executor only. Once set, committed rows still reach the flusher but are no longer published. */
     private @Nullable RuntimeException tableError;
 
-    public ShardWriter(HostContext context, OwnedShard shard, WriteAheadLog log, Backlog backlog) {
+    public ShardWriter(HostContext context, OwnedShard shard, WriteAheadLog log) {
         this.context = context;
         this.shard = shard;
         this.log = log;
-        this.backlog = backlog;
+
         this.producers = new ProducerTable(shard.getManifest());
         this.committedSequence = shard.getManifest().getFlushedSequence();
         this.nextSequence = committedSequence + 1;
@@ -117,6 +131,11 @@ public final class ShardWriter implements WriteAheadLog.Appender {
      * expired, or the backlog is at its bound. Returns false, without completing {@code completion}, for any other.
      */
     boolean answerWithoutApplying(@Nullable ProducerState producer, CompletableFuture<Long> completion) {
+        return answerWithoutApplying(producer, 0, 0, completion);
+    }
+
+    private boolean answerWithoutApplying(
+            @Nullable ProducerState producer, int rowCount, long expandedBytes, CompletableFuture<Long> completion) {
         if (!shard.isServing()) {
             completion.completeExceptionally(context.createNotOwnerError(shard.getId()));
             return true;
@@ -135,7 +154,7 @@ public final class ShardWriter implements WriteAheadLog.Appender {
             HostContext.forwardOutcome(lastCompletion.thenApply(_ -> duplicate.getAsLong()), completion);
             return true;
         }
-        Optional<MergepoolException> refusal = backlog.findRefusal(shard.getTenantName());
+        Optional<MergepoolException> refusal = shard.getBacklog().findRefusal(rowCount, expandedBytes);
         if (refusal.isPresent()) {
             context.metrics.refusedWrites.increment();
             completion.completeExceptionally(refusal.get());
@@ -145,13 +164,13 @@ public final class ShardWriter implements WriteAheadLog.Appender {
 
     /** Returns whether {@code write} was queued for the WAL; otherwise it has been answered. */
     boolean admitWrite(Write write) {
-        if (answerWithoutApplying(write.producer(), write.completion())) {
+        if (answerWithoutApplying(write.producer(), write.rowCount(), write.expandedBytes(), write.completion())) {
             return false;
         }
         if (write.producer() != null) {
             producers.recordBatch(write.producer());
         }
-        shard.addBacklog(write.rowCount(), write.encodedRows().length, 0);
+        shard.getBacklog().addUnflushedRows(write.rowCount(), write.expandedBytes());
         queuedWrites.add(write);
         lastCompletion = write.completion();
         log.requestAppend(this);
@@ -181,7 +200,7 @@ public final class ShardWriter implements WriteAheadLog.Appender {
             message.addBatches(batch);
             section.writes.add(write);
             nextSequence += write.rowCount();
-            bytes += write.encodedRows().length;
+            bytes += write.expandedBytes();
         }
         lastWriteNanos = position.startNanos();
         uncommittedSections.add(section);
@@ -225,12 +244,12 @@ public final class ShardWriter implements WriteAheadLog.Appender {
             updateTable(() -> shard.getTable().publish(prepared, section.firstSequence));
         }
         long rowCount = 0;
-        long encodedBytes = 0;
+        long expandedBytes = 0;
         List<byte[]> encodedBatches = new ArrayList<>();
         List<ProducerState> producerStates = new ArrayList<>();
         for (Write write : section.writes) {
             rowCount += write.rowCount();
-            encodedBytes += write.encodedRows().length;
+            expandedBytes += write.expandedBytes();
             if (write.rowCount() > 0) {
                 encodedBatches.add(write.encodedRows());
             }
@@ -239,7 +258,7 @@ public final class ShardWriter implements WriteAheadLog.Appender {
             }
         }
         // Set before the acknowledgements, so that runAfterWrites finds the commit.
-        section.commit = new Commit(section.position, encodedBatches, rowCount, encodedBytes, producerStates);
+        section.commit = new Commit(section.position, encodedBatches, rowCount, expandedBytes, producerStates);
         if (isLast) {
             context.executeOnLoop(this::collectCommits);
         }

@@ -2,45 +2,65 @@ package io.mergepool.shard.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergepool.common.VirtualEventLoop;
-import java.time.Duration;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class BacklogTest {
-    private final VirtualEventLoop loop = new VirtualEventLoop();
-    private final Backlog backlog = new Backlog(loop, new SplittableRandom(1), new BacklogBound(100, 1000, 10));
+    private static final BacklogSize ONE_ROW = new BacklogSize(1, 0, 0);
+
+    private final SimpleMeterRegistry registry = new SimpleMeterRegistry();
+    private final Backlog backlog = new Backlog(new SplittableRandom(1), new BacklogBound(1700, 1700, 1700), registry);
+    private final TenantUsage large = backlog.getTenant("large");
+    private final TenantUsage small = backlog.getTenant("small");
+
+    private int countAdmittedWrites(TenantUsage tenant, BacklogSize writeSize) {
+        int writeCount = 0;
+        for (; backlog.findRefusal(tenant, writeSize).isEmpty(); writeCount++) {
+            backlog.addSize(tenant, writeSize, true);
+        }
+        return writeCount;
+    }
 
     @ParameterizedTest
-    @CsvSource({"100, 0, 0", "0, 1000, 0", "0, 0, 10"})
-    void refusesExactlyAtEachLimit(long rowCount, long bytes, long fileCount) {
-        backlog.addUsage("large", rowCount, bytes, fileCount);
-        assertThat(backlog.findRefusal("large")).isPresent();
-
-        backlog.addUsage("large", -Long.signum(rowCount), -Long.signum(bytes), -Long.signum(fileCount));
-        assertThat(backlog.findRefusal("large")).isEmpty();
+    @CsvSource({"1, 0, 0, backlog_rows", "0, 1, 0, backlog_bytes", "0, 0, 1, backlog_files"})
+    void stopsTenantBelowEachLimitAndAdmitsAnother(long rowCount, long bytes, long fileCount, String expectedCause) {
+        BacklogSize writeSize = new BacklogSize(rowCount, bytes, fileCount);
+        assertThat(countAdmittedWrites(large, writeSize)).isEqualTo(1600);
+        assertThat(backlog.getHeadroomFraction("large")).isZero();
+        assertThat(backlog.getHeadroomFraction("unknown")).isBetween(0.055, 0.056);
+        assertThat(countAdmittedWrites(small, writeSize)).isEqualTo(94);
+        assertThat(registry.counter("mergepool.tenant.refusals", "tenant", "large", "cause", expectedCause)
+                        .count())
+                .isEqualTo(1);
     }
 
     @Test
-    void givesFreedSpaceToRefusedTenantBelowItsShare() {
-        backlog.addUsage("large", 100, 0, 0);
-        assertThat(backlog.findRefusal("small")).isPresent();
-        backlog.addUsage("large", -20, 0, 0);
+    void givesFreedSpaceToSmallerTenantFirst() {
+        countAdmittedWrites(large, ONE_ROW);
+        countAdmittedWrites(small, ONE_ROW);
+        backlog.addSize(large, new BacklogSize(-50, 0, 0), true);
 
-        assertThat(backlog.findRefusal("large")).get().asString().contains("reserved for tenants below their share");
-        assertThat(backlog.findRefusal("small")).isEmpty();
-        assertThat(backlog.findRefusal("large")).isEmpty();
+        assertThat(countAdmittedWrites(large, ONE_ROW)).isZero();
+        assertThat(countAdmittedWrites(small, ONE_ROW)).isEqualTo(47);
     }
 
     @Test
-    void endsReservationOfTenantThatDoesNotRetry() {
-        backlog.addUsage("large", 100, 0, 0);
-        assertThat(backlog.findRefusal("small")).isPresent();
-        backlog.addUsage("large", -20, 0, 0);
-        loop.advanceTime(Duration.ofSeconds(2));
+    void countsInheritedExcessOnlyAgainstItsTenant() {
+        backlog.addSize(large, new BacklogSize(3000, 1900, 0), true);
+        backlog.addSize(large, new BacklogSize(3000, 3000, 0), false);
 
-        assertThat(backlog.findRefusal("large")).isEmpty();
+        assertThat(backlog.canLoadBytes(large, 50)).isFalse();
+        assertThat(backlog.canLoadBytes(small, 50)).isTrue();
+        assertThat(countAdmittedWrites(large, ONE_ROW)).isZero();
+        assertThat(countAdmittedWrites(small, ONE_ROW)).isEqualTo(94);
+    }
+
+    @Test
+    void admitsWriteAboveShareOnlyWhileBacklogIsLow() {
+        assertThat(countAdmittedWrites(large, new BacklogSize(5000, 0, 0))).isEqualTo(1);
+        assertThat(countAdmittedWrites(small, new BacklogSize(5000, 0, 0))).isZero();
     }
 }

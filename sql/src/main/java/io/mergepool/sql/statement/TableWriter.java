@@ -6,10 +6,11 @@ import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.TableDefinition;
-import io.mergepool.query.operator.MemoryAccount;
 import io.mergepool.query.operator.Session;
 import io.mergepool.query.value.SqlErrors;
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ public final class TableWriter implements AutoCloseable {
     private final Session session;
     private final TableDefinition table;
     private final @Nullable RequestId requestId;
-    private final MemoryAccount memory;
+    private final MemoryReservation memory;
     private final List<RowBatch> pendingBatches = new ArrayList<>();
     private long rowCount;
     private long writtenRowCount;
@@ -35,7 +36,7 @@ public final class TableWriter implements AutoCloseable {
         this.session = session;
         this.table = table;
         this.requestId = requestId;
-        this.memory = session.nodeMemory().createChild(Long.MAX_VALUE);
+        this.memory = session.createReservation(MemoryUse.INGEST);
     }
 
     /** Returns the number of rows added so far. */

@@ -118,6 +118,15 @@ public final class BaseFile extends Segment {
         return hiddenRowCount;
     }
 
+    /** Returns the approximate heap size of the file's footer, page directory and bitmap. */
+    public long estimateMemoryBytes() {
+        long pageCount = reader.getPageCount();
+        return 2048
+                + schema.columns().size() * (192 + 64 * pageCount)
+                + (pageCount + 2) * 3 * (maxKey.length + 16)
+                + reader.getRowCount() / Byte.SIZE;
+    }
+
     public int getPageRowCount(int pageIndex) {
         return reader.getPageStartRow(pageIndex + 1) - reader.getPageStartRow(pageIndex);
     }

@@ -1,24 +1,29 @@
 package io.mergepool.storage.memtable;
 
+import com.google.common.math.IntMath;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.vector.BytesVector;
+import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.storage.column.ColumnPage;
 import io.mergepool.storage.scan.KeyBounds;
 import io.mergepool.storage.scan.RowWindow;
 import io.mergepool.storage.scan.ScanBuffers;
 import io.mergepool.storage.visibility.Segment;
+import io.mergepool.storage.visibility.SequenceRanges;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The in-memory rows of one aligned range of sequences, in primitive arrays. A row's location is its sequence. One
- * thread appends while others read the rows that were published before.
+ * thread appends while others read the rows that were published before. The arrays start at the chunk's first row and grow
+ * with the rows, so a shard with few rows needs little memory however wide its table is.
  *
  * <p>A <em>clustered</em> chunk replaces a full one in later versions of {@link Memtable}. It shares the keys and
  * bitmaps of that chunk, and the columns of its visible rows are in {@link ClusteredRows}.
@@ -28,11 +33,22 @@ public final class MemoryChunk extends Segment implements IntFunction<ColumnPage
     public static final int ROW_CAPACITY = 1 << ROW_BITS;
     private static final MemoryColumn[] NO_COLUMNS = {};
 
+    /** The chunk and its two bitmaps. */
+    private static final int OBJECT_BYTES = 768;
+
+    /** A chunk is allocated for as many rows as the preceding one had, up to this many values. */
+    private static final int MAX_PREDICTED_VALUE_COUNT = 64 * ROW_CAPACITY;
+
+    private static final int MAX_PREDICTED_KEY_BYTES = 1 << 20;
+
+    /** The row that is element 0 of the keys and columns. */
+    private final int startRow;
+
     /** The normalized keys; see {@link #getKeyStart}. */
     public volatile byte[] keyData;
 
     /** Null if every key has {@link #keyLength} bytes. */
-    private final int @Nullable [] keyOffsets;
+    private volatile int @Nullable [] keyOffsets;
 
     private final int keyLength;
     private final long[] tombstoneBits;
@@ -49,30 +65,45 @@ public final class MemoryChunk extends Segment implements IntFunction<ColumnPage
 
     private long sealedBytes;
     private int keyDataLength;
+    private int keyCount;
     private int appendedRowCount;
     private int averageRowBytes;
 
+    /** Creates the chunk whose first row will have {@code firstSequence}. */
     MemoryChunk(long firstSequence, TableSchema schema, @Nullable MemoryChunk previous) {
-        super(firstSequence, ROW_CAPACITY);
-        tombstoneBits = new long[ROW_CAPACITY / Long.SIZE];
+        this(firstSequence, schema, previous, new long[ROW_CAPACITY / Long.SIZE], new long[ROW_CAPACITY / Long.SIZE]);
+    }
+
+    private MemoryChunk(
+            long firstSequence,
+            TableSchema schema,
+            @Nullable MemoryChunk previous,
+            long[] visibleBits,
+            long[] tombstoneBits) {
+        super(firstSequence & -ROW_CAPACITY, visibleBits);
+        this.tombstoneBits = tombstoneBits;
+        startRow = getRowIndex(firstSequence);
         clusteredRows = null;
         clusteredRowIndexes = new int[0];
         List<ColumnType> types = schema.getColumnTypes();
+        int rowCapacity =
+                previous == null ? 0 : Math.min(previous.appendedRowCount, MAX_PREDICTED_VALUE_COUNT / types.size());
         keyLength = previous == null ? new KeyCodec(schema).getFixedLength() : previous.keyLength;
-        keyOffsets = keyLength > 0 ? null : new int[ROW_CAPACITY + 1];
+        keyOffsets = keyLength > 0 ? null : new int[rowCapacity + 1];
         keyData = new byte
                 [keyLength > 0
-                        ? keyLength * ROW_CAPACITY
+                        ? keyLength * rowCapacity
                         : previous == null
-                                ? 1024
-                                : Math.min(previous.keyDataLength + previous.keyDataLength / 32, 1 << 22)];
+                                ? 0
+                                : Math.min(
+                                        previous.keyDataLength + previous.keyDataLength / 32, MAX_PREDICTED_KEY_BYTES)];
         MemoryColumn[] previousColumns = previous == null ? NO_COLUMNS : previous.openColumns;
         MemoryColumn[] columns = new MemoryColumn[types.size()];
         Arrays.setAll(
                 columns,
                 index -> new MemoryColumn(
                         types.get(index).isBytes(),
-                        ROW_CAPACITY,
+                        rowCapacity,
                         previousColumns.length == 0 ? null : previousColumns[index]));
         openColumns = columns;
     }
@@ -81,6 +112,7 @@ public final class MemoryChunk extends Segment implements IntFunction<ColumnPage
     MemoryChunk(MemoryChunk original, ClusteredRows clusteredRows, int[] clusteredRowIndexes) {
         super(original.firstLocation, original.visibleBits);
         this.clusteredRows = clusteredRows;
+        startRow = original.startRow;
         this.clusteredRowIndexes = clusteredRowIndexes;
         tombstoneBits = original.tombstoneBits;
         keyData = original.keyData;
@@ -90,6 +122,31 @@ public final class MemoryChunk extends Segment implements IntFunction<ColumnPage
         averageRowBytes = original.averageRowBytes;
         sealedBytes = (long) Integer.BYTES * clusteredRowIndexes.length;
         openColumns = NO_COLUMNS;
+    }
+
+    /**
+     * Returns a chunk that holds only the rows of {@code sequences}, so that merged rows take no memory. It shares the
+     * bitmaps of this one, to which no row may be appended afterwards.
+     */
+    MemoryChunk retainRows(TableSchema schema, SequenceRanges sequences) {
+        if (clusteredRows != null || sequences.countSequences() == appendedRowCount) {
+            return this;
+        }
+        MemoryChunk retained = new MemoryChunk(sequences.getStart(0), schema, null, visibleBits, tombstoneBits);
+        ScanBuffers buffers = new ScanBuffers();
+        for (int rangeIndex = 0; rangeIndex < sequences.getRangeCount(); rangeIndex++) {
+            int firstRow = getRowIndex(sequences.getStart(rangeIndex));
+            int count = (int) (sequences.getEnd(rangeIndex) - sequences.getStart(rangeIndex));
+            int[] rowIndexes = IntStream.rangeClosed(firstRow, firstRow + count).toArray();
+            BytesVector keys = new BytesVector(
+                    keyData, Arrays.stream(rowIndexes).map(this::getKeyStart).toArray(), null, null);
+            retained.appendValues(
+                    columnIndex -> apply(columnIndex).gatherRows(rowIndexes, count, buffers), keys, 0, firstRow, count);
+        }
+        if (openColumns.length == 0) {
+            retained.sealColumns();
+        }
+        return retained;
     }
 
     @Override
@@ -145,7 +202,8 @@ public final class MemoryChunk extends Segment implements IntFunction<ColumnPage
     @Override
     public ColumnPage apply(int columnIndex) {
         MemoryColumn[] columns = openColumns;
-        return columns.length == 0 ? sealedPages[columnIndex] : columns[columnIndex].getPage();
+        ColumnPage page = columns.length == 0 ? sealedPages[columnIndex] : columns[columnIndex].getPage();
+        return startRow == 0 ? page : new OffsetColumn(page, startRow);
     }
 
     /** Returns the bits of the rows from {@code 64 * wordIndex} on. */
@@ -159,14 +217,17 @@ public final class MemoryChunk extends Segment implements IntFunction<ColumnPage
 
     /** Returns where a row's key starts in {@link #keyData}, which is where that of the preceding row ends. */
     public int getKeyStart(int rowIndex) {
-        return keyOffsets == null ? rowIndex * keyLength : keyOffsets[rowIndex];
+        return keyLength > 0
+                ? (rowIndex - startRow) * keyLength
+                : Objects.requireNonNull(keyOffsets)[rowIndex - startRow];
     }
 
     /** Of the rows from {@code 64 * wordIndex} on that have a bit in {@code bits}, returns those within the bounds. */
     public long selectKeys(int wordIndex, long bits, KeyBounds bounds) {
         byte[] data = keyData;
         long selectedBits = 0;
-        for (long remainingBits = bits; remainingBits != 0; remainingBits &= remainingBits - 1) {
+        long heldBits = wordIndex == startRow / Long.SIZE ? bits & -1L << startRow : bits;
+        for (long remainingBits = heldBits; remainingBits != 0; remainingBits &= remainingBits - 1) {
             int rowIndex = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(remainingBits);
             selectedBits |=
                     (bounds.containsKey(data, getKeyStart(rowIndex), getKeyStart(rowIndex + 1)) ? 1L : 0) << rowIndex;
@@ -180,24 +241,26 @@ public final class MemoryChunk extends Segment implements IntFunction<ColumnPage
     }
 
     long getMemoryBytes() {
-        long byteCount = sealedBytes + keyData.length + (keyOffsets == null ? 0 : 4L * keyOffsets.length);
+        long byteCount =
+                OBJECT_BYTES + sealedBytes + keyData.length + (keyOffsets == null ? 0 : 4L * keyOffsets.length);
         for (MemoryColumn column : openColumns) {
             byteCount += column.getMemoryBytes();
         }
         return byteCount;
     }
 
+    /** Returns the size of the copy that replaces the largest array when it is full. */
+    long getGrowthBytes() {
+        long largestBytes = keyDataLength;
+        for (MemoryColumn column : openColumns) {
+            largestBytes = Math.max(largestBytes, column.getMemoryBytes());
+        }
+        return largestBytes + largestBytes / 2;
+    }
+
     /** Copies rows {@code [start, start + count)} of {@code rows} to the rows from {@code firstRow} on. */
     void appendRows(RowBatch rows, BytesVector keys, int start, int firstRow, int count) {
-        MemoryColumn[] columns = openColumns;
-        long stringBytes = 0;
-        for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
-            columns[columnIndex].appendRows(rows.columns().get(columnIndex), start, firstRow, count);
-            stringBytes += columns[columnIndex].getDataLength();
-        }
-        appendedRowCount += count;
-        averageRowBytes = (int) (stringBytes / appendedRowCount) + Long.BYTES * columns.length;
-        appendKeys(keys, start, firstRow, count);
+        appendValues(rows.columns()::get, keys, start, firstRow, count);
         boolean[] tombstones = rows.tombstones();
         for (int index = 0; index < count; ) {
             int wordIndex = (firstRow + index) >>> 6;
@@ -213,20 +276,50 @@ public final class MemoryChunk extends Segment implements IntFunction<ColumnPage
         }
     }
 
-    private void appendKeys(BytesVector keys, int start, int firstRow, int count) {
+    private void appendValues(IntFunction<ColumnVector> source, BytesVector keys, int start, int firstRow, int count) {
+        MemoryColumn[] columns = openColumns;
+        long stringBytes = 0;
+        for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
+            columns[columnIndex].appendRows(source.apply(columnIndex), start, firstRow - startRow, count);
+            stringBytes += columns[columnIndex].getDataLength();
+        }
+        appendedRowCount += count;
+        averageRowBytes = (int) (stringBytes / appendedRowCount) + Long.BYTES * columns.length;
+        appendKeys(keys, start, firstRow - startRow, count);
+    }
+
+    private void appendKeys(BytesVector keys, int start, int firstIndex, int count) {
         int[] sourceOffsets = keys.offsets();
         int length = sourceOffsets[start + count] - sourceOffsets[start];
-        if (keyOffsets == null) {
-            System.arraycopy(keys.data(), sourceOffsets[start], keyData, firstRow * keyLength, length);
-            return;
+        int dataStart = keyLength > 0 ? firstIndex * keyLength : keyDataLength;
+        keyDataLength = Math.addExact(dataStart, length);
+        byte[] data = keyData;
+        if (keyDataLength > data.length) {
+            data = Arrays.copyOf(
+                    data,
+                    keyLength > 0
+                            ? keyLength * computeCapacity(firstIndex + count)
+                            : Math.max(keyDataLength, data.length + data.length / 4));
+            keyData = data;
         }
-        if (keyDataLength + length > keyData.length) {
-            keyData = Arrays.copyOf(keyData, Math.max(keyDataLength + length, keyData.length + keyData.length / 4));
+        System.arraycopy(keys.data(), sourceOffsets[start], data, dataStart, length);
+        int[] offsets = keyOffsets;
+        if (offsets != null) {
+            if (firstIndex + count >= offsets.length) {
+                offsets = Arrays.copyOf(offsets, computeCapacity(firstIndex + count) + 1);
+                keyOffsets = offsets;
+            }
+            // Skipped rows get empty keys.
+            Arrays.fill(offsets, keyCount, firstIndex, dataStart);
+            keyCount = firstIndex + count;
+            for (int index = 0; index <= count; index++) {
+                offsets[firstIndex + index] = dataStart + sourceOffsets[start + index] - sourceOffsets[start];
+            }
         }
-        System.arraycopy(keys.data(), sourceOffsets[start], keyData, keyDataLength, length);
-        for (int index = 0; index <= count; index++) {
-            keyOffsets[firstRow + index] = keyDataLength + sourceOffsets[start + index] - sourceOffsets[start];
-        }
-        keyDataLength += length;
+    }
+
+    /** Returns the length to which an array grows to hold {@code rowCount} rows. */
+    static int computeCapacity(int rowCount) {
+        return IntMath.ceilingPowerOfTwo(rowCount);
     }
 }

@@ -19,22 +19,37 @@ import org.jspecify.annotations.Nullable;
  * next chunks are <em>plain</em>: they have no codes.
  */
 final class MemoryColumn {
+    /** The objects and array headers of a column, open or sealed. */
+    static final int OBJECT_BYTES = 192;
+
     private static final int MAX_DEDUPLICATED_ENTRY_COUNT = 256;
+    private static final int MAX_DEDUPLICATED_BYTES = 2 << 20;
+
+    /** Up to this many rows, a value is compared with each entry: a hash table would be larger than the rows. */
+    private static final int MAX_UNINDEXED_ROW_COUNT = 32;
+
+    private static final int DICTIONARY_OBJECT_BYTES = 1024;
+    private static final long[] NO_VALUES = {};
+    private static final byte[] NO_DATA = {};
+    private static final int[] NO_OFFSETS = {0};
     private static final int MAX_SHARED_DICTIONARY_BYTES = 16 << 10;
-    private static final int INITIAL_DATA_BYTES = 256;
+
     private static final int MAX_PREDICTED_DATA_BYTES = 1 << 22;
     /** After this many plain chunks, one tries a dictionary again. */
     private static final int MAX_PLAIN_CHUNK_COUNT = 31;
 
-    private final int rowCapacity;
-    private final long[] values;
-    private final int @Nullable [] codes;
+    private final boolean isBytes;
     /** The plain chunks in a row that end with this one. */
     private final int plainChunkCount;
 
+    private int rowCapacity;
+    private int rowCount;
+    private long[] values;
+    private int @Nullable [] codes;
     private boolean @Nullable [] nulls;
-    private byte[] data = new byte[0];
-    private int[] offsets = new int[1];
+    private byte[] data = NO_DATA;
+    private int[] offsets = NO_OFFSETS;
+    private boolean isDeduplicating;
     private int entryCount;
     private @Nullable BytesDictionary dictionary;
     private volatile VectorColumn page;
@@ -42,29 +57,32 @@ final class MemoryColumn {
     /** @param previous the same column of the preceding chunk, which predicts this one's size and cardinality */
     MemoryColumn(boolean isBytes, int rowCapacity, @Nullable MemoryColumn previous) {
         this.rowCapacity = rowCapacity;
-        values = new long[isBytes ? 0 : rowCapacity];
+        this.isBytes = isBytes;
+        values = isBytes ? NO_VALUES : new long[rowCapacity];
         plainChunkCount = previous != null
-                        && previous.entryCount > previous.rowCapacity / 2
+                        && !previous.isDeduplicating
+                        && previous.entryCount > previous.rowCount / 2
                         && previous.plainChunkCount < MAX_PLAIN_CHUNK_COUNT
                 ? previous.plainChunkCount + 1
                 : 0;
         codes = isBytes && plainChunkCount == 0 ? new int[rowCapacity] : null;
         if (previous != null && plainChunkCount > 0) {
-            data = new byte
-                    [Math.min(previous.getDataLength() + previous.getDataLength() / 16, MAX_PREDICTED_DATA_BYTES)];
+            long predictedBytes = (long) previous.getDataLength() * rowCapacity / previous.rowCount;
+            data = new byte[(int) Math.min(predictedBytes + predictedBytes / 16, MAX_PREDICTED_DATA_BYTES)];
             offsets = new int[rowCapacity + 1];
         } else if (previous != null
                 && previous.dictionary != null
                 && previous.getDataLength() <= MAX_SHARED_DICTIONARY_BYTES) {
             // Entries are only appended, so chunks can share them. A scan then evaluates each entry once for all.
+            isDeduplicating = true;
             dictionary = previous.dictionary;
             data = previous.data;
             offsets = previous.offsets;
             entryCount = previous.entryCount;
         } else if (isBytes) {
-            dictionary = new BytesDictionary();
-            data = new byte[INITIAL_DATA_BYTES];
-            offsets = new int[64];
+            isDeduplicating = true;
+            data = new byte[ColumnType.WIDE_DECIMAL_BYTES];
+            offsets = new int[4];
             // NULL rows have entry 0. It consists of zeros, and is a valid value of every type.
             offsets[1] = ColumnType.WIDE_DECIMAL_BYTES;
             entryCount = 1;
@@ -82,7 +100,12 @@ final class MemoryColumn {
     }
 
     long getMemoryBytes() {
-        return 8L * values.length + (codes == null ? 0 : 4L * codes.length) + getEntryBytes();
+        BytesDictionary currentDictionary = dictionary;
+        return OBJECT_BYTES
+                + 8L * values.length
+                + (codes == null ? 0 : 4L * codes.length)
+                + (currentDictionary == null ? 0 : DICTIONARY_OBJECT_BYTES + currentDictionary.getData().length)
+                + getEntryBytes();
     }
 
     private long getEntryBytes() {
@@ -94,22 +117,24 @@ final class MemoryColumn {
 
     /** Returns the rows in their most compact form. No row may be appended afterwards. */
     SealedPage sealPage() {
-        if (plainChunkCount > 0) {
-            skipPlainRows(rowCapacity);
-        }
+
         if (dictionary == null && data.length - getDataLength() > data.length / 8) {
             data = Arrays.copyOf(data, getDataLength());
         }
         VectorColumn trimmedPage = createPage();
         if (plainChunkCount > 0) {
-            return new SealedPage(trimmedPage, getEntryBytes());
+            return new SealedPage(trimmedPage, OBJECT_BYTES + getEntryBytes());
         }
-        PackedColumn packed = PackedColumn.packVector(trimmedPage.vector(), rowCapacity);
+        PackedColumn packed = PackedColumn.packVector(trimmedPage.vector(), rowCount);
         return new SealedPage(packed, packed.getMemoryBytes() + 4L * offsets.length + data.length);
     }
 
     /** Copies rows {@code [sourceStart, sourceStart + count)} of {@code source} to the rows from {@code firstRow} on. */
     void appendRows(ColumnVector source, int sourceStart, int firstRow, int count) {
+        rowCount = firstRow + count;
+        if (rowCount > rowCapacity) {
+            growRows(MemoryChunk.computeCapacity(rowCount));
+        }
         boolean[] sourceNulls = source.nulls();
         if (sourceNulls != null) {
             if (nulls == null) {
@@ -124,6 +149,9 @@ final class MemoryColumn {
             skipPlainRows(firstRow);
             appendPlainValues((BytesVector) source, sourceStart, count);
         } else {
+            if (isDeduplicating && dictionary == null && rowCount > MAX_UNINDEXED_ROW_COUNT) {
+                indexEntries();
+            }
             BytesVector strings = (BytesVector) source;
             for (int index = 0; index < count; index++) {
                 int sourceRow = sourceStart + index;
@@ -133,6 +161,27 @@ final class MemoryColumn {
                 }
             }
         }
+    }
+
+    private void growRows(int newCapacity) {
+        rowCapacity = newCapacity;
+        if (!isBytes) {
+            values = Arrays.copyOf(values, newCapacity);
+        } else if (codes != null) {
+            codes = Arrays.copyOf(codes, newCapacity);
+        } else {
+            offsets = Arrays.copyOf(offsets, newCapacity + 1);
+        }
+        nulls = nulls == null ? null : Arrays.copyOf(nulls, newCapacity);
+        page = createPage();
+    }
+
+    private void indexEntries() {
+        BytesDictionary entries = new BytesDictionary();
+        for (int code = 1; code < entryCount; code++) {
+            entries.appendDistinctValue(data, offsets[code], offsets[code + 1]);
+        }
+        dictionary = entries;
     }
 
     /** Gives empty values to the rows before {@code endRow} that were not appended. */
@@ -164,9 +213,16 @@ final class MemoryColumn {
             if (code < entryCount) {
                 return code;
             }
-            if (code == MAX_DEDUPLICATED_ENTRY_COUNT) {
-                dictionary = null;
+        } else if (isDeduplicating) {
+            for (int code = 1; code < entryCount; code++) {
+                if (Arrays.equals(data, offsets[code], offsets[code + 1], source, start, end)) {
+                    return code;
+                }
             }
+        }
+        if (entryCount == MAX_DEDUPLICATED_ENTRY_COUNT || getDataLength() > MAX_DEDUPLICATED_BYTES) {
+            isDeduplicating = false;
+            dictionary = null;
         }
         return appendEntry(source, start, end);
     }
@@ -193,7 +249,6 @@ final class MemoryColumn {
     }
 
     private VectorColumn createPage() {
-        return new VectorColumn(
-                values.length > 0 ? new LongVector(values, nulls) : new BytesVector(data, offsets, codes, nulls));
+        return new VectorColumn(isBytes ? new BytesVector(data, offsets, codes, nulls) : new LongVector(values, nulls));
     }
 }

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -183,7 +184,7 @@ public final class Memtable {
             int firstRow = MemoryChunk.getRowIndex(sequence);
             if (chunk == null || chunk.firstLocation != sequence - firstRow) {
                 MemoryChunk previous = chunk;
-                chunk = new MemoryChunk(sequence - firstRow, schema, previous);
+                chunk = new MemoryChunk(sequence, schema, previous);
                 if (previous != null) {
                     previous.sealColumns();
                 }
@@ -249,9 +250,11 @@ public final class Memtable {
                 retainClusteredRuns(clusteredRuns, remainingSequences),
                 retainRuns(remainingSequences),
                 unsortedSequence);
-        for (ChunkSlice slice : getSlices(remainingSequences)) {
-            retained.chunks[retained.getChunkIndex(slice.chunk.firstLocation)] = slice.chunk;
-        }
+        listChunks(remainingSequences)
+                .forEach(chunk -> retained.chunks[retained.getChunkIndex(chunk.firstLocation)] = chunk.retainRows(
+                        schema,
+                        remainingSequences.intersectRange(
+                                chunk.firstLocation, chunk.firstLocation + MemoryChunk.ROW_CAPACITY)));
         return retained;
     }
 
@@ -334,13 +337,34 @@ public final class Memtable {
         return getSlices(subset).stream().map(ChunkSlice::chunk).distinct();
     }
 
-    public long getMemoryBytes() {
-        return hashIndex.getMemoryBytes()
-                + clusteredRuns.stream()
-                        .mapToLong(run -> run.rows().memoryBytes)
-                        .sum()
-                + listAllRuns().stream().mapToLong(MemoryRun::getRowCount).sum() * MemoryRun.BYTES_PER_ROW
-                + listChunks().mapToLong(MemoryChunk::getMemoryBytes).sum();
+    /** Thread-safe, and approximate while rows are appended. */
+    public MemtableSize measureSize() {
+        long[] usedBytes = {hashIndex.getMemoryBytes()};
+        visitParts((_, sizeBytes) -> usedBytes[0] += sizeBytes);
+        return new MemtableSize(
+                usedBytes[0],
+                sequences.containsSequence(lastSequence)
+                        ? getChunk(lastSequence).getGrowthBytes()
+                        : 0);
+    }
+
+    /** Passes each chunk and run that this version keeps alive to {@code visitor}, with its heap size. */
+    public void visitParts(ObjLongConsumer<Object> visitor) {
+        for (MemoryChunk chunk : chunks) {
+            if (chunk != null) {
+                visitor.accept(chunk, chunk.getMemoryBytes());
+            }
+        }
+        clusteredRuns.forEach(run -> visitor.accept(run.rows(), run.rows().memoryBytes));
+        listAllRuns().forEach(run -> visitor.accept(run, (long) run.getRowCount() * MemoryRun.BYTES_PER_ROW));
+    }
+
+    /** Returns whether rows were only appended since {@code earlier}, which then holds no chunk of its own. */
+    @SuppressWarnings("ReferenceEquality")
+    public boolean extendsVersion(Memtable earlier) {
+        return hashIndex == earlier.hashIndex
+                && removalCount == earlier.removalCount
+                && clusteredRuns == earlier.clusteredRuns;
     }
 
     /** Returns the approximate fraction of the unclustered rows whose keys are within {@code bounds}. */

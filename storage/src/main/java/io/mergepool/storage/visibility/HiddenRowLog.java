@@ -23,6 +23,14 @@ public final class HiddenRowLog {
 
     private final AtomicReferenceArray<Page> pages = new AtomicReferenceArray<>(PAGE_COUNT);
 
+    public long getMemoryBytes() {
+        long sizeBytes = 0;
+        for (int pageIndex = 0; pageIndex < PAGE_COUNT; pageIndex++) {
+            sizeBytes += pages.get(pageIndex) == null ? 0 : PAGE_LENGTH * Long.BYTES;
+        }
+        return sizeBytes;
+    }
+
     /** Records the entries of consecutive sequences, each a location or {@link Segment#NO_LOCATION}. */
     public void appendLocations(long firstSequence, long[] locations) {
         for (int index = 0; index < locations.length; ) {

@@ -1,0 +1,127 @@
+package io.mergepool.memory;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+
+/**
+ * The owner of a storage node's memory; see docs/node-memory.md. Every buffer that input can grow reserves from it, for
+ * a tenant and a use. Caches shrink first; then the tenant that holds most is refused or cancelled. Thread-safe.
+ */
+public final class MemoryManager {
+    /** The tenant name for memory that serves all tenants. No tenant can have it. */
+    public static final String NO_TENANT = "(node)";
+
+    /** The rest is for garbage, which a concurrent collector frees while requests keep allocating. */
+    private static final double HEAP_CAPACITY_FRACTION = 0.7;
+
+    /** The rest is for transfers with the object store and for the unused parts of Netty's chunks. */
+    private static final double DIRECT_CAPACITY_FRACTION = 0.5;
+
+    /** The live heap of a node without shards. */
+    private static final long PROCESS_BYTES = 32L << 20;
+
+    record Cache(String name, long maxBytes, LongSupplier getUsedBytes, LongConsumer setLimitBytes) {}
+
+    final MemoryPool heap;
+    final MemoryPool direct;
+    final List<Cache> caches = new CopyOnWriteArrayList<>();
+
+    private final Executor arbitrationExecutor;
+    private final AtomicBoolean isArbitrationRequested = new AtomicBoolean();
+
+    /** @param arbitrationExecutor resizes caches and calls cancellation handlers */
+    public MemoryManager(long heapCapacityBytes, long directCapacityBytes, Executor arbitrationExecutor) {
+        this.heap = new MemoryPool("heap", heapCapacityBytes, this::requestArbitration);
+        this.direct = new MemoryPool("direct", directCapacityBytes, this::requestArbitration);
+        this.arbitrationExecutor = arbitrationExecutor;
+    }
+
+    /** Returns a manager of this JVM's heap and direct memory, with a thread of its own. */
+    public static MemoryManager createForProcess() {
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        long directBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("MaxDirectMemorySize")
+                .getValue());
+        MemoryManager manager = new MemoryManager(
+                (long) (HEAP_CAPACITY_FRACTION * heapBytes),
+                // The JVM's default of 0 stands for the heap limit.
+                (long) (DIRECT_CAPACITY_FRACTION * (directBytes == 0 ? heapBytes : directBytes)),
+                Executors.newSingleThreadExecutor(
+                        Thread.ofPlatform().name("memory-arbitrator").daemon().factory()));
+        manager.createReservation(NO_TENANT, MemoryUse.METADATA).forceReserveBytes(PROCESS_BYTES);
+        return manager;
+    }
+
+    /** Returns a manager that refuses nothing, for tests and tools. */
+    public static MemoryManager createUnlimited() {
+        return new MemoryManager(1L << 50, 1L << 50, Runnable::run);
+    }
+
+    public MemoryReservation createReservation(String tenantName, MemoryUse use) {
+        return createReservation(tenantName, use, Long.MAX_VALUE);
+    }
+
+    /** @param limitBytes the size above which the reservation and its children fail with QUERY_LIMIT_EXCEEDED */
+    public MemoryReservation createReservation(String tenantName, MemoryUse use, long limitBytes) {
+        MemoryPool pool = getPool(use);
+        return new MemoryReservation(
+                pool, pool.getTenant(tenantName), use, Math.min(limitBytes, pool.getMaxShareBytes()), null);
+    }
+
+    /**
+     * Gives a heap cache the memory that no reservation needs, up to {@code maxCapacityFraction} of the capacity. It
+     * replaces an earlier cache with the same {@code name}.
+     *
+     * @param setLimitBytes evicts down to the given size. It is called before this method returns, and later on the
+     *     manager's thread
+     */
+    public void registerCache(
+            String name, double maxCapacityFraction, LongSupplier getUsedBytes, LongConsumer setLimitBytes) {
+        caches.removeIf(cache -> cache.name().equals(name));
+        caches.add(new Cache(name, (long) (maxCapacityFraction * heap.capacityBytes), getUsedBytes, setLimitBytes));
+        resizeCaches();
+    }
+
+    public long getHeapCapacityBytes() {
+        return heap.capacityBytes;
+    }
+
+    /** Returns the bytes that all tenants have reserved for {@code use}. */
+    public long getReservedBytes(MemoryUse use) {
+        return getPool(use).getTenants().stream()
+                .mapToLong(tenant -> tenant.getBytes(use))
+                .sum();
+    }
+
+    MemoryPool getPool(MemoryUse use) {
+        return use == MemoryUse.NETWORK ? direct : heap;
+    }
+
+    private void requestArbitration() {
+        if (!isArbitrationRequested.getAndSet(true)) {
+            arbitrationExecutor.execute(this::arbitrateMemory);
+        }
+    }
+
+    private synchronized void arbitrateMemory() {
+        isArbitrationRequested.set(false);
+        resizeCaches();
+        heap.cancelExcessReservations();
+        direct.cancelExcessReservations();
+    }
+
+    /** Leaves one step free, by which reservations may grow before the next arbitration. */
+    private synchronized void resizeCaches() {
+        double availableBytes = Math.max(0, heap.capacityBytes - heap.getReservedBytes() - heap.stepBytes);
+        long totalMaxBytes = caches.stream().mapToLong(Cache::maxBytes).sum();
+        double scale = Math.min(1, availableBytes / Math.max(1, totalMaxBytes));
+        caches.forEach(cache -> cache.setLimitBytes().accept((long) (scale * cache.maxBytes())));
+    }
+}

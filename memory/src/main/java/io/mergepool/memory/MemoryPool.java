@@ -1,0 +1,159 @@
+package io.mergepool.memory;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * A node's heap or its direct memory, divided between tenants. Thread-safe.
+ *
+ * <p>A tenant's share is a multiple of the memory that is still free. So one tenant can use most of an idle node, and
+ * no set of tenants can take the last bytes from one that holds little.
+ */
+final class MemoryPool {
+    /** One tenant alone stops at two thirds of the available memory. */
+    private static final int SHARE_TO_FREE_RATIO = 2;
+
+    /** Reservations are cancelled while less than the capacity divided by this is free. */
+    private static final int MIN_FREE_DIVISOR = 16;
+
+    /** Arbitration is requested each time the reserved bytes have changed by the capacity divided by this. */
+    private static final int STEP_DIVISOR = 64;
+
+    private static final Duration RETRY_AFTER = Duration.ofMillis(500);
+
+    final String name;
+    final long capacityBytes;
+    final long stepBytes;
+    final AtomicLong refusalCount = new AtomicLong();
+    final AtomicLong cancellationCount = new AtomicLong();
+
+    private final Runnable requestArbitration;
+    private final Map<String, TenantMemory> tenants = new ConcurrentHashMap<>();
+    private final AtomicLong reservedBytes = new AtomicLong();
+
+    /** The least that a tenant would have held with a reservation that was refused since the last arbitration. */
+    private final AtomicLong minRefusedShareBytes = new AtomicLong(Long.MAX_VALUE);
+
+    private volatile long arbitratedBytes;
+
+    MemoryPool(String name, long capacityBytes, Runnable requestArbitration) {
+        if (capacityBytes <= 0) {
+            throw new IllegalArgumentException(
+                    "Expected a positive capacity: pool=%s, capacityBytes=%d".formatted(name, capacityBytes));
+        }
+        this.name = name;
+        this.capacityBytes = capacityBytes;
+        this.stepBytes = capacityBytes / STEP_DIVISOR;
+        this.requestArbitration = requestArbitration;
+    }
+
+    TenantMemory getTenant(String tenantName) {
+        return tenants.computeIfAbsent(tenantName, TenantMemory::new);
+    }
+
+    Collection<TenantMemory> getTenants() {
+        return tenants.values();
+    }
+
+    long getReservedBytes() {
+        return reservedBytes.get();
+    }
+
+    /** Returns the share of the only tenant of an empty pool. No retry can reserve more. */
+    long getMaxShareBytes() {
+        return capacityBytes / (SHARE_TO_FREE_RATIO + 1) * SHARE_TO_FREE_RATIO;
+    }
+
+    /** Adds {@code sizeBytes} unless that would take the tenant above its share. */
+    boolean tryAddBytes(TenantMemory tenant, MemoryUse use, long sizeBytes) {
+        while (true) {
+            long currentBytes = reservedBytes.get();
+            long freeBytes = capacityBytes - currentBytes - sizeBytes;
+            if (freeBytes < Math.ceilDiv(tenant.getShareBytes() + sizeBytes, SHARE_TO_FREE_RATIO)) {
+                return false;
+            }
+            if (reservedBytes.compareAndSet(currentBytes, currentBytes + sizeBytes)) {
+                tenant.addBytes(use, sizeBytes);
+                return true;
+            }
+        }
+    }
+
+    void addBytes(TenantMemory tenant, MemoryUse use, long changeBytes) {
+        reservedBytes.addAndGet(changeBytes);
+        tenant.addBytes(use, changeBytes);
+    }
+
+    /** Follows each change. The caller holds no lock, because arbitration may run on its thread. */
+    void requestArbitrationIfDue() {
+        if (Math.abs(reservedBytes.get() - arbitratedBytes) > stepBytes) {
+            requestArbitration.run();
+        }
+    }
+
+    /** Returns the error for a refused reservation, and frees memory for its retry if another tenant holds far more. */
+    MergepoolException recordRefusal(TenantMemory tenant, long sizeBytes) {
+        long shareBytes = tenant.getShareBytes();
+        MergepoolException error = createError(
+                "Tenant %s is at its share of the storage node's %s memory: it holds %d bytes and needs %d more"
+                        .formatted(tenant.tenantName, name, shareBytes, sizeBytes));
+        refusalCount.incrementAndGet();
+        minRefusedShareBytes.accumulateAndGet(shareBytes + sizeBytes, Math::min);
+        requestArbitration.run();
+        return error;
+    }
+
+    /**
+     * Cancels the largest reservations of the tenant that holds most, while the pool is nearly full or that tenant
+     * holds over twice what a refused one needs. For one thread at a time.
+     */
+    void cancelExcessReservations() {
+        arbitratedBytes = reservedBytes.get();
+        long refusedBytes = minRefusedShareBytes.getAndSet(Long.MAX_VALUE);
+        long minFreeBytes = capacityBytes / MIN_FREE_DIVISOR;
+        while (refusedBytes != Long.MAX_VALUE || capacityBytes - reservedBytes.get() < minFreeBytes) {
+            long freeBytes = capacityBytes - reservedBytes.get();
+            TenantMemory largestTenant = null;
+            long largestBytes = 0;
+            for (TenantMemory tenant : tenants.values()) {
+                long cancelledBytes = tenant.sumCancelledBytes();
+                freeBytes += cancelledBytes;
+                if (tenant.getShareBytes() - cancelledBytes > largestBytes) {
+                    largestTenant = tenant;
+                    largestBytes = tenant.getShareBytes() - cancelledBytes;
+                }
+            }
+            boolean isUnfair =
+                    largestBytes / 2 > refusedBytes && freeBytes < refusedBytes + refusedBytes / SHARE_TO_FREE_RATIO;
+            // A tenant that holds less than one step is not the cause of a full pool.
+            if (largestTenant == null || largestBytes < stepBytes || (freeBytes >= minFreeBytes && !isUnfair)) {
+                return;
+            }
+            Optional<MemoryReservation> reservation = largestTenant.findLargestCancellableReservation();
+            if (reservation.isEmpty()) {
+                return;
+            }
+            cancellationCount.incrementAndGet();
+            reservation
+                    .get()
+                    .cancelReservation(createError(
+                            "The request was cancelled because tenant %s holds the most of the storage node's %s memory: %d bytes"
+                                    .formatted(largestTenant.tenantName, name, largestBytes)));
+        }
+    }
+
+    private MergepoolException createError(String cause) {
+        return new MergepoolException(
+                ErrorCode.RETRY_LATER,
+                "%s, with %d of %d bytes reserved. Retry after %d ms"
+                        .formatted(cause, reservedBytes.get(), capacityBytes, RETRY_AFTER.toMillis()),
+                null,
+                RETRY_AFTER);
+    }
+}

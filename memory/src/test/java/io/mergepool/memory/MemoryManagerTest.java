@@ -1,0 +1,116 @@
+package io.mergepool.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class MemoryManagerTest {
+    private static final long MIB = 1 << 20;
+    private static final long CAPACITY_BYTES = 960 * MIB;
+
+    private final MemoryManager manager = new MemoryManager(CAPACITY_BYTES, 96 * MIB, Runnable::run);
+    private final List<String> cancelledNames = new ArrayList<>();
+
+    private MemoryReservation reserveCancellable(String tenantName, String name, long sizeBytes) {
+        MemoryReservation reservation = manager.createReservation(tenantName, MemoryUse.STATEMENT);
+        reservation.reserveBytes(sizeBytes);
+        reservation.setCancellationHandler(_ -> {
+            cancelledNames.add(name);
+            reservation.close();
+        });
+        return reservation;
+    }
+
+    private static void assertFails(Runnable action, ErrorCode expectedCode, String expectedText) {
+        assertThatThrownBy(action::run)
+                .hasMessageContaining(expectedText)
+                .matches(error -> MergepoolException.hasCode(error, expectedCode));
+    }
+
+    @Test
+    void stopsOneTenantBelowCapacityAndAdmitsAnother() {
+        while (manager.createReservation("large", MemoryUse.INGEST).tryReserveBytes(MIB)) {}
+        assertThat(manager.getReservedBytes(MemoryUse.INGEST)).isEqualTo(640 * MIB);
+        assertFails(
+                () -> manager.createReservation("large", MemoryUse.STATEMENT).reserveBytes(MIB),
+                ErrorCode.RETRY_LATER,
+                "Tenant large is at its share");
+        manager.createReservation("small", MemoryUse.STATEMENT).reserveBytes(200 * MIB);
+    }
+
+    @Test
+    void limitsDirectMemorySeparately() {
+        manager.createReservation("a", MemoryUse.NETWORK).reserveBytes(64 * MIB);
+        assertFails(
+                () -> manager.createReservation("a", MemoryUse.NETWORK).reserveBytes(MIB),
+                ErrorCode.RETRY_LATER,
+                "direct memory");
+        manager.createReservation("a", MemoryUse.INGEST).reserveBytes(640 * MIB);
+    }
+
+    @Test
+    void appliesLimitToChildrenAndReleasesThemWithParent() {
+        MemoryReservation parent = manager.createReservation("a", MemoryUse.STATEMENT, 10 * MIB);
+        MemoryReservation child = parent.createChild();
+        child.reserveBytes(6 * MIB);
+        assertFails(() -> parent.createChild().reserveBytes(6 * MIB), ErrorCode.QUERY_LIMIT_EXCEEDED, "10485760");
+        parent.close();
+        child.releaseBytes(MIB);
+        child.reserveBytes(MIB);
+        child.close();
+        assertThat(manager.getReservedBytes(MemoryUse.STATEMENT)).isZero();
+    }
+
+    @Test
+    void shrinksCachesBeforeCancellingAndRestoresThem() {
+        AtomicLong limitBytes = new AtomicLong();
+        manager.registerCache("pages", 0.5, limitBytes::get, limitBytes::set);
+        assertThat(limitBytes).hasValue(480 * MIB);
+        try (MemoryReservation _ = reserveCancellable("a", "sort", 600 * MIB)) {
+            assertThat(limitBytes.get()).isBetween(300 * MIB, 360 * MIB);
+        }
+        assertThat(limitBytes).hasValue(480 * MIB);
+        assertThat(cancelledNames).isEmpty();
+    }
+
+    @Test
+    void cancelsLargestReservationOfLargestTenantWhenMemtablesGrow() {
+        reserveCancellable("large", "second", 150 * MIB);
+        MemoryReservation first = reserveCancellable("large", "first", 170 * MIB);
+        reserveCancellable("small", "other", 200 * MIB);
+        manager.createReservation("small", MemoryUse.MEMTABLE).setBytes(400 * MIB);
+        assertThat(cancelledNames).containsExactly("first");
+        assertFails(() -> first.reserveBytes(1), ErrorCode.RETRY_LATER, "cancelled because tenant large");
+    }
+
+    @Test
+    void freesMemoryForRetryOfSmallerTenant() {
+        IntStream.range(0, 4).forEach(index -> reserveCancellable("large", "sort", 160 * MIB));
+        MemoryReservation reservation = manager.createReservation("small", MemoryUse.STATEMENT);
+        assertFails(() -> reservation.reserveBytes(256 * MIB), ErrorCode.RETRY_LATER, "Tenant small");
+        assertThat(cancelledNames).hasSize(1);
+        reservation.reserveBytes(256 * MIB);
+    }
+
+    @Test
+    void staysWithinCapacityUnderConcurrentUse() {
+        IntStream.range(0, 8).parallel().forEach(seed -> {
+            SplittableRandom random = new SplittableRandom(seed);
+            for (int index = 0; index < 20_000; index++) {
+                try (MemoryReservation reservation = manager.createReservation("t" + seed % 3, MemoryUse.INGEST)) {
+                    reservation.createChild().tryReserveBytes(random.nextLong(400 * MIB));
+                    assertThat(manager.heap.getReservedBytes()).isBetween(0L, CAPACITY_BYTES);
+                }
+            }
+        });
+        assertThat(manager.heap.getReservedBytes()).isZero();
+    }
+}

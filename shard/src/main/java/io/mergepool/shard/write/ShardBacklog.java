@@ -1,0 +1,167 @@
+package io.mergepool.shard.write;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.TableSchema;
+import io.mergepool.format.batch.DeltaFile;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
+import io.mergepool.protocol.FileKind;
+import io.mergepool.protocol.FileMetadata;
+import io.mergepool.protocol.Manifest;
+import io.mergepool.shard.HostContext;
+import io.mergepool.shard.compaction.KeyRanges;
+import io.mergepool.storage.memtable.MemtableSize;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One shard's part of the node's {@link Backlog} and of its memory, from the claim to the release.
+ *
+ * <p>A shard whose delta files do not fit in memory is <em>unloaded</em>: it serves no request, and has the pool merge
+ * them.
+ */
+public final class ShardBacklog implements AutoCloseable {
+    /** The heap size of an empty shard's state machines and table. */
+    private static final long SHARD_BYTES = 8 << 10;
+
+    private static final String UNLOADED_MESSAGE =
+            "The shard's backlog does not fit in the memory of its new owner, which serves it once the pool has merged it";
+
+    private static final Duration UNLOADED_READ_RETRY_AFTER = Duration.ofSeconds(1);
+
+    private final Backlog backlog;
+    private final TenantUsage tenant;
+    private final MemtableSize.Estimator estimator;
+    private final MemoryReservation memtableMemory;
+    private final MemoryReservation metadataMemory;
+    private final boolean isLoaded;
+    private BacklogSize countedSize = BacklogSize.ZERO;
+    private MemtableSize measuredSize = MemtableSize.ZERO;
+    private long deltaRowCount;
+    private long deltaBytes;
+    private long fileCount;
+    private long storedBytes;
+    private long unflushedRowCount;
+    private long unflushedBytes;
+    private boolean isClosed;
+
+    /** Counts the files of a claimed shard, and decides whether it is loaded. */
+    public ShardBacklog(HostContext context, Backlog backlog, Manifest manifest) {
+        this.backlog = backlog;
+        this.tenant = backlog.getTenant(manifest.getTenantName());
+        this.estimator = MemtableSize.createEstimator(TableSchema.fromMessage(manifest.getSchema()));
+        this.memtableMemory =
+                context.environment.memory().createReservation(manifest.getTenantName(), MemoryUse.MEMTABLE);
+        this.metadataMemory =
+                context.environment.memory().createReservation(manifest.getTenantName(), MemoryUse.METADATA);
+        long loadBytes = estimateLoadBytes(manifest);
+        this.isLoaded = backlog.canLoadBytes(tenant, loadBytes);
+        memtableMemory.setBytes(isLoaded ? loadBytes : 0);
+        setFiles(manifest.getFilesList(), 0);
+        backlog.recordInheritedRows(deltaRowCount);
+    }
+
+    /** Returns the heap size that the delta files of {@code manifest} have in a memtable. */
+    public static long estimateLoadBytes(Manifest manifest) {
+        List<FileMetadata> deltas = KeyRanges.selectFiles(manifest.getFilesList(), FileKind.DELTA);
+        return MemtableSize.createEstimator(TableSchema.fromMessage(manifest.getSchema()))
+                .estimateBytes(KeyRanges.sumRows(deltas), DeltaFile.sumExpandedBytes(deltas));
+    }
+
+    /** Returns what a write adds toward the byte bound: its rows in the memtable, and their encoding until the flush. */
+    public static long estimateWriteBytes(TableSchema schema, long rowCount, long expandedBytes) {
+        return MemtableSize.createEstimator(schema).estimateRowBytes(rowCount, expandedBytes) + expandedBytes;
+    }
+
+    /** Thread-safe. */
+    public boolean isLoaded() {
+        return isLoaded;
+    }
+
+    /** Thread-safe. Throws RETRY_LATER if the shard is unloaded. */
+    public void checkLoaded() {
+        if (!isLoaded) {
+            tenant.countRefusal("shard_unloaded");
+            throw new MergepoolException(ErrorCode.RETRY_LATER, UNLOADED_MESSAGE, null, UNLOADED_READ_RETRY_AFTER);
+        }
+    }
+
+    /** Returns whether the shard is unloaded, and would be loaded if it were claimed again. */
+    public boolean isReadyToLoad() {
+        return !isLoaded && backlog.canLoadBytes(tenant, countedSize.bytes());
+    }
+
+    /** Returns the RETRY_LATER error for a write of the given size, or nothing if the write is admitted. */
+    public Optional<MergepoolException> findRefusal(long rowCount, long expandedBytes) {
+        return isLoaded
+                ? backlog.findRefusal(
+                        tenant,
+                        new BacklogSize(
+                                rowCount, estimator.estimateRowBytes(rowCount, expandedBytes) + expandedBytes, 0))
+                : Optional.of(backlog.createRefusal(tenant, "shard_unloaded", UNLOADED_MESSAGE));
+    }
+
+    /** Returns the fraction of the node's row or byte bound, whichever is higher, that the given rows make up. */
+    public double computeFraction(long rowCount, long expandedBytes) {
+        return backlog.computeFraction(rowCount, estimator.estimateBytes(rowCount, expandedBytes));
+    }
+
+    /** Counts rows that are admitted, or that arrive from the log. */
+    public void addUnflushedRows(long rowCount, long expandedBytes) {
+        tenant.ingestedRows.increment((double) rowCount);
+        tenant.ingestedBytes.increment((double) expandedBytes);
+        removeUnflushedRows(-rowCount, -expandedBytes);
+    }
+
+    public void removeUnflushedRows(long rowCount, long expandedBytes) {
+        unflushedRowCount -= rowCount;
+        unflushedBytes -= expandedBytes;
+        updateSize();
+    }
+
+    /** Counts the files of the current manifest. */
+    public void setFiles(List<FileMetadata> files, int extraRunCount) {
+        List<FileMetadata> deltas = KeyRanges.selectFiles(files, FileKind.DELTA);
+        deltaRowCount = KeyRanges.sumRows(deltas);
+        deltaBytes = DeltaFile.sumExpandedBytes(deltas);
+        fileCount = (long) deltas.size() + extraRunCount;
+        long nextStoredBytes = isClosed ? 0 : KeyRanges.sumBytes(files);
+        tenant.storedBytes.addAndGet(nextStoredBytes - storedBytes);
+        storedBytes = nextStoredBytes;
+        updateSize();
+    }
+
+    /**
+     * Reserves the memory that the shard holds. If its memtable exceeds the estimate, that counts toward the bound too.
+     *
+     * @param encodedBytes the size of the batches that are kept for a flush
+     * @param fileMetadataBytes the heap size of the open base files
+     */
+    public void setMeasuredSize(MemtableSize size, long encodedBytes, long fileMetadataBytes) {
+        memtableMemory.setBytes(size.usedBytes() + encodedBytes);
+        metadataMemory.setBytes(SHARD_BYTES + fileMetadataBytes);
+        measuredSize = size;
+        updateSize();
+    }
+
+    private void updateSize() {
+        long rowCount = deltaRowCount + unflushedRowCount;
+        long memtableBytes = Math.max(
+                estimator.estimateBytes(rowCount, deltaBytes + unflushedBytes),
+                rowCount == 0 ? 0 : measuredSize.usedBytes() + measuredSize.growthBytes());
+        BacklogSize size =
+                isClosed ? BacklogSize.ZERO : new BacklogSize(rowCount, memtableBytes + unflushedBytes, fileCount);
+        backlog.addSize(tenant, size.subtractSize(countedSize), isLoaded);
+        countedSize = size;
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        setFiles(List.of(), 0);
+        memtableMemory.close();
+        metadataMemory.close();
+    }
+}
