@@ -10,8 +10,8 @@ import io.mergepool.memory.MemoryMetrics;
 import io.mergepool.shard.ShardHostConfiguration;
 import io.mergepool.shard.wal.LogConfiguration;
 import io.mergepool.shard.write.BacklogBound;
+import io.mergepool.storage.cache.BlockCache;
 import io.mergepool.storage.cache.FileCache;
-import io.mergepool.storage.cache.LocalFileCache;
 import io.mergepool.store.ObjectStore;
 import io.mergepool.store.S3ObjectStore;
 import io.mergepool.store.StoreOptions;
@@ -84,8 +84,9 @@ public final class StorageNodeCommand implements Callable<Integer> {
     @Option(
             names = "--cache-bytes",
             paramLabel = "BYTES",
-            description = "The size limit of the local file cache. Default: ${DEFAULT-VALUE}.")
-    private long cacheBytes = 16L << 30;
+            description =
+                    "The size limit of the block cache, which never takes more than four fifths of the free disk space.")
+    private long cacheBytes = Long.MAX_VALUE;
 
     @Option(
             names = "--download-bytes-per-second",
@@ -137,9 +138,10 @@ public final class StorageNodeCommand implements Callable<Integer> {
                 StatusServer status = StatusServer.start(listener, settings.tls());
                 S3ObjectStore store = new S3ObjectStore(
                         settings.storeLocation(), settings.secrets(), settings.tls(), status.getRegistry());
-                LocalFileCache fileCache =
-                        new LocalFileCache(store, dataDirectory.resolve("cache"), cacheBytes, downloadBytesPerSecond)) {
+                BlockCache fileCache =
+                        new BlockCache(store, dataDirectory.resolve("cache"), cacheBytes, downloadBytesPerSecond)) {
             MemoryMetrics.registerMeters(memory, status.getRegistry());
+            fileCache.registerMetrics(status.getRegistry());
             CompletableFuture<Void> shutdownRequest = CompletableFuture.runAsync(
                     signal::awaitRequest, task -> Thread.ofPlatform().daemon().start(task));
             while (!shutdownRequest.isDone()) {

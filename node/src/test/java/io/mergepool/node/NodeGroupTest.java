@@ -21,7 +21,7 @@ import io.mergepool.protocol.TenantReference;
 import io.mergepool.protocol.TenantUpdate;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.shard.write.BacklogBound;
-import io.mergepool.storage.cache.LocalFileCache;
+import io.mergepool.storage.cache.BlockCache;
 import io.mergepool.store.InMemoryObjectStore;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -276,7 +276,7 @@ class NodeGroupTest {
                 Duration.ofHours(1),
                 Duration.ZERO,
                 SqlLimits.createDefault());
-        LocalFileCache fileCache = new LocalFileCache(store, directory.resolve(name), 1 << 28, 1 << 30);
+        BlockCache fileCache = new BlockCache(store, directory.resolve(name), 1 << 28, 1 << 30);
         resources.add(fileCache);
         StorageNode node = new StorageNode(
                 settings,

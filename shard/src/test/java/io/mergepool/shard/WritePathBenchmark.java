@@ -14,7 +14,7 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StoreLocation;
 import io.mergepool.shard.wal.LogConfiguration;
 import io.mergepool.shard.write.BacklogBound;
-import io.mergepool.storage.cache.LocalFileCache;
+import io.mergepool.storage.cache.BlockCache;
 import io.mergepool.store.InMemoryObjectStore;
 import io.mergepool.store.ObjectStore;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -73,7 +73,7 @@ final class WritePathBenchmark {
                         loop,
                         new SplittableRandom(1),
                         store,
-                        new LocalFileCache(store, Files.createTempDirectory("write-path"), 1 << 20, 1 << 30),
+                        new BlockCache(store, Files.createTempDirectory("write-path"), 1 << 20, 1 << 30),
                         Executors.newFixedThreadPool(2),
                         Executors.newCachedThreadPool(),
                         createProxy(JobQueue.class, (_, _, _) -> null),

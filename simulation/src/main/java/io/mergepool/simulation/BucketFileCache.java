@@ -2,8 +2,8 @@ package io.mergepool.simulation;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.format.RandomAccessSource;
 import io.mergepool.protocol.FileMetadata;
+import io.mergepool.storage.cache.CachedFile;
 import io.mergepool.storage.cache.FileCache;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,9 +46,9 @@ final class BucketFileCache implements FileCache {
     }
 
     @Override
-    public RandomAccessSource openFile(FileMetadata file) {
+    public CachedFile openFile(FileMetadata file) {
         openNames.add(file.getName());
-        return new RandomAccessSource() {
+        return new CachedFile() {
             @Override
             public long getSize() {
                 return file.getSizeBytes();

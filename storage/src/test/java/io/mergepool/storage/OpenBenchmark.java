@@ -11,7 +11,7 @@ import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.parquet.BaseFiles;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.protocol.FileMetadata;
-import io.mergepool.storage.cache.LocalFileCache;
+import io.mergepool.storage.cache.BlockCache;
 import io.mergepool.store.InMemoryObjectStore;
 import io.mergepool.store.ObjectStore;
 import java.io.IOException;
@@ -78,7 +78,7 @@ final class OpenBenchmark {
                                 result -> result, CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS)));
         Path directory = Files.createTempDirectory("mergepool-open-");
         long startNanos = System.nanoTime();
-        try (LocalFileCache cache = new LocalFileCache(delayedStore, directory, 0, 1);
+        try (BlockCache cache = new BlockCache(delayedStore, directory, 0, 1);
                 ShardTable table = ShardTable.open(SCHEMA, files, cache)) {
             Preconditions.checkState(table.getLiveRowCount() == KEY_COUNT, "liveRowCount=%s", table.getLiveRowCount());
             System.out.printf("Opened %d files in %.1f s%n", files.size(), (System.nanoTime() - startNanos) / 1e9);

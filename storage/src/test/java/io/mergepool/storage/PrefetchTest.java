@@ -6,11 +6,11 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.google.protobuf.ByteString;
-import io.mergepool.format.RandomAccessSource;
 import io.mergepool.format.TableSchema;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.KeyRange;
 import io.mergepool.protocol.ScanRequest;
+import io.mergepool.storage.cache.CachedFile;
 import io.mergepool.storage.cache.FileCache;
 import io.mergepool.storage.index.KeyPageCache;
 import io.mergepool.storage.scan.Scans;
@@ -52,8 +52,8 @@ final class PrefetchTest {
         }
 
         @Override
-        public RandomAccessSource openFile(FileMetadata file) {
-            return new RandomAccessSource() {
+        public CachedFile openFile(FileMetadata file) {
+            return new CachedFile() {
                 @Override
                 public long getSize() {
                     return file.getSizeBytes();

@@ -71,6 +71,7 @@ public final class ShardCollector {
                 .filter(name -> BucketLayout.parseEpoch(filePrefix, name) >= epoch || previousEpochPins.checkOpen())
                 .toList();
         garbage.forEach(candidates::remove);
+        context.environment.fileCache().discardFiles(garbage);
         return garbage;
     }
 

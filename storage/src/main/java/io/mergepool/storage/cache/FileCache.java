@@ -1,18 +1,21 @@
 package io.mergepool.storage.cache;
 
-import io.mergepool.format.RandomAccessSource;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.storage.index.KeyPageCache;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Read access to immutable files in the object store. Thread-safe. */
 public interface FileCache {
+    /** A request to the object store costs about as much as the transfer of this many bytes. */
+    int REQUEST_COST_BYTES = 128 << 10;
+
     /** Returns a whole file that matches its size and checksum, without caching it. Blocks. */
     byte[] readFile(FileMetadata file);
 
     /** Returns a thread-safe source whose reads block. It stays valid until {@link #removeFile}. */
-    RandomAccessSource openFile(FileMetadata file);
+    CachedFile openFile(FileMetadata file);
 
     /** Passes each result of {@link #readFile} to {@code consumer} in order. May fetch several files at once. */
     default void readFiles(List<FileMetadata> files, Consumer<byte[]> consumer) {
@@ -20,9 +23,9 @@ public interface FileCache {
     }
 
     /**
-     * Copies those of the open {@code files} that fit into the cache. Blocks, and limits its transfer rate.
+     * Caches the key indexes of the open {@code files}, and their columns if those fit or are likely to be read. Blocks.
      *
-     * @param hasNewRows whether the files replace in-memory rows, and so may evict files that are read more often
+     * @param hasNewRows whether the files replace in-memory rows, and so may evict other columns
      */
     default void loadFiles(List<FileMetadata> files, boolean hasNewRows) {}
 
@@ -42,6 +45,9 @@ public interface FileCache {
 
     /** Ends the use of a source that {@link #openFile} returned. Does not block. */
     default void removeFile(FileMetadata file) {}
+
+    /** Frees the space of files that will not be opened again, once they are closed. Does not block. */
+    default void discardFiles(Collection<String> names) {}
 
     /** Returns the memory budget for the decoded keys of this cache's files. */
     default KeyPageCache getKeyPageCache() {

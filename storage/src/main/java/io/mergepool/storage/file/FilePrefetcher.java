@@ -4,7 +4,6 @@ import io.mergepool.format.parquet.BaseFileReader;
 import io.mergepool.format.parquet.BaseFileReader.ByteRange;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.storage.cache.FileCache;
-import io.mergepool.storage.cache.StoreReader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -18,7 +17,7 @@ public final class FilePrefetcher {
     private static final int METADATA_BYTES = 256 << 10;
     private static final int MAX_READAHEAD_BYTES = 4 << 20;
     /** Transferring a gap of this size between two ranges costs less than a second request. */
-    private static final int MAX_GAP_BYTES = StoreReader.REQUEST_COST_BYTES;
+    private static final int MAX_GAP_BYTES = FileCache.REQUEST_COST_BYTES;
 
     private final FileMetadata metadata;
     private final BaseFileReader reader;

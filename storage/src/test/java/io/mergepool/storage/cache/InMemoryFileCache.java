@@ -2,7 +2,6 @@ package io.mergepool.storage.cache;
 
 import com.google.common.base.Preconditions;
 import io.mergepool.format.EncodedFile;
-import io.mergepool.format.RandomAccessSource;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.storage.index.KeyPageCache;
 import java.util.Map;
@@ -34,9 +33,9 @@ public final class InMemoryFileCache implements FileCache {
     }
 
     @Override
-    public RandomAccessSource openFile(FileMetadata file) {
+    public CachedFile openFile(FileMetadata file) {
         openCounts.merge(file.getName(), 1, Integer::sum);
-        return new RandomAccessSource() {
+        return new CachedFile() {
             @Override
             public long getSize() {
                 return file.getSizeBytes();

@@ -1,0 +1,176 @@
+package io.mergepool.storage.cache;
+
+import com.google.common.hash.HashCode;
+import io.mergepool.format.encoding.Bytes;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
+
+/**
+ * The cache's two files: {@code blocks}, an array of slots that is mapped once, and {@code descriptors}, which names the
+ * block in each slot for the next process. Neither is synced, so a descriptor is trusted only if its own checksum and
+ * then that of its block match. Any thread may read; one thread writes, and must not be interrupted.
+ */
+final class BlockFile implements AutoCloseable {
+    static final int BLOCK_SHIFT = 15;
+    static final int BLOCK_BYTES = 1 << BLOCK_SHIFT;
+
+    /** @param blockCount the number of blocks of the stored file */
+    record Descriptor(HashCode nameHash, int blockIndex, int blockCount, int checksum) {}
+
+    private static final int HASH_BYTES = 16;
+    private static final int DESCRIPTOR_BYTES = 32;
+    private static final int CHECKED_DESCRIPTOR_BYTES = DESCRIPTOR_BYTES - Integer.BYTES;
+
+    /** The cache takes at most this fraction of the space that is free or its own. */
+    private static final double MAX_SPACE_FRACTION = 0.8;
+
+    private static final long MAX_MAPPED_BYTES = 8L << 40;
+
+    // Linux and macOS use the same values.
+    private static final int MADV_RANDOM = 1;
+    private static final int MADV_WILLNEED = 3;
+
+    @SuppressWarnings("restricted")
+    private static final MethodHandle MADVISE = Linker.nativeLinker()
+            .downcallHandle(
+                    Linker.nativeLinker().defaultLookup().findOrThrow("madvise"),
+                    FunctionDescriptor.ofVoid(ValueLayout.ADDRESS, ValueLayout.JAVA_LONG, ValueLayout.JAVA_INT));
+
+    private final FileChannel blocks;
+    private final FileChannel descriptors;
+    private final FileStore fileStore;
+
+    /** Extends beyond the end of the file, which grows by writes. Unmapped by the garbage collector. */
+    private final MemorySegment mapping;
+
+    /** @throws IOException also if another cache uses {@code directory} */
+    BlockFile(Path directory, long maxBytes) throws IOException {
+        fileStore = Files.getFileStore(Files.createDirectories(directory));
+        blocks = openChannel(directory.resolve("blocks"));
+        if (blocks.tryLock() == null) {
+            blocks.close();
+            throw new IOException("another process holds its lock");
+        }
+        descriptors = openChannel(directory.resolve("descriptors"));
+        long mappedBytes = Math.min(maxBytes, Math.min(fileStore.getTotalSpace(), MAX_MAPPED_BYTES)) & -BLOCK_BYTES;
+        long sizeBytes = Math.min(blocks.size(), mappedBytes);
+        mapping = blocks.map(FileChannel.MapMode.READ_ONLY, 0, mappedBytes, Arena.ofAuto());
+        // FileChannel.map has extended the file, so that every remaining slot is whole.
+        truncateSlots(countBlocks(sizeBytes));
+        // Otherwise each page fault of a key lookup reads the device's whole readahead window.
+        adviseKernel(mapping, MADV_RANDOM);
+    }
+
+    private static FileChannel openChannel(Path path) throws IOException {
+        return FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    }
+
+    private static void adviseKernel(MemorySegment range, int advice) {
+        try {
+            MADVISE.invokeExact(range, range.byteSize(), advice);
+        } catch (Throwable e) {
+            throw new IllegalStateException("Cannot call madvise: advice=" + advice, e);
+        }
+    }
+
+    static int countBlocks(long sizeBytes) {
+        return Math.toIntExact(Math.ceilDiv(sizeBytes, BLOCK_BYTES));
+    }
+
+    static long getOffset(int blockIndex) {
+        return (long) blockIndex << BLOCK_SHIFT;
+    }
+
+    /** Returns how many slots the size limit and the file system's current free space allow. */
+    int computeSlotLimit() throws IOException {
+        long availableBytes =
+                (long) (MAX_SPACE_FRACTION * ((double) fileStore.getUsableSpace() + (double) blocks.size()));
+        return (int) (Math.min(mapping.byteSize(), availableBytes) >> BLOCK_SHIFT);
+    }
+
+    /** Returns false if the file is truncated or the disk is unreadable. */
+    boolean tryRead(int slot, int start, byte[] target, int offset, int length) {
+        try {
+            MemorySegment.copy(mapping, ValueLayout.JAVA_BYTE, getOffset(slot) + start, target, offset, length);
+            return true;
+        } catch (InternalError e) {
+            // The JVM reports a fault in a mapping as InternalError.
+            return false;
+        }
+    }
+
+    /** Starts one disk read for the pages of {@code slot} that are not in memory, instead of one for each fault. */
+    void prefetchSlot(int slot) {
+        adviseKernel(mapping.asSlice(getOffset(slot), BLOCK_BYTES), MADV_WILLNEED);
+    }
+
+    /** Writes one block of {@code data} for each of {@code slotDescriptors} to adjacent slots. */
+    void writeSlots(int firstSlot, ByteBuffer data, List<Descriptor> slotDescriptors) throws IOException {
+        writeFully(blocks, data, getOffset(firstSlot));
+        ByteBuffer encoded = ByteBuffer.allocate(slotDescriptors.size() * DESCRIPTOR_BYTES);
+        for (Descriptor descriptor : slotDescriptors) {
+            int start = encoded.position();
+            encoded.put(descriptor.nameHash.asBytes())
+                    .putInt(descriptor.blockIndex)
+                    .putInt(descriptor.blockCount)
+                    .putInt(descriptor.checksum)
+                    .putInt(Bytes.computeCrc32c(encoded.array(), start, CHECKED_DESCRIPTOR_BYTES));
+        }
+        writeFully(descriptors, encoded.flip(), (long) firstSlot * DESCRIPTOR_BYTES);
+    }
+
+    void clearDescriptors(int firstSlot, int endSlot) throws IOException {
+        ByteBuffer zeros = ByteBuffer.allocate((endSlot - firstSlot) * DESCRIPTOR_BYTES);
+        writeFully(descriptors, zeros, (long) firstSlot * DESCRIPTOR_BYTES);
+    }
+
+    private static void writeFully(FileChannel channel, ByteBuffer data, long position) throws IOException {
+        for (long next = position; data.hasRemaining(); ) {
+            next += channel.write(data, next);
+        }
+    }
+
+    /** Passes each intact descriptor and its slot to {@code consumer}. */
+    void readDescriptors(ObjIntConsumer<Descriptor> consumer) throws IOException {
+        // Closing the stream would close the channel.
+        InputStream input = new BufferedInputStream(Channels.newInputStream(descriptors.position(0)));
+        byte[] encoded = new byte[DESCRIPTOR_BYTES];
+        for (int slot = 0; input.readNBytes(encoded, 0, DESCRIPTOR_BYTES) == DESCRIPTOR_BYTES; slot++) {
+            ByteBuffer fields = ByteBuffer.wrap(encoded).position(HASH_BYTES);
+            HashCode nameHash = HashCode.fromBytes(Arrays.copyOf(encoded, HASH_BYTES));
+            Descriptor descriptor = new Descriptor(nameHash, fields.getInt(), fields.getInt(), fields.getInt());
+            if (fields.getInt() == Bytes.computeCrc32c(encoded, 0, CHECKED_DESCRIPTOR_BYTES)) {
+                consumer.accept(descriptor, slot);
+            }
+        }
+    }
+
+    /** Returns the space beyond {@code slotCount} slots to the file system. */
+    void truncateSlots(int slotCount) throws IOException {
+        descriptors.truncate((long) slotCount * DESCRIPTOR_BYTES);
+        blocks.truncate(getOffset(slotCount));
+    }
+
+    @Override
+    public void close() throws IOException {
+        descriptors.close();
+        blocks.close();
+    }
+}

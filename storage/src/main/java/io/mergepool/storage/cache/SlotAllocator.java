@@ -1,0 +1,182 @@
+package io.mergepool.storage.cache;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which block each slot holds. A new block takes the lowest free slot, then a closed file's, then a column's;
+ * index blocks are evicted only when the columns are down to their minimum share. Within a rank, a clock evicts the
+ * block that was read in the fewest recent ticks. For the writer thread, except where stated.
+ */
+final class SlotAllocator {
+    enum Rank {
+        CLOSED,
+        COLUMN,
+        INDEX
+    }
+
+    /** Queries need some slots for the blocks that they prefetch, however large the indexes are. */
+    private static final int SLOTS_PER_MIN_COLUMN_SLOT = 32;
+
+    /** Bounds the time of one eviction when every block is in use. */
+    private static final int MAX_CANDIDATE_COUNT = 16;
+
+    private static final class RankSlots {
+        final BitSet slots = new BitSet();
+        final AtomicInteger count = new AtomicInteger();
+        int clockPosition;
+    }
+
+    private final RankSlots[] ranks =
+            Stream.generate(RankSlots::new).limit(Rank.values().length).toArray(RankSlots[]::new);
+    private final BitSet usedSlots = new BitSet();
+    private @Nullable BlockTable[] tables = new BlockTable[0];
+    private int[] blockIndexes = new int[0];
+    private volatile int[] checksums = new int[0];
+    private volatile int slotLimit;
+
+    /** No slot below this one is free. */
+    private int firstFreeSlot;
+
+    /** For any thread. */
+    int getSlotLimit() {
+        return slotLimit;
+    }
+
+    /** For any thread. */
+    int getSlotCount(Rank rank) {
+        return getSlots(rank).count.get();
+    }
+
+    /** For any thread that has read {@code slot} from a block table. */
+    int getChecksum(int slot) {
+        return checksums[slot];
+    }
+
+    int getIndexSlotLimit() {
+        return slotLimit - Math.ceilDiv(slotLimit, SLOTS_PER_MIN_COLUMN_SLOT);
+    }
+
+    /** Returns the slot after the highest used one. */
+    int getEndSlot() {
+        return usedSlots.length();
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    private RankSlots getSlots(Rank rank) {
+        return ranks[rank.ordinal()];
+    }
+
+    /** Evicts the blocks in slots at or above {@code limit}. */
+    void setSlotLimit(int limit) {
+        slotLimit = limit;
+        for (int slot = usedSlots.nextSetBit(limit); slot >= 0; slot = usedSlots.nextSetBit(slot)) {
+            evictBlock(slot);
+        }
+    }
+
+    /**
+     * Reserves a slot, which the caller passes to {@link #assignSlot} or {@link #releaseSlot}. Returns -1 if there is none
+     * for a block of that rank.
+     */
+    int reserveSlot(boolean isIndex) {
+        int slot = usedSlots.nextClearBit(firstFreeSlot);
+        firstFreeSlot = slot;
+        if (slot >= slotLimit) {
+            RankSlots victims = getSlots(selectVictimRank(isIndex));
+            if (victims.count.get() == 0) {
+                return -1;
+            }
+            slot = selectVictim(victims);
+            detachBlock(slot);
+        }
+        usedSlots.set(slot);
+        return slot;
+    }
+
+    private Rank selectVictimRank(boolean isIndex) {
+        if (getSlotCount(Rank.CLOSED) > 0) {
+            return Rank.CLOSED;
+        }
+        return getSlotCount(Rank.INDEX) + (isIndex ? 1 : 0) > getIndexSlotLimit() ? Rank.INDEX : Rank.COLUMN;
+    }
+
+    private int selectVictim(RankSlots victims) {
+        int victim = -1;
+        int minUseCount = Integer.MAX_VALUE;
+        for (int count = 0; count < MAX_CANDIDATE_COUNT && minUseCount > 0; count++) {
+            int slot = victims.slots.nextSetBit(victims.clockPosition);
+            slot = slot < 0 ? victims.slots.nextSetBit(0) : slot;
+            victims.clockPosition = slot + 1;
+            int useCount = requireNonNull(tables[slot]).decrementUseCount(blockIndexes[slot]);
+            if (useCount < minUseCount) {
+                minUseCount = useCount;
+                victim = slot;
+            }
+        }
+        return victim;
+    }
+
+    /** Makes the block in a reserved or free {@code slot} readable. */
+    void assignSlot(int slot, BlockTable table, BlockFile.Descriptor descriptor, boolean isVerified) {
+        if (slot >= tables.length) {
+            int length = slot + slot / 4 + 1;
+            tables = Arrays.copyOf(tables, length);
+            blockIndexes = Arrays.copyOf(blockIndexes, length);
+            checksums = Arrays.copyOf(checksums, length);
+        }
+        usedSlots.set(slot);
+        tables[slot] = table;
+        blockIndexes[slot] = descriptor.blockIndex();
+        checksums[slot] = descriptor.checksum();
+        setRankMembership(slot, true);
+        table.addBlock(descriptor.blockIndex(), slot, isVerified);
+    }
+
+    void releaseSlot(int slot) {
+        usedSlots.clear(slot);
+        firstFreeSlot = Math.min(firstFreeSlot, slot);
+    }
+
+    void evictBlock(int slot) {
+        detachBlock(slot);
+        releaseSlot(slot);
+    }
+
+    private void detachBlock(int slot) {
+        setRankMembership(slot, false);
+        requireNonNull(tables[slot]).removeBlock(blockIndexes[slot]);
+        tables[slot] = null;
+    }
+
+    /** Runs {@code change}, which may alter the ranks of the blocks of {@code table}. */
+    void updateRanks(BlockTable table, Runnable change) {
+        int[] slots = listSlots(table);
+        Arrays.stream(slots).forEach(slot -> setRankMembership(slot, false));
+        change.run();
+        Arrays.stream(slots).forEach(slot -> setRankMembership(slot, true));
+    }
+
+    /** Returns the slots of the cached blocks of {@code table}, in block order. */
+    static int[] listSlots(BlockTable table) {
+        return IntStream.range(0, table.getBlockCount())
+                .mapToLong(table::getEntry)
+                .filter(entry -> entry != 0)
+                .mapToInt(BlockTable::getSlot)
+                .toArray();
+    }
+
+    private void setRankMembership(int slot, boolean isMember) {
+        BlockTable table = requireNonNull(tables[slot]);
+        Rank openRank = table.isIndexBlock(blockIndexes[slot]) ? Rank.INDEX : Rank.COLUMN;
+        RankSlots rank = getSlots(table.isOpen ? openRank : Rank.CLOSED);
+        rank.slots.set(slot, isMember);
+        rank.count.addAndGet(isMember ? 1 : -1);
+    }
+}
