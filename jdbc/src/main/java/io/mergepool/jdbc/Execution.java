@@ -48,6 +48,10 @@ final class Execution {
         }
     }
 
+synchronized boolean hasFailed() {
+return failure != null;
+}
+
     void cancelCalls() {
         failCalls(new SQLException("The statement was cancelled" + CONSEQUENCE, "HY008"));
     }

@@ -76,7 +76,8 @@ final class ResultSetHandler extends ProxyHandler<ResultSet> {
     }
 
     private boolean advanceRow() throws SQLException {
-        isExhausted = isExhausted || (maxRows > 0 && rowCount == maxRows) || !execution.runCall(arrowResult::next);
+try { isExhausted = isExhausted || (maxRows > 0 && rowCount == maxRows) || !execution.runCall(arrowResult::next);
+} catch (SQLException error) { statement.abandonIfInterrupted(); throw error; }
         rowCount += isExhausted ? 0 : 1;
         return !isExhausted;
     }

@@ -99,7 +99,7 @@ final class StatementHandler extends ProxyHandler<Statement> {
             case "getWarnings" -> null;
             case "isPoolable" -> preparedSql != null;
             case "isCloseOnCompletion" -> closesOnCompletion;
-            case "getMetaData", "getParameterMetaData" -> method.invoke(arrowStatement);
+            case "getMetaData", "getParameterMetaData" -> method.invoke(getArrowStatement(requireNonNull(preparedSql)));
             default -> throw createUnsupported("Statement." + name);
         };
     }
@@ -205,7 +205,7 @@ final class StatementHandler extends ProxyHandler<Statement> {
 
     /** Sends {@code commands} as one request, for which the server reports one total count. */
     private long[] sendParameterRows(List<Command> commands) throws SQLException {
-        PreparedStatement statement = requireNonNull(arrowStatement);
+        PreparedStatement statement = getArrowStatement(commands.getFirst().sql());
         checkKind(statement, false, true);
         statement.clearBatch();
         for (Command command : commands) {
@@ -217,15 +217,27 @@ final class StatementHandler extends ProxyHandler<Statement> {
     private <T> T runExecution(Callable<T> call) throws SQLException {
         discardResult();
         execution = new Execution();
-        return execution.runWithTimeout(timeoutSeconds, call);
+try { return execution.runWithTimeout(timeoutSeconds, call); } finally { abandonIfInterrupted(); }
+}
+
+/** Ends the request of an interrupted call. The Arrow driver cannot use a cancelled statement again. */
+void abandonIfInterrupted() throws SQLException {
+if (execution.hasFailed() && arrowStatement != null) {
+arrowStatement.cancel();
+arrowStatement = null;
+}
+}
+
+private PreparedStatement getArrowStatement(String sql) throws SQLException {
+if (arrowStatement == null) { arrowStatement = connection.prepareArrowStatement(sql); }
+return arrowStatement;
     }
 
     private PreparedStatement bindCommand(Command command) throws SQLException {
         if (preparedSql == null) {
             closeArrowStatement();
-            arrowStatement = connection.prepareArrowStatement(command.sql());
         }
-        PreparedStatement statement = requireNonNull(arrowStatement);
+        PreparedStatement statement = getArrowStatement(command.sql());
         for (int index = 0; index < command.parameters().size(); index++) {
             statement.setString(index + 1, command.parameters().get(index));
         }
