@@ -69,11 +69,11 @@ final class BlobServer implements AutoCloseable {
 
             HostAndPort peerAddress = config.peerAddresses().get(config.name());
             if (peerAddress != null) {
-                PeerHandshake handshake = Peers.createHandshake(config, secrets.clusterSecret(), config.name());
+                PeerHandshake handshake = Peers.createHandshake(config, "", config.name());
                 network.listen(
                         listener.getBindAddress(peerAddress.getPort(), tls),
                         pipeline -> pipeline.addLast(
-                                new PeerHandler(network, handshake, raft, metadata, bodies, replicas)));
+                                new PeerHandler(network, secrets, handshake, raft, metadata, bodies, replicas)));
             }
             S3Operations operations = new S3Operations(config, metadata, index, replicas);
             SignatureVerifier verifier = new SignatureVerifier(secrets.s3AccessKey(), secrets.s3SecretKey());

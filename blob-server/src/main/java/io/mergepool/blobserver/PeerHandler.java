@@ -12,7 +12,7 @@ import io.mergepool.blobserver.network.PeerConnection.Reply;
 import io.mergepool.blobserver.raft.MetadataService;
 import io.mergepool.blobserver.raft.RaftMember;
 import io.mergepool.blobserver.replica.Replicas;
-import io.mergepool.common.BearerTokens;
+import io.mergepool.common.Secrets;
 import io.mergepool.protocol.blob.Body;
 import io.mergepool.protocol.blob.BodyId;
 import io.mergepool.protocol.blob.PeerHandshake;
@@ -39,7 +39,10 @@ final class PeerHandler extends FrameHandler<PeerRequest> {
     private static final PeerResponse EMPTY_RESPONSE = PeerResponse.getDefaultInstance();
 
     private final Network network;
+    private final Secrets secrets;
+    /** Without the secret. */
     private final PeerHandshake expectedHandshake;
+
     private final RaftMember raft;
     private final MetadataService metadata;
     private final BodyStore bodies;
@@ -52,6 +55,7 @@ final class PeerHandler extends FrameHandler<PeerRequest> {
 
     PeerHandler(
             Network network,
+            Secrets secrets,
             PeerHandshake expectedHandshake,
             RaftMember raft,
             MetadataService metadata,
@@ -60,6 +64,7 @@ final class PeerHandler extends FrameHandler<PeerRequest> {
         super(PeerRequest.parser());
         this.expectedHandshake = expectedHandshake;
         this.network = network;
+        this.secrets = secrets;
         this.raft = raft;
         this.metadata = metadata;
         this.bodies = bodies;
@@ -136,9 +141,9 @@ final class PeerHandler extends FrameHandler<PeerRequest> {
 
     private void authenticate(ChannelHandlerContext context, PeerHandshake handshake) {
         String problem;
-        if (!BearerTokens.isEqual(handshake.getClusterSecret(), expectedHandshake.getClusterSecret())) {
+        if (!secrets.acceptsClusterSecret(handshake.getClusterSecret())) {
             problem = "cluster_secret differs";
-        } else if (!handshake.equals(expectedHandshake)) {
+        } else if (!handshake.toBuilder().clearClusterSecret().build().equals(expectedHandshake)) {
             problem = "--peer differs: this address has name=%s, servers=%s"
                     .formatted(expectedHandshake.getTargetName(), expectedHandshake.getServerNamesList());
         } else {

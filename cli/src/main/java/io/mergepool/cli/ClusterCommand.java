@@ -60,13 +60,19 @@ final class ClusterCommand {
             }
             throw error;
         }
-        printSummary(cluster);
+        printSummary(cluster, false);
     }
 
     @Command(name = "status", description = "Shows the addresses and processes.")
     void showStatus(
             @Mixin DirectoryOption directory,
-            @Option(names = "--json", description = "Print JSON, with the running processes only.") boolean isJson)
+            @Option(
+                            names = "--json",
+                            description =
+                                    "Print JSON, with the running processes only. Its dashboard_url has the admin token.")
+                    boolean isJson,
+            @Option(names = "--show-token", description = "Add the admin token to the dashboard's URL.")
+                    boolean showsToken)
             throws IOException {
         LocalCluster cluster = LocalCluster.open(directory.dataDirectory);
         PrintWriter output = spec.commandLine().getOut();
@@ -74,7 +80,7 @@ final class ClusterCommand {
             output.println(createStatusJson(cluster).toPrettyString());
             return;
         }
-        printSummary(cluster);
+        printSummary(cluster, showsToken);
         OutputFormat.TABLE.writeAll(
                 output,
                 List.of("role", "name", "pid", "address", "status_url"),
@@ -92,10 +98,13 @@ final class ClusterCommand {
         LocalCluster.open(directory.dataDirectory).stop();
     }
 
-    private void printSummary(LocalCluster cluster) {
+    private void printSummary(LocalCluster cluster, boolean showsToken) {
         PrintWriter output = spec.commandLine().getOut();
         output.println("Flight SQL: " + String.join(" ", listFlightSqlUris(cluster)));
-        output.println("Dashboard:  " + createDashboardUrl(cluster));
+        output.println("Dashboard:  "
+                + (showsToken
+                        ? createDashboardUrl(cluster)
+                        : cluster.getDashboardUrl() + " ('cluster status --show-token' adds the admin token)"));
         output.println("Logs:       " + cluster.getDataDirectory().resolve("logs"));
     }
 

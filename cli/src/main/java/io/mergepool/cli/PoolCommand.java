@@ -25,7 +25,9 @@ final class PoolCommand {
                         "slots",
                         "running_jobs",
                         "queued_jobs",
-                        "deferred_jobs"),
+                        "deferred_jobs",
+                        "failing_jobs",
+                        "failure_cause"),
                 List.of(fetchStatus(connection)),
                 status -> List.of(
                         status.getSchedulerName(),
@@ -35,7 +37,9 @@ final class PoolCommand {
                         status.getSummary().getSlotCount(),
                         status.getSummary().getRunningJobCount(),
                         status.getSummary().getQueuedJobCount(),
-                        status.getSummary().getDeferredJobCount()));
+                        status.getSummary().getDeferredJobCount(),
+                        status.getSummary().getFailingJobCount(),
+                        status.getSummary().getFailureCause()));
     }
 
     @Command(name = "executors", description = "Lists the connected executors.")
@@ -53,7 +57,14 @@ final class PoolCommand {
     @Command(name = "shares", description = "Shows each tenant's running jobs against its fair share.")
     void listShares(@Mixin ConnectionOptions connection, @Mixin FormatOption format) throws IOException {
         format.printRows(
-                List.of("tenant", "weight", "running_jobs", "fair_share_slots", "queued_jobs", "deferred_jobs"),
+                List.of(
+                        "tenant",
+                        "weight",
+                        "running_jobs",
+                        "fair_share_slots",
+                        "queued_jobs",
+                        "deferred_jobs",
+                        "group"),
                 fetchStatus(connection).getTenantsList(),
                 tenant -> List.of(
                         tenant.getPolicy().getTenantName(),
@@ -61,7 +72,8 @@ final class PoolCommand {
                         tenant.getRunningJobCount(),
                         Math.round(100 * tenant.getEntitledSlotCount()) / 100.0,
                         tenant.getQueuedJobCount(),
-                        tenant.getDeferredJobCount()));
+                        tenant.getDeferredJobCount(),
+                        tenant.getGroupName()));
     }
 
     @Command(name = "drain", description = "Makes an executor checkpoint its jobs and exit.")

@@ -38,6 +38,42 @@ final class SecretsCommand {
         Secrets.load(file).omitAdminToken().save(outputFile);
     }
 
+    enum RotationStep {
+        ADD,
+        SWAP,
+        REMOVE
+    }
+
+    @Command(
+            name = "rotate",
+            description = {
+                "Takes one step of replacing the admin token and the cluster secret.",
+                "After each step, distribute the file and restart the roles one at a time."
+            })
+    void rotateSecrets(
+            @Parameters(paramLabel = "FILE", description = "The secrets file.") Path file,
+            @Parameters(
+                            paramLabel = "STEP",
+                            description =
+                                    "add: also accept new values. swap: send the new values. remove: refuse the old values.")
+                    RotationStep step) {
+        Secrets secrets = Secrets.load(file);
+        boolean isRotating = !secrets.secondaryAdminToken().isEmpty()
+                && !secrets.secondaryClusterSecret().isEmpty();
+        if (isRotating == (step == RotationStep.ADD)) {
+            throw new MergepoolException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "Secrets file %s has %s secondary values; the steps are add, swap and remove"
+                            .formatted(file, isRotating ? "already got" : "no"));
+        }
+        Secrets rotated = switch (step) {
+            case ADD -> secrets.withSecondaryValues(Secrets.generateToken(), Secrets.generateToken());
+            case SWAP -> secrets.swapValues();
+            case REMOVE -> secrets.withSecondaryValues("", "");
+        };
+        rotated.save(file);
+    }
+
     @Command(name = "admin-token", description = "Prints the admin token.")
     void printAdminToken(@Parameters(paramLabel = "FILE", description = "The secrets file.") Path file) {
         spec.commandLine().getOut().println(Secrets.load(file).adminToken());

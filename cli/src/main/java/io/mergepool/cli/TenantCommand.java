@@ -1,7 +1,9 @@
 package io.mergepool.cli;
 
+import io.mergepool.common.TenantBacklogSummary;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.Empty;
+import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.TenantPolicy;
 import io.mergepool.protocol.TenantReference;
 import io.mergepool.protocol.TenantToken;
@@ -100,6 +102,32 @@ final class TenantCommand {
                 connection
                         .callNodes(AdminServiceGrpc.getListTenantsMethod(), Empty.getDefaultInstance())
                         .getTenantsList());
+    }
+
+    @Command(
+            name = "backlog",
+            description = "Shows each tenant's backlog in a node group, and why it is not merged yet.")
+    void listBacklogs(@Mixin ConnectionOptions connection, @Mixin FormatOption format) throws IOException {
+        List<String> pausedNames = connection
+                .callNodes(AdminServiceGrpc.getListTenantsMethod(), Empty.getDefaultInstance())
+                .getTenantsList()
+                .stream()
+                .filter(TenantPolicy::getIsCompactionPaused)
+                .map(TenantPolicy::getTenantName)
+                .toList();
+        List<NodeStatus> nodes = connection
+                .callNodes(AdminServiceGrpc.getGetGroupStatusMethod(), Empty.getDefaultInstance())
+                .getNodesList();
+        format.printRows(
+                List.of("tenant", "backlog_rows", "backlog_bytes", "backlog_files", "refusing_nodes", "cause"),
+                TenantBacklogSummary.summarizeNodes(nodes, (tenantName, _) -> pausedNames.contains(tenantName)),
+                backlog -> List.of(
+                        backlog.tenantName(),
+                        backlog.rowCount(),
+                        backlog.bytes(),
+                        backlog.fileCount(),
+                        backlog.refusingNodeCount(),
+                        backlog.describeCause()));
     }
 
     private void publishToken(TenantArguments tenant, TenantToken token) throws IOException {

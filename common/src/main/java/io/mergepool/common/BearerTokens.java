@@ -8,6 +8,7 @@ import io.grpc.ServerInterceptor;
 import io.grpc.stub.MetadataUtils;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Sends and checks the header {@code authorization: Bearer TOKEN}. */
@@ -44,13 +45,13 @@ public final class BearerTokens {
         return MetadataUtils.newAttachHeadersInterceptor(createHeaders(token));
     }
 
-    /** Returns an interceptor that ends a call with UNAUTHENTICATED unless it carries {@code expectedToken}. */
-    public static ServerInterceptor createServerInterceptor(String expectedToken) {
+    /** Returns an interceptor that ends a call with UNAUTHENTICATED unless {@code isAccepted} holds for its token. */
+    public static ServerInterceptor createServerInterceptor(Predicate<@Nullable String> isAccepted) {
         return new ServerInterceptor() {
             @Override
             public <Q, R> ServerCall.Listener<Q> interceptCall(
                     ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-                if (isEqual(parseToken(headers.get(AUTHORIZATION_KEY)), expectedToken)) {
+                if (isAccepted.test(parseToken(headers.get(AUTHORIZATION_KEY)))) {
                     return next.startCall(call, headers);
                 }
                 return GrpcErrors.refuseCall(

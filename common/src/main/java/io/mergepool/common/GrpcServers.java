@@ -6,6 +6,8 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The settings that every gRPC listener shares. */
 public final class GrpcServers {
@@ -43,7 +45,8 @@ public final class GrpcServers {
     }
 
     /** Returns {@code service} restricted to callers that present {@code token}. */
-    public static ServerServiceDefinition requireToken(BindableService service, String token) {
-        return ServerInterceptors.intercept(service, BearerTokens.createServerInterceptor(token));
+    public static ServerServiceDefinition requireToken(
+            BindableService service, Predicate<@Nullable String> isAccepted) {
+        return ServerInterceptors.intercept(service, BearerTokens.createServerInterceptor(isAccepted));
     }
 }

@@ -129,7 +129,7 @@ class GrpcListenerTest {
 
     private void startServer(String... flags) throws IOException {
         server = GrpcServers.createBuilder(parseOptions(flags), TlsSettings.DISABLED)
-                .addService(GrpcServers.requireToken(new FailingService(), TOKEN))
+                .addService(GrpcServers.requireToken(new FailingService(), TOKEN::equals))
                 .build()
                 .start();
     }

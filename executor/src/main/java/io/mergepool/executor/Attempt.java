@@ -54,7 +54,7 @@ final class Attempt {
     interface Listener {
         void announceEnd();
 
-        void releaseSlot(AssignmentEnd.Reason reason);
+        void releaseSlot(AssignmentEnd.Reason reason, String failureCause);
 
         void handleCompletion();
     }
@@ -100,7 +100,9 @@ final class Attempt {
                         LOGGER.warn("Cannot begin an attempt: {}, cause={}", describeAttempt(), error.getMessage());
                     }
                     state = State.REPORTING;
-                    listener.releaseSlot(isJobGone ? AssignmentEnd.Reason.FINISHED : AssignmentEnd.Reason.UNREACHABLE);
+                    listener.releaseSlot(
+                            isJobGone ? AssignmentEnd.Reason.FINISHED : AssignmentEnd.Reason.UNREACHABLE,
+                            "Cannot reach the shard's owner: " + error.getMessage());
                     listener.handleCompletion();
                 });
     }
@@ -246,7 +248,7 @@ final class Attempt {
             return;
         }
         // The owner verifies the outputs before it answers, and the slot need not wait for that.
-        listener.releaseSlot(AssignmentEnd.Reason.FINISHED);
+        listener.releaseSlot(AssignmentEnd.Reason.FINISHED, "");
         sendReport(createReport(ReportAttemptRequest.Outcome.COMPLETED, checkpoint, ""), 1, listener::handleCompletion);
     }
 
@@ -299,7 +301,7 @@ final class Attempt {
     /** The slot is released after the report, because the job's next attempt would fence the checkpoint. */
     private void reportAndRelease(ReportAttemptRequest report, AssignmentEnd.Reason reason) {
         sendReport(report, 1, () -> {
-            listener.releaseSlot(reason);
+            listener.releaseSlot(reason, report.getFailureCause());
             listener.handleCompletion();
         });
     }

@@ -113,7 +113,7 @@ public final class ExecutorWorker {
         public void startAssignment(Assignment assignment) {
             long assignmentId = assignment.getAssignmentId();
             if (isDraining) {
-                link.endAssignment(assignmentId, AssignmentEnd.Reason.INTERRUPTED);
+                link.endAssignment(assignmentId, AssignmentEnd.Reason.INTERRUPTED, "");
                 return;
             }
             Attempt attempt = new Attempt(
@@ -128,9 +128,9 @@ public final class ExecutorWorker {
                         }
 
                         @Override
-                        public void releaseSlot(AssignmentEnd.Reason reason) {
+                        public void releaseSlot(AssignmentEnd.Reason reason, String failureCause) {
                             busySlotCount.decrementAndGet();
-                            link.endAssignment(assignmentId, reason);
+                            link.endAssignment(assignmentId, reason, failureCause);
                             beginWaitingAttempts();
                         }
 

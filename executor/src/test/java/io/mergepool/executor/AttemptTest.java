@@ -41,7 +41,7 @@ class AttemptTest {
                 }
 
                 @Override
-                public void releaseSlot(Reason reason) {
+                public void releaseSlot(Reason reason, String failureCause) {
                     endReasons.add(reason);
                 }
 

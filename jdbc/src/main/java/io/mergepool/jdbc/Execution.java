@@ -48,9 +48,9 @@ final class Execution {
         }
     }
 
-synchronized boolean hasFailed() {
-return failure != null;
-}
+    synchronized boolean hasFailed() {
+        return failure != null;
+    }
 
     void cancelCalls() {
         failCalls(new SQLException("The statement was cancelled" + CONSEQUENCE, "HY008"));

@@ -76,8 +76,12 @@ final class ResultSetHandler extends ProxyHandler<ResultSet> {
     }
 
     private boolean advanceRow() throws SQLException {
-try { isExhausted = isExhausted || (maxRows > 0 && rowCount == maxRows) || !execution.runCall(arrowResult::next);
-} catch (SQLException error) { statement.abandonIfInterrupted(); throw error; }
+        try {
+            isExhausted = isExhausted || (maxRows > 0 && rowCount == maxRows) || !execution.runCall(arrowResult::next);
+        } catch (SQLException error) {
+            statement.abandonIfInterrupted();
+            throw error;
+        }
         rowCount += isExhausted ? 0 : 1;
         return !isExhausted;
     }

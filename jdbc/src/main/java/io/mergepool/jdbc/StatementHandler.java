@@ -217,20 +217,26 @@ final class StatementHandler extends ProxyHandler<Statement> {
     private <T> T runExecution(Callable<T> call) throws SQLException {
         discardResult();
         execution = new Execution();
-try { return execution.runWithTimeout(timeoutSeconds, call); } finally { abandonIfInterrupted(); }
-}
+        try {
+            return execution.runWithTimeout(timeoutSeconds, call);
+        } finally {
+            abandonIfInterrupted();
+        }
+    }
 
-/** Ends the request of an interrupted call. The Arrow driver cannot use a cancelled statement again. */
-void abandonIfInterrupted() throws SQLException {
-if (execution.hasFailed() && arrowStatement != null) {
-arrowStatement.cancel();
-arrowStatement = null;
-}
-}
+    /** Ends the request of an interrupted call. The Arrow driver cannot use a cancelled statement again. */
+    void abandonIfInterrupted() throws SQLException {
+        if (execution.hasFailed() && arrowStatement != null) {
+            arrowStatement.cancel();
+            arrowStatement = null;
+        }
+    }
 
-private PreparedStatement getArrowStatement(String sql) throws SQLException {
-if (arrowStatement == null) { arrowStatement = connection.prepareArrowStatement(sql); }
-return arrowStatement;
+    private PreparedStatement getArrowStatement(String sql) throws SQLException {
+        if (arrowStatement == null) {
+            arrowStatement = connection.prepareArrowStatement(sql);
+        }
+        return arrowStatement;
     }
 
     private PreparedStatement bindCommand(Command command) throws SQLException {

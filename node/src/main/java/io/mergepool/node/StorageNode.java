@@ -161,10 +161,10 @@ final class StorageNode implements AutoCloseable {
                 .configureBuilder(GrpcServers.configureBuilder(
                         networkThreads.createServerBuilder(bindAddress), settings.listener(), settings.tls()))
                 .addService(sql)
-                .addService(ServerInterceptors.intercept(
-                        admin, new AdminAuthorization(settings.secrets().adminToken(), tenants)))
-                .addService(GrpcServers.requireToken(new JobGrpcService(host), clusterSecret))
-                .addService(GrpcServers.requireToken(peerService, clusterSecret))
+                .addService(ServerInterceptors.intercept(admin, new AdminAuthorization(settings.secrets(), tenants)))
+                .addService(
+                        GrpcServers.requireToken(new JobGrpcService(host), settings.secrets()::acceptsClusterSecret))
+                .addService(GrpcServers.requireToken(peerService, settings.secrets()::acceptsClusterSecret))
                 .build();
     }
 

@@ -69,12 +69,14 @@ public final class ExecutorLink {
         return link.isConnected();
     }
 
-    public void endAssignment(long assignmentId, AssignmentEnd.Reason reason) {
+    public void endAssignment(long assignmentId, AssignmentEnd.Reason reason, String failureCause) {
         assignments.remove(assignmentId);
         hasRecentEnd = true;
         link.send(createUpdate()
-                .addEndedAssignments(
-                        AssignmentEnd.newBuilder().setAssignmentId(assignmentId).setReason(reason))
+                .addEndedAssignments(AssignmentEnd.newBuilder()
+                        .setAssignmentId(assignmentId)
+                        .setReason(reason)
+                        .setFailureCause(failureCause))
                 .build());
     }
 

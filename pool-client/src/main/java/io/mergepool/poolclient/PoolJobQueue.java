@@ -3,6 +3,7 @@ package io.mergepool.poolclient;
 import io.grpc.ManagedChannel;
 import io.mergepool.common.EventLoop;
 import io.mergepool.common.JobQueue;
+import io.mergepool.common.TenantBacklogSummary;
 import io.mergepool.protocol.JobDescriptor;
 import io.mergepool.protocol.JobStatus;
 import io.mergepool.protocol.NodeDirective;
@@ -52,6 +53,7 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
     private final Set<String> changedJobIds = new LinkedHashSet<>();
     private final Set<String> changedTenantNames = new LinkedHashSet<>();
     private final Set<String> runningJobIds = new HashSet<>();
+    private String groupName = "";
     private boolean isResendingJobs;
     private boolean isFlushScheduled;
     private boolean wasConnected;
@@ -182,7 +184,8 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
     }
 
     private NodeUpdate takeUpdate() {
-        NodeUpdate.Builder update = NodeUpdate.newBuilder().setHasWaited(isResendingJobs);
+        NodeUpdate.Builder update =
+                NodeUpdate.newBuilder().setHasWaited(isResendingJobs).setGroupName(groupName);
         for (String tenantName : changedTenantNames) {
             TenantPolicy policy = policies.get(tenantName);
             if (policy != null) {
@@ -202,7 +205,10 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
             if (job == null) {
                 update.addWithdrawnJobIds(jobId);
             } else {
-                update.addSubmittedJobs(job);
+                update.addSubmittedJobs(
+                        groupName.isEmpty()
+                                ? job
+                                : job.toBuilder().setGroupName(groupName).build());
                 if (runningJobIds.contains(jobId)) {
                     update.addRunningJobIds(jobId);
                 }
@@ -249,14 +255,16 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
         }));
     }
 
-    /** Omits queued jobs, which the scheduler knows, and keeps quarantined jobs first if the list is too long. */
+    /** Keeps one queued job of each tenant and, if the list is too long, the jobs that best explain a backlog. */
     private static NodeStatus truncateStatus(NodeStatus status) {
         if (status.getJobsCount() == 0) {
             return status;
         }
+        Set<String> waitingTenantNames = new HashSet<>();
         List<JobStatus> listedJobs = status.getJobsList().stream()
-                .filter(job -> job.getState() != JobStatus.State.QUEUED)
-                .sorted(Comparator.comparing(job -> job.getState() != JobStatus.State.QUARANTINED))
+                .sorted(Comparator.comparing(TenantBacklogSummary::classifyJob).reversed())
+                .filter(job -> job.getState() != JobStatus.State.QUEUED
+                        || waitingTenantNames.add(job.getJob().getTenantName()))
                 .limit(MAX_JOBS_PER_STATUS)
                 .toList();
         return status.toBuilder().clearJobs().addAllJobs(listedJobs).build();
@@ -293,7 +301,9 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
         public void handleConnection() {
 
             changedJobIds.clear();
-            for (JobStatus job : statusSupplier.get().getJobsList()) {
+            NodeStatus status = statusSupplier.get();
+            groupName = status.getGroupName();
+            for (JobStatus job : status.getJobsList()) {
                 if (job.getState() == JobStatus.State.RUNNING) {
                     runningJobIds.add(job.getJob().getJobId());
                 }

@@ -68,7 +68,8 @@ final class GrpcPoolService extends PoolServiceGrpc.PoolServiceImplBase {
         return new PeerStream<>(
                 batches,
                 MAX_UNPROCESSED_BATCH_COUNT,
-                () -> Optional.ofNullable(host.findScheduler()).map(scheduler -> scheduler.connectRelay(batches)));
+                () -> Optional.ofNullable(host.findScheduler())
+                        .map(scheduler -> scheduler.connectRelay(batches, host.getDashboardUrl())));
     }
 
     /** Receives on a transport thread. Its fields are confined to the event loop. */

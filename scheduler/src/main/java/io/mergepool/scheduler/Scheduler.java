@@ -22,6 +22,7 @@ import io.mergepool.scheduler.autoscale.ExecutorProvider;
 import io.mergepool.scheduler.relay.RelaySession;
 import io.mergepool.scheduler.session.ExecutorRegistry;
 import io.mergepool.scheduler.session.ExecutorSession;
+import io.mergepool.scheduler.session.LostNodes;
 import io.mergepool.scheduler.session.NodeAdmission;
 import io.mergepool.scheduler.session.NodeSession;
 import io.mergepool.scheduler.session.PeerConnector;
@@ -68,6 +69,7 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
     private final ExecutorProvider provider;
     private final JobRegistry jobs;
     private final ExecutorRegistry executors = new ExecutorRegistry();
+    private final LostNodes lostNodes = new LostNodes();
     private final NodeAdmission admission;
     private final RecoveryPeriod recovery;
     private final FairShare fairShare;
@@ -120,10 +122,10 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
                 cause -> closeExecutor(executor, cause));
     }
 
-    StreamObserver<RelayBatch> connectRelay(StreamObserver<RelayBatch> batches) {
+    StreamObserver<RelayBatch> connectRelay(StreamObserver<RelayBatch> batches, String dashboardUrl) {
         RelaySession relay = new RelaySession(loop, this, relaySessions::remove);
         relaySessions.add(relay);
-        relay.start(batches);
+        relay.start(batches, dashboardUrl);
         return relay;
     }
 
@@ -164,6 +166,8 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
                 .setAssignmentCount(assignmentCount)
                 .setPreemptionCount(preemptionCount)
                 .setRefusalCount(jobs.getRefusalCount())
+                .setFailingJobCount(jobs.getFailingJobCount())
+                .setFailureCause(jobs.getFailureCause())
                 .build();
     }
 
@@ -171,6 +175,7 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
         return jobs.getTenants().stream()
                 .map(tenant -> TenantStatus.newBuilder()
                         .setPolicy(tenant.policy)
+                        .setGroupName(tenant.groupName)
                         .setRunningJobCount(tenant.getRunningCount())
                         .setQueuedJobCount(tenant.queue.size())
                         .setDeferredJobCount(tenant.deferredJobCount)
@@ -190,6 +195,18 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
         return nodeSessions.stream()
                 .map(node -> node.status)
                 .filter(status -> !status.getNodeName().isEmpty())
+                .toList();
+    }
+
+    public List<String> listLostNodeNames() {
+        return lostNodes.listNames(loop.getNanoTime());
+    }
+
+    /** Returns the dashboard URLs of the standbys that answer. */
+    public List<String> listStandbyUrls() {
+        return relaySessions.stream()
+                .filter(relay -> !relay.isLate())
+                .map(RelaySession::getPeerDashboardUrl)
                 .toList();
     }
 
@@ -221,13 +238,16 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
             }
             node.address = update.getNodeAddress();
         }
-        update.getPoliciesList().forEach(jobs::updatePolicy);
+        if (node.groupName.isEmpty()) {
+            node.groupName = update.getGroupName();
+        }
+        update.getPoliciesList().forEach(policy -> jobs.updatePolicy(node, policy));
         update.getWithdrawnJobIdsList().forEach(jobId -> jobs.withdrawJob(node, jobId));
         Set<String> runningJobIds = Set.copyOf(update.getRunningJobIdsList());
         for (JobDescriptor job : update.getSubmittedJobsList()) {
             jobs.submitJob(node, job, runningJobIds.contains(job.getJobId()));
             if (update.getHasWaited()) {
-                fairShare.exhaustTolerance(jobs.getTenant(job.getTenantName()));
+                fairShare.exhaustTolerance(jobs.getTenant(job.getTenantName(), job.getGroupName()));
             }
         }
         if (update.getHasWaited()) {
@@ -236,6 +256,7 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
         update.getDeferredDemandsList().forEach(demand -> jobs.updateDeferredDemand(node, demand));
         if (update.hasStatus()) {
             node.status = update.getStatus();
+            lostNodes.recordStatus(node.status);
         }
         if (isRegistration) {
             admission.addNode(node);
@@ -276,7 +297,7 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
             SlotAssignment assignment = executor.assignments.get(end.getAssignmentId());
             if (assignment != null) {
                 executor.recordEnd(end.getReason(), loop.getNanoTime());
-                jobs.endAssignment(assignment, end.getReason());
+                jobs.endAssignment(assignment, end);
             }
         }
     }
@@ -315,6 +336,7 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
         if (nodeSessions.remove(node)) {
             node.closeStream(cause);
             jobs.removeNode(node);
+            lostNodes.recordDisconnection(node.status, loop.getNanoTime());
         }
     }
 

@@ -13,6 +13,7 @@ import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.common.TlsSettings;
 import io.mergepool.scheduler.autoscale.CpuWaitMonitor;
 import io.mergepool.scheduler.autoscale.ExecutorProvider;
+import io.mergepool.scheduler.autoscale.KubernetesProvider;
 import io.mergepool.scheduler.autoscale.LocalProcessProvider;
 import io.mergepool.store.RetryingStore;
 import io.mergepool.store.S3ObjectStore;
@@ -101,6 +102,12 @@ public final class SchedulerCommand implements Callable<Integer> {
             description = "For the process ids and logs of those executors.")
     private @Nullable Path executorDirectory;
 
+    @Option(
+            names = "--executor-pod-template",
+            paramLabel = "NAME",
+            description = "Run executors as Kubernetes Pods of this PodTemplate, in the scheduler's namespace.")
+    private @Nullable String podTemplateName;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         SchedulerConfig config = new SchedulerConfig(
@@ -135,8 +142,14 @@ public final class SchedulerCommand implements Callable<Integer> {
                     address,
                     server::setActive,
                     server::setLeaderAddress);
+            server.publishStatus(
+                    statusServer,
+                    "%s://%s/dashboard"
+                            .formatted(
+                                    tls.isEnabled() ? "https" : "http",
+                                    listener.getAdvertisedAddress(statusServer.getPort())),
+                    secrets);
             leaseLoop.execute(election::start);
-            server.publishStatus(statusServer, secrets.adminToken());
             statusServer.setReadinessCheck(() -> !shutdown.isRequested());
             LOGGER.info("Scheduler {} listens on {}, statusPort={}", name, address, statusServer.getPort());
             shutdown.awaitRequest();
@@ -147,12 +160,12 @@ public final class SchedulerCommand implements Callable<Integer> {
 
     private ExecutorProvider createProvider() throws IOException {
         if (executorCommandFile == null && executorDirectory == null) {
-            return ExecutorProvider.EXTERNAL;
+            return podTemplateName == null ? ExecutorProvider.EXTERNAL : new KubernetesProvider(podTemplateName);
         }
-        if (executorCommandFile == null || executorDirectory == null) {
+        if (executorCommandFile == null || executorDirectory == null || podTemplateName != null) {
             throw new MergepoolException(
                     ErrorCode.INVALID_ARGUMENT,
-                    "Set both --executor-command-file and --executor-directory, or neither");
+                    "Set both --executor-command-file and --executor-directory, or --executor-pod-template, or none");
         }
         return new LocalProcessProvider(
                 Files.readAllLines(executorCommandFile),

@@ -5,8 +5,10 @@ import io.mergepool.common.EventLoop;
 import io.mergepool.common.GrpcChannels;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.scheduler.autoscale.ExecutorProvider;
+import io.mergepool.scheduler.relay.Relay;
 import io.mergepool.scheduler.relay.RelayLink;
 import io.mergepool.scheduler.session.PeerConnector;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,7 @@ public final class SchedulerHost {
     private final ExecutorProvider provider;
     private final GrpcChannels channelFactory;
     private volatile @Nullable Scheduler scheduler;
+    private volatile String dashboardUrl = "";
     private volatile Runnable readinessListener = () -> {};
     /** Confined to the event loop. */
     private @Nullable RelayLink relayLink;
@@ -51,6 +54,19 @@ public final class SchedulerHost {
     /** Sets the task that runs on the event loop when a term starts or a relay becomes ready. */
     void setReadinessListener(Runnable listener) {
         readinessListener = listener;
+    }
+
+    String getDashboardUrl() {
+        return dashboardUrl;
+    }
+
+    void setDashboardUrl(String url) {
+        dashboardUrl = url;
+    }
+
+    /** Returns the active scheduler's dashboard URL on a standby that has reached it. Must run on the event loop. */
+    public Optional<String> findLeaderDashboardUrl() {
+        return Optional.ofNullable(relayLink).map(RelayLink::findReadyRelay).map(Relay::getPeerDashboardUrl);
     }
 
     public boolean isActive() {
@@ -84,7 +100,7 @@ public final class SchedulerHost {
             }
             if (relayLink == null && !address.isEmpty() && !isActive()) {
                 LOGGER.info("Scheduler {} relays to {}", name, address);
-                relayLink = new RelayLink(loop, channelFactory, address, readinessListener);
+                relayLink = new RelayLink(loop, channelFactory, address, dashboardUrl, readinessListener);
                 relayLink.maintainRelay();
             }
         });

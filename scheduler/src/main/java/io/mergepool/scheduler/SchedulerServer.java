@@ -39,8 +39,8 @@ public final class SchedulerServer implements AutoCloseable {
         host.setReadinessListener(poolService::startWaitingStreams);
         // The handlers only enqueue tasks on the event loop, so they run on the transport threads.
         Server server = builder.directExecutor()
-                .addService(GrpcServers.requireToken(poolService, secrets.clusterSecret()))
-                .addService(GrpcServers.requireToken(new GrpcPoolAdminService(host), secrets.adminToken()))
+                .addService(GrpcServers.requireToken(poolService, secrets::acceptsClusterSecret))
+                .addService(GrpcServers.requireToken(new GrpcPoolAdminService(host), secrets::acceptsAdminToken))
                 .build()
                 .start();
         return new SchedulerServer(host, server);
@@ -60,10 +60,11 @@ public final class SchedulerServer implements AutoCloseable {
     }
 
     /** Registers the metrics and the dashboard. */
-    public void publishStatus(StatusServer statusServer, String adminToken) {
+    public void publishStatus(StatusServer statusServer, String dashboardUrl, Secrets secrets) {
+        host.setDashboardUrl(dashboardUrl);
         PoolMonitor monitor = new PoolMonitor(host, statusServer.getRegistry());
         monitor.start();
-        statusServer.addHandler("/dashboard", new DashboardHandler(host, monitor, adminToken));
+        statusServer.addHandler("/dashboard", new DashboardHandler(host, monitor, secrets));
     }
 
     @Override

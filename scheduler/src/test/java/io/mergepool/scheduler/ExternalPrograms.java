@@ -15,13 +15,17 @@ import java.util.concurrent.TimeUnit;
 final class ExternalPrograms {
     private ExternalPrograms() {}
 
-    /** Returns standard output. Skips the test if the program is not installed, and fails it on a non-zero exit. */
-    static String runProgram(Path workDirectory, List<String> command) throws IOException, InterruptedException {
+    static void assumeInstalled(String program) {
         assumeTrue(
                 Splitter.on(File.pathSeparator)
                         .splitToStream(System.getenv("PATH"))
-                        .anyMatch(directory -> Files.isExecutable(Path.of(directory, command.getFirst()))),
-                command.getFirst() + " is not on PATH");
+                        .anyMatch(directory -> Files.isExecutable(Path.of(directory, program))),
+                program + " is not on PATH");
+    }
+
+    /** Returns standard output. Skips the test if the program is not installed, and fails it on a non-zero exit. */
+    static String runProgram(Path workDirectory, List<String> command) throws IOException, InterruptedException {
+        assumeInstalled(command.getFirst());
         Path outputFile = workDirectory.resolve("stdout");
         Path errorFile = workDirectory.resolve("stderr");
         Process process = new ProcessBuilder(command)

@@ -21,7 +21,7 @@ class RelayTest {
     private int batchCount;
 
     RelayTest() {
-        relay.start(new Link(fixture.scheduler.connectRelay(new Link(relay))));
+        relay.start(new Link(fixture.scheduler.connectRelay(new Link(relay), "")), "");
         fixture.connector = relay;
         relayedExecutor = fixture.new FakeExecutor("relayed", 1);
         fixture.connector = fixture.scheduler;

@@ -171,7 +171,8 @@ public final class SchedulerFixture {
             sendUpdate(ExecutorUpdate.newBuilder()
                     .addEndedAssignments(AssignmentEnd.newBuilder()
                             .setAssignmentId(assignmentId)
-                            .setReason(reason)));
+                            .setReason(reason)
+                            .setFailureCause("AccessDenied")));
         }
 
         private void sendHeartbeat() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.ManagedChannel;
 import io.grpc.stub.StreamObserver;
 import io.mergepool.common.GrpcChannels;
@@ -25,6 +26,7 @@ import io.mergepool.protocol.NodeUpdate;
 import io.mergepool.protocol.PoolAdminServiceGrpc;
 import io.mergepool.protocol.PoolCap;
 import io.mergepool.protocol.PoolServiceGrpc;
+import io.mergepool.protocol.TenantBacklog;
 import io.mergepool.scheduler.autoscale.ExecutorProvider;
 import java.io.IOException;
 import java.net.URI;
@@ -37,6 +39,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
@@ -64,9 +67,9 @@ class SchedulerServerTest {
     @BeforeEach
     void startServer() throws IOException {
         statusServer = StatusServer.start(new ListenerOptions(), TlsSettings.DISABLED);
-        server = startScheduler("scheduler-1");
+        server = startScheduler("scheduler-1", loop);
         server.setActive(true);
-        server.publishStatus(statusServer, secrets.adminToken());
+        server.publishStatus(statusServer, createUrl("/dashboard"), secrets);
     }
 
     @AfterEach
@@ -109,7 +112,7 @@ class SchedulerServerTest {
 
     @Test
     void servesPeersOfStandbyThroughRelayUntilStandbyTakesOver() throws Exception {
-        try (SchedulerServer standby = startScheduler("scheduler-2")) {
+        try (SchedulerServer standby = startScheduler("scheduler-2", loop)) {
             standby.setLeaderAddress("127.0.0.1:" + server.getPort());
             channels.add(new GrpcChannels(TlsSettings.DISABLED, secrets.clusterSecret())
                     .createChannel("127.0.0.1:" + standby.getPort()));
@@ -136,14 +139,73 @@ class SchedulerServerTest {
     @Test
     void rendersPoolInBrowserWithNamesAsText() throws Exception {
         connectPeers();
+        try (Browser browser = new Browser(directory)) {
+            browser.openPage(createUrl("/dashboard"));
+            assertThat(browser.waitForText("invalid admin token")).doesNotContain("node-1");
+            browser.evaluateScript("token.value = '%s'; token.form.requestSubmit()".formatted(secrets.adminToken()));
 
-        String page = renderDashboard(secrets.adminToken());
+            assertThat(browser.waitForText("node-1"))
+                    .contains(MARKUP_NAME, "executor-1", "running-job", "queued-job", "quarantined-job")
+                    .contains("Wrong checksum", "42%", "85% of row bound", "being merged", "No standby scheduler")
+                    .doesNotContain("No current data", "No executor");
+            assertThat(browser.evaluateScript("document.images.length")).isEqualTo("0");
+            assertThat(browser.evaluateScript("document.querySelectorAll('path.used').length"))
+                    .isEqualTo("1");
+            assertThat(
+                            browser.evaluateScript(
+                                    "[...document.querySelectorAll('.scroll')].filter(e => e.scrollWidth > e.clientWidth).length"))
+                    .as("tables with hidden columns")
+                    .isEqualTo("0");
 
-        assertThat(page.substring(page.indexOf("<body"), page.indexOf("<script")))
-                .contains(">&lt;img src=x", "node-1", "executor-1", "running-job", "queued-job", "quarantined-job")
-                .contains("Wrong checksum", "42%", "85%", "<path class=\"used\"")
-                .doesNotContain("<img", "No current data");
-        assertThat(renderDashboard("wrong")).contains("invalid admin token").doesNotContain("node-1");
+            browser.evaluateScript("getSelection().selectAllChildren(document.querySelector('#running-jobs td'))");
+            channels.forEach(ManagedChannel::shutdownNow);
+            browser.waitForText("No executor is connected");
+            browser.waitForText("Disconnected storage nodes: 1 (east/node-1)");
+            assertThat(browser.evaluateScript("getSelection().toString()")).isEqualTo("running-job");
+        }
+    }
+
+    @Test
+    void marksFiguresAsStaleAndLinksToSuccessorWhenSchedulerHangs() throws Exception {
+        CountDownLatch resumption = new CountDownLatch(1);
+        try (ThreadEventLoop standbyLoop = new ThreadEventLoop("standby", loopErrors::add);
+                StatusServer standbyStatus = StatusServer.start(new ListenerOptions(), TlsSettings.DISABLED);
+                SchedulerServer standby = startScheduler("scheduler-2", standbyLoop);
+                Browser browser = new Browser(directory)) {
+            String standbyUrl = "http://127.0.0.1:" + standbyStatus.getPort() + "/dashboard";
+            standby.publishStatus(standbyStatus, standbyUrl, secrets);
+            standby.setLeaderAddress("127.0.0.1:" + server.getPort());
+            browser.openPage(standbyUrl + "#token=" + secrets.adminToken());
+            assertThat(browser.waitForText("Open scheduler")).contains("scheduler-2 is the standby");
+            browser.evaluateScript("document.links[0].click()");
+            assertThat(browser.waitForText("scheduler-1")).doesNotContain("No standby", "No current data");
+
+            loop.execute(() -> Uninterruptibles.awaitUninterruptibly(resumption));
+            standby.setActive(true);
+            assertThat(browser.waitForText("The scheduler does not answer")).contains("The figures are from");
+            assertThat(browser.evaluateScript("document.body.className")).isEqualTo("stale");
+            browser.evaluateScript("document.links[0].click()");
+            assertThat(browser.waitForText("scheduler-2"))
+                    .contains("No standby")
+                    .doesNotContain("No current data");
+        } finally {
+            resumption.countDown();
+        }
+    }
+
+    @Test
+    void acceptsBothValuesOnlyDuringRotation() {
+        Secrets added = secrets.withSecondaryValues(Secrets.generateToken(), Secrets.generateToken());
+        added.save(directory.resolve("secrets.json"));
+        Secrets swapped = Secrets.load(directory.resolve("secrets.json")).swapValues();
+        Secrets removed = swapped.withSecondaryValues("", "");
+        assertThat(added.acceptsAdminToken(swapped.adminToken())).isTrue();
+        assertThat(swapped.omitAdminToken().acceptsClusterSecret(secrets.clusterSecret()))
+                .isTrue();
+        assertThat(swapped.omitAdminToken().acceptsAdminToken(secrets.adminToken()))
+                .isFalse();
+        assertThat(removed.acceptsAdminToken(secrets.adminToken())).isFalse();
+        assertThat(removed.acceptsClusterSecret("")).isFalse();
     }
 
     @Test
@@ -172,10 +234,10 @@ class SchedulerServerTest {
                 .contains("SUCCESS");
     }
 
-    private SchedulerServer startScheduler(String name) throws IOException {
+    private SchedulerServer startScheduler(String name, ThreadEventLoop schedulerLoop) throws IOException {
         return SchedulerServer.start(
                 name,
-                loop,
+                schedulerLoop,
                 SchedulerConfig.createDefault(1, 4, 2),
                 ExecutorProvider.EXTERNAL,
                 GrpcServers.createBuilder(new ListenerOptions(), TlsSettings.DISABLED),
@@ -205,6 +267,9 @@ class SchedulerServerTest {
                         .build());
         NodeStatus status = NodeStatus.newBuilder()
                 .setNodeName("node-1")
+                .setGroupName("east")
+                .addTenantBacklogs(
+                        TenantBacklog.newBuilder().setTenantName(MARKUP_NAME).setRowCount(850))
                 .setBacklogRowCount(850)
                 .setMaxBacklogRowCount(1000)
                 .addJobs(JobStatus.newBuilder().setJob(runningJob).setProgressFraction(0.42))
@@ -240,27 +305,6 @@ class SchedulerServerTest {
     private <T> void sendRepeatedly(StreamObserver<T> updates, T update) {
         updates.onNext(update);
         loop.schedule(Duration.ofMillis(500), () -> sendRepeatedly(updates, update));
-    }
-
-    private String renderDashboard(String token) throws Exception {
-        List<String> command = new ArrayList<>(List.of(
-                "chromium",
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--user-data-dir=" + directory.resolve("profile-" + token.length()),
-                "--virtual-time-budget=1000",
-                "--dump-dom",
-                createUrl("/dashboard#token=" + token)));
-        if (System.getProperty("user.name").equals("root")) {
-            // Chromium refuses to start as root with its sandbox.
-            command.add(1, "--no-sandbox");
-        }
-        return ExternalPrograms.runProgram(directory, command);
     }
 
     private HttpResponse<String> getResource(String path, String token) throws Exception {

@@ -5,6 +5,7 @@ import static io.mergepool.scheduler.SchedulerFixture.createPolicy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.mergepool.protocol.AssignmentEnd;
 import io.mergepool.protocol.AssignmentEnd.Reason;
 import io.mergepool.protocol.DeferredDemand;
 import io.mergepool.protocol.JobDescriptor;
@@ -63,6 +64,50 @@ class SchedulerTest {
         pool.advanceSeconds(9);
 
         assertThat(responsiveExecutor.listJobIds()).contains("new");
+    }
+
+    @Test
+    void appliesEachGroupsPolicyOnlyToThatGroupsJobs() {
+        FakeNode east = pool.new FakeNode();
+        FakeNode west = pool.new FakeNode();
+        east.sendUpdate(
+                createGroupUpdate("east").addPolicies(createPolicy("tenant", 2).setIsCompactionPaused(true)));
+        west.sendUpdate(
+                createGroupUpdate("west").addPolicies(createPolicy("tenant", 1).setWeight(3)));
+        FakeExecutor executor = pool.new FakeExecutor("executor", 4);
+        pool.advanceSeconds(10);
+        assertThat(executor.listJobIds()).hasSize(4).allMatch(jobId -> jobId.startsWith("west"));
+
+        east.setPolicy(createPolicy("tenant", 3));
+        pool.advanceSeconds(10);
+        assertThat(executor.listJobIds())
+                .hasSize(4)
+                .filteredOn(jobId -> jobId.startsWith("east"))
+                .hasSize(1);
+    }
+
+    private static NodeUpdate.Builder createGroupUpdate(String groupName) {
+        NodeUpdate.Builder update = NodeUpdate.newBuilder().setGroupName(groupName);
+        for (int index = 0; index < 8; index++) {
+            update.addSubmittedJobs(
+                    createJob("tenant", groupName + index, 0).toBuilder().setGroupName(groupName));
+        }
+        return update;
+    }
+
+    @Test
+    void reportsJobThatExecutorsCannotRunUntilItIsWithdrawn() {
+        FakeExecutor executor = pool.new FakeExecutor("executor", 1);
+        node.submitJobs("tenant", 1);
+        executor.endOldestJob(AssignmentEnd.Reason.UNREACHABLE);
+        pool.advanceSeconds(1);
+        executor.endOldestJob(AssignmentEnd.Reason.UNREACHABLE);
+        assertThat(pool.scheduler.getSummary().getFailingJobCount()).isEqualTo(1);
+        assertThat(pool.scheduler.getSummary().getFailureCause()).isEqualTo("executor: AccessDenied");
+
+        node.sendUpdate(NodeUpdate.newBuilder().addWithdrawnJobIds("tenant0"));
+        assertThat(pool.scheduler.getSummary().getFailingJobCount()).isZero();
+        assertThat(pool.scheduler.getSummary().getFailureCause()).isEmpty();
     }
 
     @Test

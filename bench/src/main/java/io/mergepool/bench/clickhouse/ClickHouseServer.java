@@ -69,7 +69,7 @@ final class ClickHouseServer {
         }
         server = GrpcServers.createBuilder(new ListenerOptions(), TlsSettings.DISABLED)
                 .directExecutor()
-                .addService(GrpcServers.requireToken(new AdminService(), adminToken))
+                .addService(GrpcServers.requireToken(new AdminService(), adminToken::equals))
                 .addService(ServerInterceptors.intercept(new FlightService(), new TenantAuthenticator()))
                 .build()
                 .start();

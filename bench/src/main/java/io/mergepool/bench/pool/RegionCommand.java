@@ -184,7 +184,7 @@ public final class RegionCommand implements Callable<Integer> {
                         driverCount)) {
             Server ownerServer = GrpcServers.createBuilder(listener, TlsSettings.DISABLED)
                     .directExecutor()
-                    .addService(GrpcServers.requireToken(driver.createOwnerService(), secrets.clusterSecret()))
+                    .addService(GrpcServers.requireToken(driver.createOwnerService(), secrets::acceptsClusterSecret))
                     .build()
                     .start();
             try {

@@ -10,6 +10,7 @@ import io.mergepool.common.BearerTokens;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.Secrets;
 import io.mergepool.node.catalog.Tenants;
 import io.mergepool.protocol.AdminServiceGrpc;
 import java.util.Set;
@@ -22,11 +23,11 @@ public final class AdminAuthorization implements ServerInterceptor {
             AdminServiceGrpc.getGetManifestsMethod().getFullMethodName(),
             AdminServiceGrpc.getVerifyTableMethod().getFullMethodName());
 
-    private final String adminToken;
+    private final Secrets secrets;
     private final Tenants tenants;
 
-    public AdminAuthorization(String adminToken, Tenants tenants) {
-        this.adminToken = adminToken;
+    public AdminAuthorization(Secrets secrets, Tenants tenants) {
+        this.secrets = secrets;
         this.tenants = tenants;
     }
 
@@ -47,7 +48,7 @@ public final class AdminAuthorization implements ServerInterceptor {
     public <Q, R> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
         String token = BearerTokens.parseToken(headers.get(BearerTokens.AUTHORIZATION_KEY));
-        if (BearerTokens.isEqual(token, adminToken)) {
+        if (secrets.acceptsAdminToken(token)) {
             return next.startCall(call, headers);
         }
         if (token == null || !TABLE_METHODS.contains(call.getMethodDescriptor().getFullMethodName())) {

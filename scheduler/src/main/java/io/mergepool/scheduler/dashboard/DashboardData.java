@@ -1,5 +1,8 @@
 package io.mergepool.scheduler.dashboard;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import io.mergepool.common.TenantBacklogSummary;
 import io.mergepool.protocol.ExecutorStatus;
 import io.mergepool.protocol.JobDescriptor;
 import io.mergepool.protocol.JobStatus;
@@ -7,6 +10,7 @@ import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.PoolSummary;
 import io.mergepool.protocol.TenantStatus;
 import io.mergepool.scheduler.Scheduler;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +21,9 @@ import java.util.stream.Stream;
 /** The JSON that the dashboard renders. Each list holds its most significant entries; summary has the totals. */
 record DashboardData(
         String schedulerName,
+        List<String> warnings,
+        List<String> schedulerUrls,
+        List<BacklogEntry> backlogs,
         SummaryEntry summary,
         List<HistoryEntry> history,
         List<TenantEntry> tenants,
@@ -41,6 +48,7 @@ record DashboardData(
 
     record TenantEntry(
             String name,
+            String groupName,
             double weight,
             boolean isPaused,
             int heldSlotCount,
@@ -48,7 +56,10 @@ record DashboardData(
             int waitingJobCount) {}
 
     /** @param backlogFraction the largest of the fractions of the bounds in rows, bytes and files */
-    record NodeEntry(String name, long backlogRowCount, long maxBacklogRowCount, double backlogFraction) {}
+    record NodeEntry(String name, long backlogRowCount, double backlogFraction, String boundName) {}
+
+    record BacklogEntry(
+            String name, String groupName, long rowCount, long bytes, int refusingNodeCount, String cause) {}
 
     /** @param cause the merge policy's trigger or, after a failure, its cause */
     record JobEntry(
@@ -70,7 +81,9 @@ record DashboardData(
             List<TenantStatus> tenants,
             List<NodeStatus> nodes,
             List<ExecutorStatus> executors,
-            List<JobDescriptor> queuedJobs) {
+            List<JobDescriptor> queuedJobs,
+            List<String> lostNodeNames,
+            List<String> standbyUrls) {
         static Snapshot takeSnapshot(Scheduler scheduler, PoolMonitor monitor) {
             return new Snapshot(
                     scheduler.getSummary(),
@@ -78,7 +91,9 @@ record DashboardData(
                     scheduler.listTenants(),
                     scheduler.listNodes(),
                     scheduler.listExecutors(),
-                    scheduler.listQueuedJobs(MAX_QUEUED_JOBS_PER_TENANT));
+                    scheduler.listQueuedJobs(MAX_QUEUED_JOBS_PER_TENANT),
+                    scheduler.listLostNodeNames(),
+                    scheduler.listStandbyUrls());
         }
     }
 
@@ -89,6 +104,9 @@ record DashboardData(
         }
         return new DashboardData(
                 schedulerName,
+                PoolWarnings.listWarnings(snapshot),
+                snapshot.standbyUrls(),
+                listBacklogs(snapshot),
                 createSummaryEntry(snapshot.summary()),
                 snapshot.history().stream()
                         .map(DashboardData::createHistoryEntry)
@@ -155,6 +173,7 @@ record DashboardData(
     private static TenantEntry createTenantEntry(TenantStatus tenant) {
         return new TenantEntry(
                 tenant.getPolicy().getTenantName(),
+                tenant.getGroupName(),
                 tenant.getPolicy().getWeight(),
                 tenant.getPolicy().getIsCompactionPaused(),
                 tenant.getRunningJobCount(),
@@ -162,14 +181,32 @@ record DashboardData(
                 tenant.getQueuedJobCount() + tenant.getDeferredJobCount());
     }
 
+    private static List<BacklogEntry> listBacklogs(Snapshot snapshot) {
+        SetMultimap<String, String> pausedGroupsByTenant = HashMultimap.create();
+        snapshot.tenants().stream()
+                .filter(tenant -> tenant.getPolicy().getIsCompactionPaused())
+                .forEach(tenant -> pausedGroupsByTenant.put(tenant.getPolicy().getTenantName(), tenant.getGroupName()));
+        return TenantBacklogSummary.summarizeNodes(snapshot.nodes(), pausedGroupsByTenant::containsEntry).stream()
+                .limit(MAX_ENTRY_COUNT)
+                .map(backlog -> new BacklogEntry(
+                        backlog.tenantName(),
+                        backlog.groupName(),
+                        backlog.rowCount(),
+                        backlog.bytes(),
+                        backlog.refusingNodeCount(),
+                        backlog.describeCause()))
+                .toList();
+    }
+
     private static NodeEntry createNodeEntry(NodeStatus node) {
-        double backlogFraction = Math.max(
-                computeFraction(node.getBacklogRowCount(), node.getMaxBacklogRowCount()),
-                Math.max(
-                        computeFraction(node.getBacklogBytes(), node.getMaxBacklogBytes()),
-                        computeFraction(node.getBacklogFileCount(), node.getMaxBacklogFileCount())));
+        Map.Entry<String, Double> nearestBound = Collections.max(
+                List.of(
+                        Map.entry("row", computeFraction(node.getBacklogRowCount(), node.getMaxBacklogRowCount())),
+                        Map.entry("byte", computeFraction(node.getBacklogBytes(), node.getMaxBacklogBytes())),
+                        Map.entry("file", computeFraction(node.getBacklogFileCount(), node.getMaxBacklogFileCount()))),
+                Map.Entry.comparingByValue());
         return new NodeEntry(
-                node.getNodeName(), node.getBacklogRowCount(), node.getMaxBacklogRowCount(), backlogFraction);
+                node.getNodeName(), node.getBacklogRowCount(), nearestBound.getValue(), nearestBound.getKey());
     }
 
     private static double computeFraction(long value, long bound) {

@@ -7,12 +7,16 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import io.mergepool.common.BearerTokens;
 import io.mergepool.common.GrpcErrors;
+import io.mergepool.common.Secrets;
 import io.mergepool.common.StatusServer;
 import io.mergepool.scheduler.SchedulerHost;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /**
@@ -24,14 +28,14 @@ public final class DashboardHandler implements HttpHandler {
 
     private final SchedulerHost host;
     private final PoolMonitor monitor;
-    private final String adminToken;
+    private final Secrets secrets;
     private final String page;
     private final String contentSecurityPolicy;
 
-    public DashboardHandler(SchedulerHost host, PoolMonitor monitor, String adminToken) {
+    public DashboardHandler(SchedulerHost host, PoolMonitor monitor, Secrets secrets) {
         this.host = host;
         this.monitor = monitor;
-        this.adminToken = adminToken;
+        this.secrets = secrets;
         String script = readResource("dashboard.js");
         String style = readResource("dashboard.css");
         this.page = readResource("dashboard.html").replace("/*STYLE*/", style).replace("/*SCRIPT*/", script);
@@ -53,10 +57,9 @@ public final class DashboardHandler implements HttpHandler {
 
     private void sendData(HttpExchange exchange) throws IOException {
         String token = BearerTokens.parseToken(exchange.getRequestHeaders().getFirst("Authorization"));
-        if (!BearerTokens.isEqual(token, adminToken)) {
+        if (!secrets.acceptsAdminToken(token)) {
             exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
-            StatusServer.sendText(
-                    exchange, 401, "text/plain", "Missing or invalid admin token. Open /dashboard#token=ADMIN_TOKEN.");
+            StatusServer.sendText(exchange, 401, "text/plain", "Missing or invalid admin token.");
             return;
         }
         DashboardData.Snapshot snapshot;
@@ -65,7 +68,14 @@ public final class DashboardHandler implements HttpHandler {
                     .join();
         } catch (CompletionException error) {
             String cause = String.valueOf(GrpcErrors.toMergepoolException(error).getMessage());
-            StatusServer.sendText(exchange, 503, "text/plain", cause);
+            List<String> leaderUrls =
+                    CompletableFuture.supplyAsync(host::findLeaderDashboardUrl, host.getLoop()).join().stream()
+                            .toList();
+            StatusServer.sendText(
+                    exchange,
+                    503,
+                    "application/json",
+                    MAPPER.writeValueAsString(Map.of("error", cause, "schedulerUrls", leaderUrls)));
             return;
         }
         StatusServer.sendText(

@@ -6,6 +6,7 @@ import io.mergepool.scheduler.SchedulerHost;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -28,7 +29,7 @@ public final class PoolMonitor {
     private final SchedulerHost host;
     private final MeterRegistry registry;
     private final Deque<Sample> history = new ArrayDeque<>();
-    private final Map<String, TenantStatus> tenants = new ConcurrentHashMap<>();
+    private final Map<Tags, TenantStatus> tenants = new ConcurrentHashMap<>();
     private volatile PoolSummary summary = PoolSummary.getDefaultInstance();
 
     public PoolMonitor(SchedulerHost host, MeterRegistry registry) {
@@ -84,17 +85,17 @@ public final class PoolMonitor {
     }
 
     private void updateTenant(TenantStatus status) {
-        String name = status.getPolicy().getTenantName();
-        if (tenants.put(name, status) == null) {
-            addTenantGauge(name, "running_jobs", TenantStatus::getRunningJobCount);
-            addTenantGauge(name, "waiting_jobs", tenant -> tenant.getQueuedJobCount() + tenant.getDeferredJobCount());
-            addTenantGauge(name, "entitled_slots", TenantStatus::getEntitledSlotCount);
-            addTenantGauge(name, "below_share_seconds", TenantStatus::getSecondsBelowShare);
+        Tags tags = Tags.of("tenant", status.getPolicy().getTenantName(), "group", status.getGroupName());
+        if (tenants.put(tags, status) == null) {
+            addTenantGauge(tags, "running_jobs", TenantStatus::getRunningJobCount);
+            addTenantGauge(tags, "waiting_jobs", tenant -> tenant.getQueuedJobCount() + tenant.getDeferredJobCount());
+            addTenantGauge(tags, "entitled_slots", TenantStatus::getEntitledSlotCount);
+            addTenantGauge(tags, "below_share_seconds", TenantStatus::getSecondsBelowShare);
             FunctionCounter.builder(
                             "mergepool_tenant_slot_seconds",
                             tenants,
-                            statuses -> statuses.getOrDefault(name, status).getUsedSlotSeconds())
-                    .tag("tenant", name)
+                            statuses -> statuses.getOrDefault(tags, status).getUsedSlotSeconds())
+                    .tags(tags)
                     .register(registry);
         }
     }
@@ -110,11 +111,11 @@ public final class PoolMonitor {
                 .register(registry);
     }
 
-    private void addTenantGauge(String tenantName, String name, ToDoubleFunction<TenantStatus> getter) {
+    private void addTenantGauge(Tags tags, String name, ToDoubleFunction<TenantStatus> getter) {
         Gauge.builder(
                         "mergepool_tenant_" + name,
-                        () -> getter.applyAsDouble(tenants.getOrDefault(tenantName, TenantStatus.getDefaultInstance())))
-                .tag("tenant", tenantName)
+                        () -> getter.applyAsDouble(tenants.getOrDefault(tags, TenantStatus.getDefaultInstance())))
+                .tags(tags)
                 .register(registry);
     }
 }

@@ -15,14 +15,21 @@ public final class RelayLink implements AutoCloseable {
 
     private final EventLoop loop;
     private final String address;
+    private final String dashboardUrl;
     private final ManagedChannel channel;
     private final Runnable readinessListener;
     private Relay relay;
 
     /** @param readinessListener runs whenever a new relay becomes ready */
-    public RelayLink(EventLoop loop, GrpcChannels channelFactory, String address, Runnable readinessListener) {
+    public RelayLink(
+            EventLoop loop,
+            GrpcChannels channelFactory,
+            String address,
+            String dashboardUrl,
+            Runnable readinessListener) {
         this.loop = loop;
         this.address = address;
+        this.dashboardUrl = dashboardUrl;
         this.channel = channelFactory.createBuilder(address).directExecutor().build();
         this.readinessListener = readinessListener;
         this.relay = new Relay(loop, readinessListener);
@@ -45,7 +52,7 @@ public final class RelayLink implements AutoCloseable {
         if (!relay.isOpen()) {
             channel.resetConnectBackoff();
             relay = new Relay(loop, readinessListener);
-            relay.start(PoolServiceGrpc.newStub(channel).connectRelay(new LoopObserver(loop, relay)));
+            relay.start(PoolServiceGrpc.newStub(channel).connectRelay(new LoopObserver(loop, relay)), dashboardUrl);
         }
         loop.schedule(RETRY_INTERVAL, this::maintainRelay);
     }

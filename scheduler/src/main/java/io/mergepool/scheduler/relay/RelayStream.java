@@ -28,6 +28,7 @@ public abstract class RelayStream implements StreamObserver<RelayBatch> {
     private final EventLoop loop;
     private final RelayBatch.Builder batch = RelayBatch.newBuilder();
     private @Nullable StreamObserver<RelayBatch> output;
+    private String peerDashboardUrl = "";
     private int batchBytes;
     private long nextFlushNanos;
     private boolean isFlushScheduled;
@@ -44,9 +45,15 @@ public abstract class RelayStream implements StreamObserver<RelayBatch> {
     /** Called once. Must end every relayed stream. */
     abstract void handleClosure(String cause);
 
-    public final void start(StreamObserver<RelayBatch> batches) {
+    public final void start(StreamObserver<RelayBatch> batches, String dashboardUrl) {
+        batch.setDashboardUrl(dashboardUrl);
         output = batches;
         sendHeartbeat();
+    }
+
+    /** Returns "" until the other end's first message. */
+    public final String getPeerDashboardUrl() {
+        return peerDashboardUrl;
     }
 
     final boolean isOpen() {
@@ -88,6 +95,9 @@ public abstract class RelayStream implements StreamObserver<RelayBatch> {
     @Override
     public void onNext(RelayBatch received) {
         silentHeartbeatCount = 0;
+        if (peerDashboardUrl.isEmpty()) {
+            peerDashboardUrl = received.getDashboardUrl();
+        }
         if (isOpen()) {
             received.getEventsList().forEach(this::handleEvent);
         }

@@ -24,6 +24,7 @@ public final class NodeSession extends PeerSession<NodeDirective> {
     /** Empty until the node has registered. */
     public String address = "";
 
+    public String groupName = "";
     public NodeStatus status = NodeStatus.getDefaultInstance();
 
     public int omittedHeartbeatCount;

@@ -41,7 +41,7 @@ public final class JobRegistry {
     private final int defaultMaxQueuedJobCount;
     private final Consumer<NodeSession> refusalListener;
 
-    private final Map<String, Tenant> tenants = new LinkedHashMap<>();
+    private final Map<TenantKey, Tenant> tenants = new LinkedHashMap<>();
     private final Set<Tenant> tenantsWithQueuedJobs = new LinkedHashSet<>();
     private final Set<Tenant> tenantsWithDeferredJobs = new LinkedHashSet<>();
     private final Map<String, Job> jobs = new HashMap<>();
@@ -50,6 +50,10 @@ public final class JobRegistry {
     private long nextSequence;
     private int queuedJobCount;
     private long refusalCount;
+    private int failingJobCount;
+    private String failureCause = "";
+
+    private record TenantKey(String tenantName, String groupName) {}
 
     /** @param refusalListener called after a job id is added to a node's refusedJobIds */
     public JobRegistry(EventLoop loop, int defaultMaxQueuedJobCount, Consumer<NodeSession> refusalListener) {
@@ -74,9 +78,17 @@ public final class JobRegistry {
         return refusalCount;
     }
 
+    public int getFailingJobCount() {
+        return failingJobCount;
+    }
+
+    public String getFailureCause() {
+        return failingJobCount > 0 ? failureCause : "";
+    }
+
     /** Ignores a policy that is not newer than the current one or whose weight is not a positive number. */
-    public void updatePolicy(TenantPolicy policy) {
-        Tenant tenant = getTenant(policy.getTenantName());
+    public void updatePolicy(NodeSession node, TenantPolicy policy) {
+        Tenant tenant = getTenant(policy.getTenantName(), node.groupName);
         if (policy.getVersion() > tenant.policy.getVersion()
                 && policy.getWeight() > 0
                 && Double.isFinite(policy.getWeight())) {
@@ -85,7 +97,7 @@ public final class JobRegistry {
     }
 
     public void updateDeferredDemand(NodeSession node, DeferredDemand demand) {
-        Tenant tenant = getTenant(demand.getTenantName());
+        Tenant tenant = getTenant(demand.getTenantName(), node.groupName);
         DeferredDemand previous = Objects.requireNonNullElse(
                 node.deferredDemands.put(tenant, demand), DeferredDemand.getDefaultInstance());
         tenant.deferredJobCount += demand.getJobCount() - previous.getJobCount();
@@ -109,7 +121,7 @@ public final class JobRegistry {
             }
             removeJob(existing);
         }
-        Tenant tenant = getTenant(descriptor.getTenantName());
+        Tenant tenant = getTenant(descriptor.getTenantName(), descriptor.getGroupName());
         SlotAssignment assignment = latestAssignmentsByJobId.get(descriptor.getJobId());
         if (assignment != null && assignment.descriptor.getSubmissionNumber() == descriptor.getSubmissionNumber()) {
             addJob(node, tenant, descriptor).assignment = assignment;
@@ -141,7 +153,7 @@ public final class JobRegistry {
     /** Records that {@code executor} runs {@code descriptor}, whether newly assigned or registered after a failover. */
     public void addAssignment(
             ExecutorSession executor, long assignmentId, JobDescriptor descriptor, long startedAtNanos) {
-        Tenant tenant = getTenant(descriptor.getTenantName());
+        Tenant tenant = getTenant(descriptor.getTenantName(), descriptor.getGroupName());
         SlotAssignment assignment = new SlotAssignment(assignmentId, executor, tenant, descriptor, startedAtNanos);
         executor.assignments.put(assignmentId, assignment);
         tenant.assignments.add(assignment);
@@ -166,15 +178,17 @@ public final class JobRegistry {
         }
     }
 
-    public void endAssignment(SlotAssignment assignment, AssignmentEnd.Reason reason) {
+    public void endAssignment(SlotAssignment assignment, AssignmentEnd end) {
         Job job = removeAssignment(assignment);
         if (job == null) {
             return;
         }
-        switch (reason) {
+        switch (end.getReason()) {
             case FINISHED -> holdJob(job, FINISHED_HOLD);
             case INTERRUPTED -> enqueueJob(job);
             default -> {
+                failingJobCount += job.unreachableCount == 0 ? 1 : 0;
+                failureCause = assignment.executor.name + ": " + end.getFailureCause();
                 job.avoidedExecutorNames = Sets.union(job.avoidedExecutorNames, Set.of(assignment.executor.name))
                         .immutableCopy();
                 holdJob(
@@ -198,8 +212,9 @@ public final class JobRegistry {
         heldJobs.removeExpiredJobs(loop.getNanoTime(), this::enqueueJob);
     }
 
-    public Tenant getTenant(String name) {
-        return tenants.computeIfAbsent(name, _ -> new Tenant(name, loop.getNanoTime()));
+    public Tenant getTenant(String name, String groupName) {
+        return tenants.computeIfAbsent(
+                new TenantKey(name, groupName), _ -> new Tenant(name, groupName, loop.getNanoTime()));
     }
 
     private Job addJob(NodeSession node, Tenant tenant, JobDescriptor descriptor) {
@@ -266,6 +281,7 @@ public final class JobRegistry {
         heldJobs.removeJob(job);
         jobs.remove(job.descriptor.getJobId());
         job.node.jobs.remove(job);
+        failingJobCount -= job.unreachableCount > 0 ? 1 : 0;
     }
 
     private void holdJob(Job job, Duration duration) {

@@ -6,8 +6,9 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** A tenant's policy, queue, slots and service history. */
+/** A tenant's policy, queue, slots and service history in one node group. */
 public final class Tenant {
+    public final String groupName;
     public final NavigableSet<Job> queue = new TreeSet<>(Job.QUEUE_ORDER);
     final Set<SlotAssignment> assignments = new LinkedHashSet<>();
 
@@ -32,7 +33,8 @@ public final class Tenant {
     /** The last time at which the tenant held its whole share. */
     long shareMetAtNanos;
 
-    Tenant(String name, long nowNanos) {
+    Tenant(String name, String groupName, long nowNanos) {
+        this.groupName = groupName;
         this.policy = TenantPolicy.newBuilder()
                 .setTenantName(name)
                 .setVersion(-1)

@@ -2,6 +2,7 @@
 
 // Names and causes come from tenants. They reach the page only as text nodes and title attributes.
 const REFRESH_MILLIS = 2000;
+const REQUEST_TIMEOUT_MILLIS = 3000;
 const BACKLOG_WARNING_FRACTION = 0.8;
 const CHART = { left: 52, right: 636, top: 8, bottom: 148 };
 
@@ -36,6 +37,11 @@ function createBar(fraction, limitFraction, isWarning = false) {
 
 /** Each column is [heading, class name, function from a row to a string or element]. */
 function renderTable(id, columns, rows) {
+  const table = document.getElementById(id);
+  const selection = getSelection();
+  if (table.classList.toggle("frozen", !selection.isCollapsed && selection.containsNode(table, true))) {
+    return;
+  }
   const headings = columns.map(([heading, className]) => createElement("th", className, heading));
   const tableRows = rows.map((row) => createElement("tr", "", ...columns.map(([, className, getContent]) => {
     const cell = createElement("td", className, getContent(row));
@@ -45,7 +51,7 @@ function renderTable(id, columns, rows) {
   if (rows.length === 0) {
     tableRows.push(createElement("tr", "", createElement("td", "empty", "None")));
   }
-  document.getElementById(id).replaceChildren(createElement("tr", "", ...headings), ...tableRows);
+  table.replaceChildren(createElement("tr", "", ...headings), ...tableRows);
 }
 
 /** Draws step areas. Each series is [class name, key of a history entry]. */
@@ -93,8 +99,9 @@ function renderSummary(summary) {
 function renderTenants(tenants) {
   const scale = Math.max(1, ...tenants.flatMap((tenant) => [tenant.heldSlotCount, tenant.entitledSlotCount]));
   renderTable("tenants", [
-    ["Tenant", "", (tenant) => tenant.isPaused ? `${tenant.name} (paused)` : tenant.name],
-    ["Weight", "number", (tenant) => String(tenant.weight)],
+    ["Tenant", "name", (tenant) => tenant.name],
+    ["Group", "name", (tenant) => tenant.groupName],
+    ["Weight", "number", (tenant) => tenant.isPaused ? "paused" : String(tenant.weight)],
     ["", "plot", (tenant) => createBar(tenant.heldSlotCount / scale, tenant.entitledSlotCount / scale)],
     ["Held", "number", (tenant) => formatNumber(tenant.heldSlotCount)],
     ["Share", "number", (tenant) => formatNumber(tenant.entitledSlotCount)],
@@ -104,18 +111,28 @@ function renderTenants(tenants) {
 
 function renderNodes(nodes) {
   renderTable("nodes", [
-    ["Node", "", (node) => node.name],
+    ["Node", "name", (node) => node.name],
     ["", "plot", (node) => createBar(node.backlogFraction, 1, node.backlogFraction >= BACKLOG_WARNING_FRACTION)],
-    ["Of bound", "number", (node) => formatPercent(node.backlogFraction)],
+    ["Nearest bound", "number", (node) => `${formatPercent(node.backlogFraction)} of ${node.boundName} bound`],
     ["Rows", "number", (node) => formatNumber(node.backlogRowCount)],
-    ["Row bound", "number", (node) => formatNumber(node.maxBacklogRowCount)],
   ], nodes);
 }
 
+function renderBacklogs(backlogs) {
+  renderTable("backlogs", [
+    ["Tenant", "", (backlog) => backlog.name],
+    ["Group", "name", (backlog) => backlog.groupName],
+    ["Rows", "number", (backlog) => formatNumber(backlog.rowCount)],
+    ["MiB", "number", (backlog) => formatNumber(backlog.bytes / 2 ** 20)],
+    ["Nodes refusing writes", "number", (backlog) => formatNumber(backlog.refusingNodeCount)],
+    ["Cause", "wrap", (backlog) => backlog.cause],
+  ], backlogs);
+}
+
 function renderJobs(data) {
-  const jobColumn = ["Job", "", (job) => job.jobId];
-  const tenantColumn = ["Tenant", "", (job) => job.tenantName];
-  const shardColumn = ["Table / shard", "", (job) => job.tableName ? `${job.tableName} / ${job.shardIndex}` : ""];
+  const jobColumn = ["Job", "name", (job) => job.jobId];
+  const tenantColumn = ["Tenant", "name", (job) => job.tenantName];
+  const shardColumn = ["Table / shard", "name", (job) => job.tableName ? `${job.tableName} / ${job.shardIndex}` : ""];
   const rowCountColumn = ["Input rows", "number", (job) => formatNumber(job.inputRowCount)];
   const causeColumn = ["Cause", "wrap", (job) => job.cause];
   renderTable("running-jobs", [
@@ -132,28 +149,66 @@ function renderJobs(data) {
   ], data.failedJobs);
 }
 
-async function refreshPage() {
-  const errorElement = document.getElementById("error");
-  try {
-    const token = new URLSearchParams(location.hash.slice(1)).get("token") ?? "";
-    const response = await fetch("/dashboard/data", { headers: { Authorization: `Bearer ${token}` } });
-    if (!response.ok) {
-      throw new Error(await response.text());
-    }
-    const data = await response.json();
-    document.getElementById("scheduler-name").textContent = data.schedulerName;
-    renderSummary(data.summary);
-    renderChart("pool-chart", data.history, [["capacity", "slotCount"], ["used", "runningJobCount"]]);
-    renderChart("queue-chart", data.history, [["waiting", "waitingJobCount"]]);
-    renderTenants(data.tenants);
-    renderNodes(data.nodes);
-    renderJobs(data);
-    errorElement.hidden = true;
-  } catch (error) {
-    errorElement.textContent = `No current data: ${error.message}`;
-    errorElement.hidden = false;
+function renderData(data) {
+  document.getElementById("scheduler-name").textContent = data.schedulerName;
+  document.getElementById("warnings").replaceChildren(...data.warnings.map((text) => createElement("li", "", text)));
+  renderSummary(data.summary);
+  renderChart("pool-chart", data.history, [["capacity", "slotCount"], ["used", "runningJobCount"]]);
+  renderChart("queue-chart", data.history, [["waiting", "waitingJobCount"]]);
+  renderTenants(data.tenants);
+  renderNodes(data.nodes);
+  renderBacklogs(data.backlogs);
+  renderJobs(data);
+}
+
+// The other schedulers of the last answer, which remain the way to the successor once this one stops answering.
+let schedulerUrls = [];
+let lastUpdateTime = null;
+
+function renderError(message) {
+  const links = schedulerUrls.filter((url) => /^https?:/.test(url)).map((url) => {
+    const link = createElement("a", "", `Open scheduler ${new URL(url).host}`);
+    link.href = url + location.hash;
+    return link;
+  });
+  const age = lastUpdateTime ? ` The figures are from ${lastUpdateTime.toLocaleTimeString("en-GB")}.` : "";
+  document.getElementById("error").replaceChildren(`No current data.${age} ${message}`, ...links);
+}
+
+async function fetchData() {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token") ?? "";
+  const response = await fetch("/dashboard/data", {
+    headers: { Authorization: `Bearer ${token}` },
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
+  }).catch(() => Promise.reject(new Error("The scheduler does not answer.")));
+  document.getElementById("token-form").hidden = response.status !== 401;
+  if (response.status === 401) {
+    throw new Error(await response.text());
   }
+  const data = await response.json();
+  schedulerUrls = data.schedulerUrls;
+  if (!response.ok) {
+    throw new Error(data.error);
+  }
+  return data;
+}
+
+async function refreshPage() {
+  let isStale = false;
+  try {
+    renderData(await fetchData());
+    lastUpdateTime = new Date();
+  } catch (error) {
+    renderError(error.message);
+    isStale = true;
+  }
+  document.getElementById("error").hidden = !isStale;
+  document.body.classList.toggle("stale", isStale);
   setTimeout(refreshPage, REFRESH_MILLIS);
 }
 
+document.getElementById("token-form").addEventListener("submit", (event) => {
+  event.preventDefault();
+  location.hash = new URLSearchParams({ token: document.getElementById("token").value.trim() });
+});
 refreshPage();

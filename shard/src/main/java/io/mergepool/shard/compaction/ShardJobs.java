@@ -218,7 +218,12 @@ public final class ShardJobs {
                 return installer.installResult(job, request.getCheckpoint());
             }
             // The pool assigns an interrupted job again by itself.
-            case INTERRUPTED -> job.state = JobStatus.State.QUEUED;
+            case INTERRUPTED -> {
+                job.state = JobStatus.State.QUEUED;
+                if (!request.getFailureCause().isEmpty()) {
+                    job.failureCause = request.getFailureCause();
+                }
+            }
             default -> failJob(job, request.getFailureCause());
         }
         return JobDirectory.acceptReport();

@@ -1,0 +1,6 @@
+apiVersion: v2
+name: mergepool
+description: A multi-tenant analytics store whose merges run in a shared, autoscaled pool
+type: application
+version: 0.1.0
+kubeVersion: ">=1.27.0-0"
