@@ -51,6 +51,21 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} refuses writes because its backlog is at the bound.'
 
+      - alert: MergepoolShardUnreadable
+        expr: mergepool_unreadable_shards > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: '{{ $labels.instance }} cannot open a shard. Its log names the missing or damaged file.'
+
+      - alert: MergepoolIndexesExceedCache
+        expr: mergepool_cache_index_demand_bytes > mergepool_cache_capacity_bytes
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: 'The key indexes of {{ $labels.instance }} do not fit its disk cache.'
+
       - alert: MergepoolJobQuarantined
         expr: mergepool_quarantined_jobs > 0
         labels:

@@ -82,3 +82,24 @@ tests:
           - exp_labels: {severity: critical, instance: node-1}
             exp_annotations:
               summary: 'node-1 has a quarantined job. "mergepool job list" shows the cause.'
+
+  - interval: 1m
+    input_series:
+      - {series: 'mergepool_unreadable_shards{instance="node-1"}', values: 0x9 1x20}
+      - {series: 'mergepool_cache_index_demand_bytes{instance="node-1"}', values: 90+2x30}
+      - {series: 'mergepool_cache_capacity_bytes{instance="node-1"}', values: 100x30}
+    alert_rule_test:
+      - {alertname: MergepoolShardUnreadable, eval_time: 4m}
+      - {alertname: MergepoolIndexesExceedCache, eval_time: 14m}
+      - alertname: MergepoolShardUnreadable
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: node-1}
+            exp_annotations:
+              summary: 'node-1 cannot open a shard. Its log names the missing or damaged file.'
+      - alertname: MergepoolIndexesExceedCache
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: node-1}
+            exp_annotations:
+              summary: 'The key indexes of node-1 do not fit its disk cache.'

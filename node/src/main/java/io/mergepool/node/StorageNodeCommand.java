@@ -142,6 +142,7 @@ public final class StorageNodeCommand implements Callable<Integer> {
                         new BlockCache(store, dataDirectory.resolve("cache"), cacheBytes, downloadBytesPerSecond)) {
             MemoryMetrics.registerMeters(memory, status.getRegistry());
             fileCache.registerMetrics(status.getRegistry());
+            fileCache.registerMemory(memory);
             CompletableFuture<Void> shutdownRequest = CompletableFuture.runAsync(
                     signal::awaitRequest, task -> Thread.ofPlatform().daemon().start(task));
             while (!shutdownRequest.isDone()) {

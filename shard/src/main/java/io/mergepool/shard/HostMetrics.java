@@ -65,9 +65,11 @@ public final class HostMetrics {
                 "node.jobs", NodeStatus::getJobsCount,
                 "quarantined.jobs", HostMetrics::countQuarantinedJobs,
                 "lease.valid", _ -> isLeaseValid.getAsBoolean() ? 1 : 0);
-        figures.forEach((name, figure) ->
-                gauges.add(Gauge.builder("mergepool." + name, () -> figure.applyAsLong(status.get()))
-                        .register(registry)));
+        figures.forEach((name, figure) -> registerGauge(name, () -> figure.applyAsLong(status.get())));
+    }
+
+    public void registerGauge(String name, Supplier<Number> value) {
+        gauges.add(Gauge.builder("mergepool." + name, value).register(registry));
     }
 
     private static long countQuarantinedJobs(NodeStatus status) {

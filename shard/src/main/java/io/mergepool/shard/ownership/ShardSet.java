@@ -54,6 +54,7 @@ public final class ShardSet {
     private final ShardClaims claims;
     private final LogRecovery recovery;
     private final TableOpener tableOpener;
+    private final UnreadableShards unreadableShards;
     /** For other threads; {@code orderedShards} has the same shards in a deterministic order. */
     private final Map<ShardId, OwnedShard> shardsById = new ConcurrentHashMap<>();
 
@@ -81,6 +82,8 @@ public final class ShardSet {
         snapshotTracker = new SnapshotTracker(context.environment.memory());
         jobDirectory = new JobDirectory(context, lease, shardsById::get);
         recovery = new LogRecovery(context);
+        unreadableShards = new UnreadableShards(context);
+        context.metrics.registerGauge("unreadable.shards", unreadableShards::getShardCount);
         tableOpener = new TableOpener(context);
         claims = new ShardClaims(context, membership, recovery);
         groupCollector = new GroupCollector(context, membership, recovery);
@@ -92,7 +95,7 @@ public final class ShardSet {
     public OwnedShard getServingShard(ShardId id) {
         OwnedShard shard = shardsById.get(id);
         if (shard == null || !shard.isServing()) {
-            throw context.createNotOwnerError(id);
+            throw unreadableShards.findError(id).orElseGet(() -> context.createNotOwnerError(id));
         }
         return shard;
     }
@@ -149,6 +152,7 @@ public final class ShardSet {
                     ErrorCode.UNAVAILABLE, "Node " + context.configuration.nodeName() + " is stopping");
         }
         lease.checkValid();
+        unreadableShards.checkClaimIsDue(id);
         return claims.claimShard(id).thenCompose(this::openShard);
     }
 
@@ -166,6 +170,7 @@ public final class ShardSet {
                 OwnedShard shard = new OwnedShard(context, this, claimed, table, shardBacklog);
                 shardsById.put(shard.getId(), shard);
                 orderedShards.add(shard);
+                unreadableShards.removeShard(shard.getId());
                 shard.handleManifestChange();
                 LOGGER.info(
                         "{} {}",
@@ -176,8 +181,11 @@ public final class ShardSet {
                 shardBacklog.close();
                 LOGGER.error("Cannot open {}", StoredManifest.describeShard(manifest), error);
                 context.handleResult(
-                        claimed.swapManifest(context.store, StoredManifest.removeOwner(manifest, false)),
-                        released -> result.completeExceptionally(HostContext.unwrapError(error)));
+                        claimed.swapManifest(context.store, StoredManifest.removeOwner(manifest, false)), released -> {
+                            // If another node has taken the shard meanwhile, it may rightly have deleted the file.
+                            released.ifPresent(_ -> unreadableShards.recordFailure(manifest, error));
+                            result.completeExceptionally(HostContext.unwrapError(error));
+                        });
             }
         }));
         return result;
@@ -198,7 +206,8 @@ public final class ShardSet {
                 () -> groupCollector
                         .createDropMarker(id)
                         .thenCompose(_ -> releaseIfOwned(id, true))
-                        .thenCompose(_ -> claims.dropShard(id)));
+                        .thenCompose(_ -> claims.dropShard(id))
+                        .thenRun(() -> unreadableShards.removeShard(id)));
     }
 
     /** Releases every shard and admits no other. */
@@ -241,6 +250,7 @@ public final class ShardSet {
     }
 
     public void handleTick() {
+        unreadableShards.removeExpiredShards();
         flushOldShards();
         long oldestUnflushedSlot = Long.MAX_VALUE;
         for (OwnedShard shard : List.copyOf(orderedShards)) {

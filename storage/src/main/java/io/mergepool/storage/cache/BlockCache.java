@@ -3,6 +3,9 @@ package io.mergepool.storage.cache;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.hash.HashCode;
+import io.mergepool.memory.MemoryManager;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.store.ObjectStore;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -133,6 +136,16 @@ public final class BlockCache implements FileCache, AutoCloseable {
                     .tag("purpose", purpose.name().toLowerCase(Locale.ROOT))
                     .register(registry);
         }
+    }
+
+    /** Charges the download buffers and the block tables to {@code memory}, once a second. */
+    public void registerMemory(MemoryManager memory) {
+        MemoryReservation reservation = memory.createReservation(MemoryManager.NO_TENANT, MemoryUse.METADATA);
+        writer.scheduleTask(TICK_INTERVAL, () -> reservation.setBytes(fetcher.getBufferBytes() + estimateTableBytes()));
+    }
+
+    private synchronized long estimateTableBytes() {
+        return openBlockCount * Long.BYTES + (long) writer.slots.getEndSlot() * SlotAllocator.HEAP_BYTES_PER_SLOT;
     }
 
     void handleTick() {

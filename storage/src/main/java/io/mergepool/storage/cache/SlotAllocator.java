@@ -21,6 +21,8 @@ final class SlotAllocator {
         INDEX
     }
 
+    static final int HEAP_BYTES_PER_SLOT = 16;
+
     /** Queries need some slots for the blocks that they prefetch, however large the indexes are. */
     private static final int SLOTS_PER_MIN_COLUMN_SLOT = 32;
 

@@ -1,0 +1,48 @@
+package io.mergepool.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+final class DamagedFileTest {
+    private final ScriptedCluster script = new ScriptedCluster();
+
+    /** Returns the name of the shard's only file. */
+    private String createBaseFile() {
+        script.upsertRows(1, 1, 3);
+        script.compactFully();
+        return Iterables.getOnlyElement(script.getLiveNames());
+    }
+
+    @Test
+    void namesTheDamagedFileAndClaimsRarelyUntilItIsRestored() {
+        String name = createBaseFile();
+        script.simulator.waitForResult(script.owner.host.releaseShard(ScriptedCluster.SHARD));
+        byte[] content = script.cluster.bucket.readObject(name).orElseThrow();
+        script.putObject(name, new byte[content.length]);
+        long epoch = script.getManifest().getEpoch();
+
+        acquireShardRepeatedly();
+
+        assertThat(script.getManifest().getEpoch() - epoch).isBetween(2L, 5L);
+        assertThatThrownBy(script::queryRows)
+                .hasMessageContaining(name)
+                .matches(error -> MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA));
+        script.putObject(name, content);
+        acquireShardRepeatedly();
+        script.verifyRows();
+    }
+
+    /** Asks for the shard for 30 s, as the node's reconciler does. */
+    private void acquireShardRepeatedly() {
+        for (int index = 0; index < 300; index++) {
+            var _ = script.owner.host.acquireShard(ScriptedCluster.SHARD);
+            script.simulator.advanceTime(Duration.ofMillis(100));
+        }
+    }
+}
