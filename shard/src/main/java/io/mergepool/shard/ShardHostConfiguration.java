@@ -32,6 +32,9 @@ public record ShardHostConfiguration(
         Duration tickInterval,
         Duration sweepInterval) {
     public static final Duration DEFAULT_SWEEP_INTERVAL = Duration.ofHours(1);
+    /** Short enough for the shards of a killed or paused node to be readable again within 4 s. */
+    public static final LeaseConfiguration DEFAULT_LEASE = new LeaseConfiguration(
+            Duration.ofSeconds(1), Duration.ofMillis(2400), Duration.ofMillis(2400), Duration.ofMillis(250));
 
     public ShardHostConfiguration {
         Names.checkName("group", groupName);
@@ -51,7 +54,7 @@ public record ShardHostConfiguration(
                 address,
                 storeLocation,
                 backlogBound,
-                LeaseConfiguration.DEFAULT,
+                DEFAULT_LEASE,
                 LogConfiguration.DEFAULT,
                 JobConfiguration.DEFAULT,
                 MergePolicyConfiguration.DEFAULT,

@@ -30,11 +30,22 @@ final class Placement {
 
     void assignShard(ShardId shard, String nodeName) {
         preferredNames.put(shard, nodeName);
+        announceChange();
     }
 
     /** Acquires, releases and drops shards on {@code node} for as long as it lives. */
     void startReconciling(SimulatedNode node) {
         shards.forEach(shard -> reconcilePeriodically(node, shard));
+        node.process.schedule(INTERVAL, this::announceChange);
+    }
+
+    /** A change of the catalog makes the nodes read each other's leases. */
+    private void announceChange() {
+        for (SimulatedNode node : cluster.getNodes()) {
+            if (node.isRunning()) {
+                var _ = node.host.refreshLiveNodes();
+            }
+        }
     }
 
     private void reconcilePeriodically(SimulatedNode node, ReferenceShard shard) {

@@ -14,7 +14,6 @@ import io.mergepool.shard.compaction.ShardCompaction;
 import io.mergepool.shard.wal.LogConfiguration;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.InvariantViolation.Invariant;
-import io.mergepool.store.LeaseConfiguration;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,7 +83,7 @@ final class RandomScenario {
                 name,
                 StoreLocation.getDefaultInstance(),
                 bound,
-                LeaseConfiguration.DEFAULT,
+                ShardHostConfiguration.DEFAULT_LEASE,
                 log,
                 jobs,
                 policy,

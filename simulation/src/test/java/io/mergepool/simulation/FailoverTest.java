@@ -39,8 +39,8 @@ class FailoverTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, 2400, 4200", "false, 4400, 6200"})
-    void revokesLeaseEarlierOnlyIfHolderHasStopped(boolean isStopped, long minMillis, long maxMillis) {
+    @CsvSource({"true, 1500, 3300", "false, 1500, 3300"})
+    void revokesLeaseOnceHolderNoLongerTrustsIt(boolean isStopped, long minMillis, long maxMillis) {
         script.owner.process.pause(false);
         long startNanos = simulator.loop.getNanoTime();
 

@@ -22,7 +22,6 @@ import io.mergepool.shard.compaction.JobConfiguration;
 import io.mergepool.shard.compaction.MergePolicyConfiguration;
 import io.mergepool.shard.wal.LogConfiguration;
 import io.mergepool.shard.write.BacklogBound;
-import io.mergepool.store.LeaseConfiguration;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
@@ -158,7 +157,7 @@ final class ScriptedCluster {
                 name,
                 StoreLocation.getDefaultInstance(),
                 bound,
-                LeaseConfiguration.DEFAULT,
+                ShardHostConfiguration.DEFAULT_LEASE,
                 new LogConfiguration(Duration.ofMillis(5), 4, 1000, 1L << 30, Duration.ofSeconds(3)),
                 JobConfiguration.DEFAULT,
                 new MergePolicyConfiguration(6, 12, 100, 1L << 30, 1L << 20, Duration.ZERO, Duration.ofDays(1)),

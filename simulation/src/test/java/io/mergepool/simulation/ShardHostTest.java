@@ -210,6 +210,8 @@ class ShardHostTest {
                 ? Fault.LOSE_RESPONSE
                 : Fault.NONE);
         SimulatedNode node = script.cluster.startNode("second");
+        simulator.advanceTime(Duration.ofSeconds(1));
+        simulator.waitForResult(script.owner.host.refreshLiveNodes());
         script.waitUntil(() -> script.cluster.bucketChecker.isRevoked(node.host.getNodeId()));
         bucket.releaseHeldRequests();
 

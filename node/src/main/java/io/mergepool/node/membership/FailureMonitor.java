@@ -18,10 +18,12 @@ final class FailureMonitor {
     private final Catalog catalog;
     private final Peers peers;
     private final ShardHost host;
+    private final LinkMonitor links;
     private CompletableFuture<?> leaseChecks = CompletableFuture.completedFuture(null);
     private String prefetchedNodeId = "";
 
-    FailureMonitor(Catalog catalog, Peers peers, ShardHost host) {
+    FailureMonitor(Catalog catalog, Peers peers, ShardHost host, LinkMonitor links) {
+        this.links = links;
         this.catalog = catalog;
         this.peers = peers;
         this.host = host;
@@ -30,7 +32,7 @@ final class FailureMonitor {
     /** Returns whether any node is suspected. Does not block. */
     boolean checkNodes() {
         List<NodeMember> suspects = host.getLiveNodes().stream()
-                .filter(node -> !node.nodeId().equals(host.getNodeId()) && (node.isOverdue() || isStopped(node)))
+                .filter(node -> !node.nodeId().equals(host.getNodeId()) && isSuspected(node))
                 .toList();
         if (leaseChecks.isDone()) {
             leaseChecks = Futures.collectResults(suspects.stream()
@@ -45,6 +47,10 @@ final class FailureMonitor {
             prefetchedNodeId = "";
         }
         return !suspects.isEmpty();
+    }
+
+    private boolean isSuspected(NodeMember node) {
+        return node.isOverdue() || links.isSilent(node.nodeId()) || isStopped(node);
     }
 
     private boolean isStopped(NodeMember node) {

@@ -49,6 +49,12 @@ public final class LinkMonitor {
         this.sendProbe = sendProbe;
     }
 
+    /** Returns whether the member has left the probes of the last round and of this one unanswered. */
+    boolean isSilent(String nodeId) {
+        Link link = linksByNodeId.get(nodeId);
+        return link != null && !link.isBroken && link.contraryRoundCount > 0 && !link.hasResponse.get();
+    }
+
     /** Ends a round, probes {@code otherMembers} again, and returns the ids of those that are unreachable. */
     Set<String> runRound(List<GroupMember> otherMembers) {
         linksByNodeId

@@ -66,7 +66,7 @@ public final class Membership implements AutoCloseable {
         this.host = host;
         this.reconciler = new ShardReconciler(catalog, peers, host);
         this.linkMonitor = new LinkMonitor(peers::sendProbe);
-        this.failureMonitor = new FailureMonitor(catalog, peers, host);
+        this.failureMonitor = new FailureMonitor(catalog, peers, host, linkMonitor);
     }
 
     /** Joins the group in place of any earlier incarnation with the same name, whose shards stay assigned here. */

@@ -8,7 +8,6 @@ import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
 import io.mergepool.store.LeaseObserver;
 import io.mergepool.store.LeaseObserver.Observation;
-import io.mergepool.store.ObjectStore.ObjectSummary;
 import io.mergepool.store.StoredMessages;
 import java.util.Collection;
 import java.util.Comparator;
@@ -22,15 +21,24 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Watches the leases of a node group and revokes those that expire. Revoked leases are final and never deleted. */
+/**
+ * Watches the leases of a node group and revokes those that expire. Revoked leases are final and never deleted.
+ *
+ * <p>A node watches only the next one by id, so its requests do not depend on the group's size. Its view of the others
+ * is refreshed slowly, or when a caller has a reason to ask.
+ */
 public final class GroupLeases {
     private static final Logger LOGGER = LoggerFactory.getLogger(GroupLeases.class);
-    /** In a larger group, leases that were last seen changing are read in rotation. */
-    private static final int MAX_ROUTINE_READS_PER_POLL = 16;
+    private static final int POLLS_PER_RENEWAL = 2;
+    /** How often one more lease is read, in rotation. */
+    private static final int POLLS_PER_ROTATION_READ = 8;
+
+    private static final int POLLS_PER_LISTING = 120;
     /** Jitter alone can hide one renewal from a poll. */
     private static final double OVERDUE_RENEWAL_COUNT = 1.5;
 
@@ -42,6 +50,7 @@ public final class GroupLeases {
 
     private final Map<String, LeaseRecord> revokedLeases = new TreeMap<>();
     private volatile List<NodeMember> liveNodes = List.of();
+    private long pollCount;
 
     GroupLeases(HostContext context) {
         this.context = context;
@@ -60,9 +69,13 @@ public final class GroupLeases {
     public void pollPeriodically() {
         long startNanos = context.loop.getNanoTime();
         Runnable scheduleNextPoll = () -> context.scheduleTask(
-                context.configuration.lease().renewalInterval().minusNanos(context.loop.getNanoTime() - startNanos),
+                context.configuration
+                        .lease()
+                        .renewalInterval()
+                        .dividedBy(POLLS_PER_RENEWAL)
+                        .minusNanos(context.loop.getNanoTime() - startNanos),
                 this::pollPeriodically);
-        context.handleResult(readLeases(MAX_ROUTINE_READS_PER_POLL), _ -> scheduleNextPoll.run(), error -> {
+        context.handleResult(readDueLeases(), _ -> scheduleNextPoll.run(), error -> {
             LOGGER.error("Cannot read the leases under {}", leasePrefix, error);
             scheduleNextPoll.run();
         });
@@ -70,7 +83,7 @@ public final class GroupLeases {
 
     /** Reads every lease that is not known to be revoked. */
     public CompletableFuture<Void> readAllLeases() {
-        return readLeases(Integer.MAX_VALUE);
+        return readListedLeases(_ -> true);
     }
 
     /** Returns the shards that some unrevoked lease lists as draining, from reads that start now. */
@@ -92,20 +105,38 @@ public final class GroupLeases {
                 .thenApply(_ -> Optional.ofNullable(unrevokedLeases.get(nodeId)).map(Observation::lease));
     }
 
-    private CompletableFuture<Void> readLeases(int maxRoutineReadCount) {
-        return context.store.list(leasePrefix).thenCompose(objects -> {
-            Set<String> nodeIds = new LinkedHashSet<>();
-            unrevokedLeases.keySet().stream().limit(maxRoutineReadCount).forEach(nodeIds::add);
-            for (ObjectSummary object : objects) {
-                String nodeId = object.key().substring(leasePrefix.length());
-                Observation observation = unrevokedLeases.get(nodeId);
-                if (observation == null || observation.unchangedNanos() > 0) {
-                    nodeIds.add(nodeId);
-                }
-            }
-            return HostContext.combineFutures(
-                    nodeIds.stream().map(nodeId -> readLease(nodeId, false)).toList());
-        });
+    private CompletableFuture<Void> readDueLeases() {
+        Set<String> nodeIds = new LinkedHashSet<>();
+        List<String> otherIds = liveNodes.stream()
+                .map(NodeMember::nodeId)
+                .filter(nodeId -> !nodeId.equals(context.nodeId))
+                .toList();
+        otherIds.stream()
+                .filter(nodeId -> nodeId.compareTo(context.nodeId) > 0)
+                .findFirst()
+                .or(() -> otherIds.stream().findFirst())
+                .ifPresent(nodeIds::add);
+        liveNodes.stream().filter(NodeMember::isOverdue).map(NodeMember::nodeId).forEach(nodeIds::add);
+        if (++pollCount % POLLS_PER_ROTATION_READ == 0) {
+            unrevokedLeases.keySet().stream().findFirst().ifPresent(nodeIds::add);
+        }
+        return pollCount % POLLS_PER_LISTING == 0
+                ? readListedLeases(nodeId -> nodeIds.contains(nodeId) || !unrevokedLeases.containsKey(nodeId))
+                : readLeases(nodeIds);
+    }
+
+    private CompletableFuture<Void> readListedLeases(Predicate<String> nodeIdFilter) {
+        return context.store
+                .list(leasePrefix)
+                .thenCompose(objects -> readLeases(objects.stream()
+                        .map(object -> object.key().substring(leasePrefix.length()))
+                        .filter(nodeIdFilter)
+                        .toList()));
+    }
+
+    private CompletableFuture<Void> readLeases(Collection<String> nodeIds) {
+        return HostContext.combineFutures(
+                nodeIds.stream().map(nodeId -> readLease(nodeId, false)).toList());
     }
 
     private CompletableFuture<Void> readLease(String nodeId, boolean isHolderStopped) {
