@@ -28,6 +28,7 @@ parquet.write_table(orders, "clean-int96.parquet", use_deprecated_int96_timestam
 parquet.write_table(orders, "clean-pages-v2.parquet", data_page_version="2.0", row_group_size=1, use_dictionary=False)
 local_nanoseconds = orders["seen_at"].cast(pyarrow.timestamp("ns"))
 parquet.write_table(orders.set_column(6, "Seen At", local_nanoseconds), "clean-nanoseconds.parquet")
+parquet.write_table(orders.append_column("__index_level_0__", [[0, 2, 5]]), "clean-pandas-index.parquet")
 duckdb.sql("COPY orders TO 'clean-duckdb.parquet'")
 duckdb.sql("COPY orders TO 'clean-duckdb-v2.parquet' (PARQUET_VERSION v2)")
 

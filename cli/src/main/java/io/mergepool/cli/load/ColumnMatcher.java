@@ -5,12 +5,16 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.arrow.vector.types.pojo.Field;
 
 /** Matches a file's column names to a table's, ignoring case and, where that is unique, spaces and punctuation. */
 final class ColumnMatcher {
     static final int NO_COLUMN = -1;
+
+    /** The name that pandas gives an unnamed index in a Parquet file. */
+    private static final Pattern PANDAS_INDEX_NAME = Pattern.compile("__index_level_\\d+__");
 
     private final List<Field> columns;
     private final boolean ignoresExtraColumns;
@@ -36,7 +40,7 @@ final class ColumnMatcher {
         int columnIndex = findColumn(name);
         if (columnIndex != NO_COLUMN) {
             matchedColumns.set(columnIndex);
-        } else if (!ignoresExtraColumns) {
+        } else if (!ignoresExtraColumns && !PANDAS_INDEX_NAME.matcher(name).matches()) {
             throw new InvalidInputException(
                     "the table has no column %s, only %s; rename it or pass --ignore-extra-columns"
                             .formatted(InvalidInputException.quoteValue(name), describeColumns()));

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class Convention<T> {
     private final String flag;
     private final String choices;
+    private final boolean isConfigured;
     private volatile @Nullable T value;
     private String origin;
     private @Nullable T assumedValue;
@@ -20,7 +21,12 @@ final class Convention<T> {
         this.flag = flag;
         this.choices = choices;
         this.value = configuredValue;
+        this.isConfigured = configuredValue != null;
         this.origin = flag;
+    }
+
+    boolean isConfigured() {
+        return isConfigured;
     }
 
     /** Records that {@code text} can be read only as {@code observedValue}. */

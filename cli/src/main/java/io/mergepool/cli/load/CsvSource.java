@@ -1,5 +1,6 @@
 package io.mergepool.cli.load;
 
+import com.google.common.primitives.Longs;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -121,7 +122,9 @@ final class CsvSource implements RowSource {
         for (int index = 0; index < Math.min(indexes.length, record.getFieldCount()); index++) {
             String field = record.getField(index);
             if (indexes[index] == ColumnMatcher.NO_COLUMN) {
-                if (!options.ignoresExtraColumns && !field.isBlank()) {
+                // pandas and R write the row numbers first, without a header.
+                boolean isRowNumber = index == 0 && Longs.tryParse(field) != null;
+                if (!options.ignoresExtraColumns && !field.isBlank() && !isRowNumber) {
                     throw new InvalidInputException(
                             "field %d has the value %s but no header; name it or pass --ignore-extra-columns"
                                     .formatted(index + 1, InvalidInputException.quoteValue(field)));
@@ -169,6 +172,9 @@ final class CsvSource implements RowSource {
         }
         if (layout.recordIndex() > 0) {
             noteSink.accept("Skipped the lines above the header on line " + lineNumber + ".");
+        }
+        if (header.getField(0).isBlank()) {
+            noteSink.accept("Skipped the first column, which has no header.");
         }
         return matcher.matchHeader(header.getFields());
     }

@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.mergepool.cli.load.InputOptions.DateOrder;
 import io.mergepool.cli.load.InputOptions.DecimalMark;
+import io.mergepool.cli.load.InputOptions.EpochUnit;
 import io.mergepool.cli.load.InputOptions.FileFormat;
 import io.mergepool.cli.load.StagedRows.EncodedChunk;
 import io.mergepool.common.ErrorCode;
@@ -43,6 +44,7 @@ public final class FileStager {
     private final ColumnMatcher matcher;
     private final Convention<DateOrder> dateOrder;
     private final Convention<DecimalMark> decimalMark;
+    private final Convention<EpochUnit> epochUnit;
     private final Set<String> notes = new LinkedHashSet<>();
 
     public FileStager(InputOptions options, Schema schema, DoubleConsumer progressListener) {
@@ -52,6 +54,7 @@ public final class FileStager {
         this.matcher = new ColumnMatcher(schema.getFields(), options.ignoresExtraColumns);
         this.dateOrder = new Convention<>("--date-order", "dmy or mdy", options.dateOrder);
         this.decimalMark = new Convention<>("--decimal-mark", "point or comma", options.decimalMark);
+        this.epochUnit = new Convention<>("--epoch-unit", "s, ms, us or ns", options.epochUnit);
     }
 
     /** Throws INVALID_ARGUMENT with the position and cause of the first defect. "-" is standard input. */
@@ -89,9 +92,10 @@ public final class FileStager {
             while (!readRows(file, rows, allocator)) {
                 rows.discardRows();
                 dateOrder.discardAssumption();
+                epochUnit.discardAssumption();
                 decimalMark.discardAssumption();
             }
-            for (Convention<?> convention : List.of(dateOrder, decimalMark)) {
+            for (Convention<?> convention : List.of(dateOrder, decimalMark, epochUnit)) {
                 String problem = convention.findUnresolvedProblem();
                 if (problem != null) {
                     throw new InvalidInputException(problem);
@@ -140,12 +144,12 @@ public final class FileStager {
     }
 
     private boolean isAssumptionRefuted() {
-        return dateOrder.isAssumptionRefuted() || decimalMark.isAssumptionRefuted();
+        return dateOrder.isAssumptionRefuted() || decimalMark.isAssumptionRefuted() || epochUnit.isAssumptionRefuted();
     }
 
     private EncodedChunk convertChunk(RowChunk chunk, BufferAllocator allocator) throws IOException {
         try (VectorSchemaRoot batch = VectorSchemaRoot.create(schema, allocator)) {
-            chunk.convertRows(batch, dateOrder, decimalMark);
+            chunk.convertRows(batch, dateOrder, decimalMark, epochUnit);
             return EncodedChunk.encode(batch);
         }
     }

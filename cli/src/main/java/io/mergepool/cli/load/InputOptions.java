@@ -24,6 +24,19 @@ public final class InputOptions {
         COMMA
     }
 
+    enum EpochUnit {
+        S(0),
+        MS(3),
+        US(6),
+        NS(9);
+
+        final int fractionDigitCount;
+
+        EpochUnit(int fractionDigitCount) {
+            this.fractionDigitCount = fractionDigitCount;
+        }
+    }
+
     @Option(
             names = "--format",
             paramLabel = "FORMAT",
@@ -66,6 +79,14 @@ public final class InputOptions {
             description = "point or comma, for numbers such as 1,234. Default: as the other numbers show.")
     @Nullable
     DecimalMark decimalMark;
+
+    @Option(
+            names = "--epoch-unit",
+            paramLabel = "UNIT",
+            description =
+                    "s, ms, us or ns, for times that are JSON numbers. Default: the unit that puts them in 1990 to 2099.")
+    @Nullable
+    EpochUnit epochUnit;
 
     @Option(names = "--ignore-extra-columns", description = "Skip the file's columns that the table lacks.")
     boolean ignoresExtraColumns;

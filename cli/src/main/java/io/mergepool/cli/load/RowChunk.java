@@ -2,6 +2,7 @@ package io.mergepool.cli.load;
 
 import io.mergepool.cli.load.InputOptions.DateOrder;
 import io.mergepool.cli.load.InputOptions.DecimalMark;
+import io.mergepool.cli.load.InputOptions.EpochUnit;
 import io.mergepool.client.JavaValues;
 import io.mergepool.common.MergepoolException;
 import java.io.IOException;
@@ -52,10 +53,15 @@ final class RowChunk {
     }
 
     /** Fills the empty {@code batch}, or throws InvalidInputException with the position of the first defect. */
-    void convertRows(VectorSchemaRoot batch, Convention<DateOrder> dateOrder, Convention<DecimalMark> decimalMark) {
+    void convertRows(
+            VectorSchemaRoot batch,
+            Convention<DateOrder> dateOrder,
+            Convention<DecimalMark> decimalMark,
+            Convention<EpochUnit> epochUnit) {
         ValueConverter converter = new ValueConverter(
                 new NumberParser(decimalMark, source.suggestsDecimalComma(), this::describeValuePosition),
-                new DateTimeParser(dateOrder, this::describeValuePosition));
+                new DateTimeParser(dateOrder, this::describeValuePosition),
+                new EpochParser(epochUnit, this::describeValuePosition));
         FieldVector[] vectors = batch.getFieldVectors().toArray(FieldVector[]::new);
         MinorType[] types =
                 batch.getFieldVectors().stream().map(FieldVector::getMinorType).toArray(MinorType[]::new);

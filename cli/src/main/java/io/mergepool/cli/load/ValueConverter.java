@@ -20,7 +20,7 @@ import org.apache.arrow.vector.types.Types.MinorType;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a file's value to the Java type of its column. Refuses a conversion that would change the value. */
-record ValueConverter(NumberParser numbers, DateTimeParser dateTimes) {
+record ValueConverter(NumberParser numbers, DateTimeParser dateTimes, EpochParser epochTimes) {
     private static final Set<String> NULL_TEXTS =
             Set.of("NULL", "null", "Null", "\\N", "NA", "N/A", "n/a", "#N/A", "None");
     private static final int MAX_NULL_TEXT_LENGTH = 4;
@@ -163,7 +163,11 @@ record ValueConverter(NumberParser numbers, DateTimeParser dateTimes) {
     private LocalDate convertToDate(Object value) {
         OffsetDateTime dateTime = convertToDateTime(value);
         if (!dateTime.toLocalTime().equals(LocalTime.MIDNIGHT)) {
-            throw createError(value, "has a time of day, which a DATE column cannot hold");
+            throw createError(
+                    value,
+                    value instanceof NumberLiteral
+                            ? "is not a date; expected text such as 2026-11-25, or a midnight in --epoch-unit since 1970"
+                            : "has a time of day, which a DATE column cannot hold");
         }
         return dateTime.toLocalDate();
     }
@@ -171,6 +175,8 @@ record ValueConverter(NumberParser numbers, DateTimeParser dateTimes) {
     private OffsetDateTime convertToDateTime(Object value) {
         return switch (value) {
             case String text -> dateTimes.parseDateTime(text);
+            case NumberLiteral literal ->
+                epochTimes.parseInstant(literal.text()).atOffset(ZoneOffset.UTC);
             case Instant instant -> instant.atOffset(ZoneOffset.UTC);
             case LocalDateTime dateTime -> dateTime.atOffset(ZoneOffset.UTC);
             case LocalDate date -> date.atStartOfDay().atOffset(ZoneOffset.UTC);

@@ -212,6 +212,25 @@ class FileStagerTest {
     }
 
     @Test
+    void skipsUnnamedFirstColumnOnlyIfItHoldsRowNumbers() throws IOException {
+        assertThat(stageText("," + CLEAN_CSV.strip().replace("\n", "\n7,"))).isEqualTo(EXPECTED_ROWS);
+        assertThatThrownBy(() -> stageText(",order_id\nnorth,1")).hasMessageContaining("no header");
+    }
+
+    @Test
+    void readsEpochTimesInTheUnitThatTheFileShows() throws IOException {
+        String early = "{\"order_id\": 1, \"day\": -86400000}\n";
+        assertThatThrownBy(() -> stageText(early)).hasMessageContaining("--epoch-unit");
+        assertThat(stageText(early, "--epoch-unit=ms").getFirst().get(1)).isEqualTo(LocalDate.of(1969, 12, 31));
+
+        List<List<Object>> rows = stageText(early + "{\"order_id\": 2, \"seen_at\": 1769953500.25}");
+        assertThat(rows.getFirst().get(1)).isEqualTo(LocalDate.EPOCH.minusDays(1000));
+        assertThat(rows.getLast().get(6)).isEqualTo(Instant.parse("2026-02-01T13:45:00.250Z"));
+        assertThatThrownBy(() -> stageText("{\"order_id\": 1, \"day\": 1769904000, \"seen_at\": 1769953500250}"))
+                .hasMessageContaining("spelled differently");
+    }
+
+    @Test
     void readsParquetFromOtherWriters() throws Exception {
         TestPrograms.runPythonResource("write_parquet_variants.py", directory.toString());
 
