@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
             RunCommand.class,
             SearchCommand.class,
             FaultsCommand.class,
+            io.mergepool.bench.extremes.ExtremesCommand.class,
             ClickHouseCommand.class,
             io.mergepool.bench.isolation.IsolationCommand.class,
             io.mergepool.bench.blob.BlobCommand.class,

@@ -1,14 +1,17 @@
 package io.mergepool.memory;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import io.mergepool.common.MergepoolException;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The owner of a storage node's memory; see docs/node-memory.md. Every buffer that input can grow reserves from it, for
@@ -31,9 +34,10 @@ public final class MemoryManager {
 
     final MemoryPool heap;
     final MemoryPool direct;
-    final List<Cache> caches = new CopyOnWriteArrayList<>();
+    final List<Cache> caches;
 
     private final Executor arbitrationExecutor;
+    private final @Nullable Consumer<MergepoolException> cancellationHandler;
     private final AtomicBoolean isArbitrationRequested = new AtomicBoolean();
 
     /** @param arbitrationExecutor resizes caches and calls cancellation handlers */
@@ -41,6 +45,21 @@ public final class MemoryManager {
         this.heap = new MemoryPool("heap", heapCapacityBytes, this::requestArbitration);
         this.direct = new MemoryPool("direct", directCapacityBytes, this::requestArbitration);
         this.arbitrationExecutor = arbitrationExecutor;
+        this.caches = new CopyOnWriteArrayList<>();
+        this.cancellationHandler = null;
+    }
+
+    private MemoryManager(MemoryManager original, Consumer<MergepoolException> cancellationHandler) {
+        this.heap = original.heap;
+        this.direct = original.direct;
+        this.arbitrationExecutor = original.arbitrationExecutor;
+        this.caches = original.caches;
+        this.cancellationHandler = cancellationHandler;
+    }
+
+    /** Returns a view for one request, whose reservations all start with {@code handler} as their cancellation handler. */
+    public MemoryManager withCancellationHandler(Consumer<MergepoolException> handler) {
+        return new MemoryManager(this, handler);
     }
 
     /** Returns a manager of this JVM's heap and direct memory, with a thread of its own. */
@@ -71,8 +90,12 @@ public final class MemoryManager {
     /** @param limitBytes the size above which the reservation and its children fail with QUERY_LIMIT_EXCEEDED */
     public MemoryReservation createReservation(String tenantName, MemoryUse use, long limitBytes) {
         MemoryPool pool = getPool(use);
-        return new MemoryReservation(
+        MemoryReservation reservation = new MemoryReservation(
                 pool, pool.getTenant(tenantName), use, Math.min(limitBytes, pool.getMaxShareBytes()), null);
+        if (cancellationHandler != null) {
+            reservation.setCancellationHandler(cancellationHandler);
+        }
+        return reservation;
     }
 
     /**

@@ -3,6 +3,7 @@ package io.mergepool.memory;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.util.internal.PlatformDependent;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,6 +28,8 @@ public final class MemoryMetrics {
                 () -> manager.caches.stream()
                         .mapToLong(cache -> cache.getUsedBytes().getAsLong())
                         .sum());
+        Gauge.builder("mergepool.memory.direct.used.bytes", PlatformDependent::usedDirectMemory)
+                .register(registry);
         for (MemoryPool pool : List.of(manager.heap, manager.direct)) {
             Gauge.builder("mergepool.memory.capacity.bytes", () -> pool.capacityBytes)
                     .tag("pool", pool.name)

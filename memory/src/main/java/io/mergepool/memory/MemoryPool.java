@@ -25,6 +25,9 @@ final class MemoryPool {
     /** Arbitration is requested each time the reserved bytes have changed by the capacity divided by this. */
     private static final int STEP_DIVISOR = 64;
 
+    /** Tenants that hold very little may exceed the capacity by the capacity divided by this. */
+    private static final int OVERDRAFT_DIVISOR = 8;
+
     private static final Duration RETRY_AFTER = Duration.ofMillis(500);
 
     final String name;
@@ -75,7 +78,10 @@ final class MemoryPool {
         while (true) {
             long currentBytes = reservedBytes.get();
             long freeBytes = capacityBytes - currentBytes - sizeBytes;
-            if (freeBytes < Math.ceilDiv(tenant.getShareBytes() + sizeBytes, SHARE_TO_FREE_RATIO)) {
+            long shareBytes = tenant.getShareBytes() + sizeBytes;
+            // Bytes that cannot be refused may fill the pool. Small requests then use the memory outside it.
+            boolean isSmall = shareBytes <= stepBytes / 4 && freeBytes >= -capacityBytes / OVERDRAFT_DIVISOR;
+            if (!isSmall && freeBytes < Math.ceilDiv(shareBytes, SHARE_TO_FREE_RATIO)) {
                 return false;
             }
             if (reservedBytes.compareAndSet(currentBytes, currentBytes + sizeBytes)) {

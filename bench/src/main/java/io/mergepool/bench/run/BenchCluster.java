@@ -119,7 +119,12 @@ public final class BenchCluster implements AutoCloseable {
                             .withCpuIndexes(cpuSets.map(sets -> sets.getCpuIndexes(role.getName()))
                                     .orElse(List.of())));
         }
-        ClusterConfiguration configuration = customizer.apply(builder).build();
+        return configureLocal(customizer.apply(builder).build(), cpuSets, parentDirectory, keepsData);
+    }
+
+    static BenchCluster configureLocal(
+            ClusterConfiguration configuration, Optional<CpuSets> cpuSets, Path parentDirectory, boolean keepsData)
+            throws IOException {
         Files.createDirectories(parentDirectory);
         LocalCluster cluster =
                 LocalCluster.configure(Files.createTempDirectory(parentDirectory, "mergepool-bench-"), configuration);

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import picocli.CommandLine.Option;
@@ -36,14 +37,21 @@ public final class LocalClusterOptions {
 
     public BenchCluster configureCluster(Workload workload, UnaryOperator<ClusterConfiguration.Builder> customizer)
             throws IOException {
-        return BenchCluster.configureLocal(workload, workDirectory, keepsData, builder -> {
-            visitEntries(
-                    roleArguments, (role, value) -> builder.updateRole(role, settings -> settings.addArguments(value)));
-            visitEntries(
-                    roleJvmOptions,
-                    (role, value) -> builder.updateRole(role, settings -> settings.addJvmOptions(value)));
-            return customizer.apply(builder);
-        });
+        return BenchCluster.configureLocal(
+                workload, workDirectory, keepsData, builder -> customizer.apply(addRoleOptions(builder)));
+    }
+
+    /** Configures a cluster that no workload describes. */
+    public BenchCluster configureCluster(ClusterConfiguration.Builder builder) throws IOException {
+        return BenchCluster.configureLocal(addRoleOptions(builder).build(), Optional.empty(), workDirectory, keepsData);
+    }
+
+    private ClusterConfiguration.Builder addRoleOptions(ClusterConfiguration.Builder builder) {
+        visitEntries(
+                roleArguments, (role, value) -> builder.updateRole(role, settings -> settings.addArguments(value)));
+        visitEntries(
+                roleJvmOptions, (role, value) -> builder.updateRole(role, settings -> settings.addJvmOptions(value)));
+        return builder;
     }
 
     private static void visitEntries(List<String> entries, BiConsumer<Role, String> visitor) {

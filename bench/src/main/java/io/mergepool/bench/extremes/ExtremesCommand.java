@@ -1,0 +1,255 @@
+package io.mergepool.bench.extremes;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
+import io.mergepool.bench.ReportOptions;
+import io.mergepool.bench.load.TaskGroup;
+import io.mergepool.bench.run.BenchCluster;
+import io.mergepool.bench.run.LocalClusterOptions;
+import io.mergepool.client.MergepoolClient;
+import io.mergepool.cluster.ClusterConfiguration;
+import io.mergepool.cluster.LocalCluster;
+import io.mergepool.cluster.ProcessStatus;
+import io.mergepool.cluster.Role;
+import io.mergepool.common.MergepoolException;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code bench extremes}. */
+@Command(
+        name = "extremes",
+        description =
+                "Lets one tenant send legal extremes while nodes are killed, and checks that another tenant is never refused.",
+        mixinStandardHelpOptions = true)
+public final class ExtremesCommand implements Callable<Integer> {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+    private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration END_TIMEOUT = Duration.ofMinutes(10);
+    private static final double MAX_MEMORY_ERROR = 0.2;
+
+    @Mixin
+    private LocalClusterOptions localOptions;
+
+    @Mixin
+    private ReportOptions reportOptions;
+
+    @Option(names = "--seed", description = "Seeds the scenarios, their sizes and the kills. Default: a new seed.")
+    private long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+
+    @Option(
+            names = "--duration-seconds",
+            paramLabel = "N",
+            description = "Start random scenarios for this long. Default: 120.")
+    private int durationSeconds = 120;
+
+    @Option(names = "--concurrent-scenarios", paramLabel = "N", description = "Random scenarios at a time. Default: 2.")
+    private int concurrentScenarioCount = 2;
+
+    @Option(
+            names = "--scenario",
+            paramLabel = "NAME",
+            split = ",",
+            description = "Run these in turn at their largest sizes, instead of random ones: ${COMPLETION-CANDIDATES}.")
+    private List<Scenario> fixedScenarios = new ArrayList<>();
+
+    @Option(names = "--scenario-seconds", paramLabel = "N", description = "Length of a scenario's load. Default: 30.")
+    private int scenarioSeconds = 30;
+
+    @Option(
+            names = "--kill-interval-seconds",
+            paramLabel = "N",
+            description = "Time from the end of a takeover to the next kill. Default: 120.")
+    private int killIntervalSeconds = 120;
+
+    private final Map<Scenario, Multiset<String>> outcomes = new ConcurrentSkipListMap<>();
+    private final List<MemorySample> memorySamples = new CopyOnWriteArrayList<>();
+
+    /** The ratios are those of reserved to measured memory. */
+    record MemoryComparison(
+            int sampleCount, double minRatio, double medianRatio, double maxRatio, double accurateSampleFraction) {}
+
+    record Report(
+            boolean passed,
+            List<String> failures,
+            long seed,
+            int killCount,
+            double takeoverSeconds,
+            int unplannedExitCount,
+            Neighbor.Result neighbor,
+            MemoryComparison memory,
+            Map<String, Map<String, Integer>> outcomes,
+            List<MemorySample> memorySamples) {}
+
+    @Override
+    public Integer call() throws Exception {
+        if (IntStream.of(durationSeconds, concurrentScenarioCount, scenarioSeconds, killIntervalSeconds)
+                .anyMatch(value -> value < 1)) {
+            throw new IllegalArgumentException(
+                    "Expected positive values: --duration-seconds=%d, --concurrent-scenarios=%d, --scenario-seconds=%d, --kill-interval-seconds=%d"
+                            .formatted(durationSeconds, concurrentScenarioCount, scenarioSeconds, killIntervalSeconds));
+        }
+        System.err.println("Seed " + seed);
+        // The nodes have the defaults of "cluster start". One replica keeps the bucket small enough for one disk.
+        try (BenchCluster benchCluster = localOptions.configureCluster(ClusterConfiguration.createBuilder()
+                .setBlobServerCount(1)
+                .setReplicaCount(1)
+                .setSchedulerCount(1)
+                .setMaxExecutorCount(2))) {
+            LocalCluster cluster = benchCluster.findLocalCluster().orElseThrow();
+            cluster.start();
+            cluster.createTenant(ScenarioContext.TENANT_NAME);
+            try (MergepoolClient client = cluster.connect(cluster.createTenant("neighbor"))) {
+                return reportOptions.publishReport(runTenants(cluster, client));
+            }
+        }
+    }
+
+    private Report runTenants(LocalCluster cluster, MergepoolClient neighborClient) throws InterruptedException {
+        NodeKiller killer = new NodeKiller(cluster);
+        Neighbor neighbor = new Neighbor(neighborClient, killer);
+        SplittableRandom random = new SplittableRandom(seed);
+        int threadCount = fixedScenarios.isEmpty() ? concurrentScenarioCount : 1;
+        AtomicInteger runningCount = new AtomicInteger(threadCount);
+        BooleanSupplier isRunning = () -> runningCount.get() > 0;
+        List<String> failures = new ArrayList<>();
+        try (TaskGroup tasks = new TaskGroup()) {
+            random.splits(threadCount)
+                    .forEach(threadRandom -> tasks.startVirtualThread(() -> {
+                        runScenarios(cluster, new SplittableRandom(threadRandom.nextLong()));
+                        runningCount.decrementAndGet();
+                    }));
+            tasks.startPlatformThread("neighbor", () -> neighbor.sendRequests(isRunning));
+            tasks.startVirtualThread(() -> sampleMemory(cluster, isRunning));
+            tasks.startVirtualThread(() -> killNodes(killer, random, isRunning));
+            if (!tasks.awaitAll(
+                    END_TIMEOUT.plusSeconds(durationSeconds + 3L * scenarioSeconds * fixedScenarios.size()))) {
+                failures.add("The scenarios did not end within " + END_TIMEOUT.toSeconds() + " s of their deadline");
+            }
+        } catch (RuntimeException error) {
+            failures.add("The run ended early: " + error);
+        }
+        return createReport(killer, neighbor.createResult(), failures);
+    }
+
+    private void runScenarios(LocalCluster cluster, SplittableRandom random) throws IOException, InterruptedException {
+        for (Scenario scenario : fixedScenarios) {
+            runScenario(cluster, scenario, null);
+        }
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        while (fixedScenarios.isEmpty() && stopwatch.elapsed().toSeconds() < durationSeconds) {
+            runScenario(cluster, Scenario.values()[random.nextInt(Scenario.values().length)], random.split());
+        }
+    }
+
+    private void runScenario(LocalCluster cluster, Scenario scenario, @Nullable SplittableRandom random)
+            throws IOException, InterruptedException {
+        System.err.println(LocalTime.now(ZoneOffset.UTC) + " Starting " + scenario);
+        Multiset<String> counts = outcomes.computeIfAbsent(scenario, _ -> ConcurrentHashMultiset.create());
+        try (ScenarioContext context =
+                new ScenarioContext(cluster, random, Duration.ofSeconds(scenarioSeconds), counts)) {
+            scenario.action.runScenario(context);
+        } catch (MergepoolException error) {
+            counts.add(ScenarioContext.describeError(error));
+        }
+    }
+
+    private void killNodes(NodeKiller killer, SplittableRandom random, BooleanSupplier isRunning)
+            throws IOException, InterruptedException {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        while (isRunning.getAsBoolean()) {
+            if (stopwatch.elapsed().toSeconds() >= killIntervalSeconds) {
+                killer.killNodes(random);
+                stopwatch.reset().start();
+            }
+            Thread.sleep(POLL_INTERVAL);
+            killer.restartExitedNodes();
+        }
+    }
+
+    private void sampleMemory(LocalCluster cluster, BooleanSupplier isRunning) throws InterruptedException {
+        for (int sampleIndex = 0; isRunning.getAsBoolean(); sampleIndex++) {
+            Thread.sleep(SAMPLE_INTERVAL);
+            List<ProcessStatus> nodes = cluster.listProcesses(Role.STORAGE_NODE);
+            ProcessStatus node = nodes.get(sampleIndex % nodes.size());
+            try {
+                if (node.isRunning()) {
+                    memorySamples.add(MemorySample.measureNode(node));
+                }
+            } catch (IOException error) {
+                System.err.println("No memory sample of " + node.name() + ": " + error.getMessage());
+            }
+        }
+    }
+
+    private Report createReport(NodeKiller killer, Neighbor.Result neighbor, List<String> failures) {
+        failures.addAll(killer.unplannedExits);
+        neighbor.failedAttempts()
+                .forEach((error, count) ->
+                        failures.add("%d requests of the neighbor failed with %s".formatted(count, error)));
+        if (neighbor.wrongAnswerCount() > 0) {
+            failures.add("The neighbor received " + neighbor.wrongAnswerCount() + " wrong answers");
+        }
+        Map<String, Map<String, Integer>> counts = new LinkedHashMap<>();
+        outcomes.forEach((scenario, scenarioOutcomes) -> {
+            counts.put(scenario.toString(), toCounts(scenarioOutcomes));
+            scenarioOutcomes.elementSet().stream()
+                    .filter(outcome -> outcome.startsWith("INTERNAL") || outcome.startsWith("CORRUPT_DATA"))
+                    .forEach(outcome -> failures.add(scenario + " failed with " + outcome));
+        });
+        double[] ratios = memorySamples.stream()
+                .mapToDouble(MemorySample::computeReservedToMeasuredRatio)
+                .sorted()
+                .toArray();
+        MemoryComparison memory = ratios.length == 0
+                ? new MemoryComparison(0, 0, 0, 0, 0)
+                : new MemoryComparison(
+                        ratios.length,
+                        ratios[0],
+                        ratios[ratios.length / 2],
+                        ratios[ratios.length - 1],
+                        (double) Arrays.stream(ratios)
+                                        .filter(ratio -> Math.abs(ratio - 1) <= MAX_MEMORY_ERROR)
+                                        .count()
+                                / ratios.length);
+        if (Math.abs(memory.medianRatio() - 1) > MAX_MEMORY_ERROR) {
+            failures.add("The median ratio of reserved to measured memory is %.2f".formatted(memory.medianRatio()));
+        }
+        return new Report(
+                failures.isEmpty(),
+                failures,
+                seed,
+                killer.getKillCount(),
+                killer.getTakeoverSeconds(),
+                killer.unplannedExits.size(),
+                neighbor,
+                memory,
+                counts,
+                memorySamples);
+    }
+
+    static Map<String, Integer> toCounts(Multiset<String> values) {
+        return new TreeMap<>(Maps.toMap(values.elementSet(), values::count));
+    }
+}

@@ -1,0 +1,90 @@
+package io.mergepool.bench.extremes;
+
+import io.mergepool.cluster.LocalCluster;
+import io.mergepool.cluster.ProcessStatus;
+import io.mergepool.cluster.Role;
+import io.mergepool.cluster.Signal;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** Kills and restarts storage nodes, and notices those that exit by themselves. One thread calls the methods that do. */
+final class NodeKiller {
+    /** Longer than the lease, so that the other nodes take over the shards. */
+    private static final Duration DOWNTIME = Duration.ofSeconds(12);
+
+    final List<String> unplannedExits = new ArrayList<>();
+
+    private final LocalCluster cluster;
+    private volatile boolean isTakeoverRunning;
+    private volatile long takeoverEndNanos = System.nanoTime();
+    private long takeoverNanos;
+    private int killCount;
+
+    NodeKiller(LocalCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** A takeover lasts from a kill until the restarted nodes have their shards again. Thread-safe. */
+    boolean hasTakeoverSince(long startNanos) {
+        return isTakeoverRunning || takeoverEndNanos - startNanos >= 0;
+    }
+
+    int getKillCount() {
+        return killCount;
+    }
+
+    double getTakeoverSeconds() {
+        return takeoverNanos / 1e9;
+    }
+
+    /** Kills one node, and in turn two or all three of them. */
+    void killNodes(SplittableRandom random) throws IOException, InterruptedException {
+        List<String> names = new ArrayList<>(cluster.listProcesses(Role.STORAGE_NODE).stream()
+                .map(ProcessStatus::name)
+                .toList());
+        Collections.shuffle(names, random);
+        List<String> killedNames = names.subList(0, List.of(2, 1, 3, 1).get(killCount++ % 4));
+        System.err.println(LocalTime.now(ZoneOffset.UTC) + " Killing " + killedNames);
+        long startNanos = System.nanoTime();
+        isTakeoverRunning = true;
+        for (String name : killedNames) {
+            cluster.signalProcess(name, Signal.KILL);
+        }
+        Thread.sleep(DOWNTIME);
+        startNodes(killedNames);
+        takeoverEndNanos = System.nanoTime();
+        takeoverNanos += takeoverEndNanos - startNanos;
+        isTakeoverRunning = false;
+    }
+
+    void restartExitedNodes() throws IOException, InterruptedException {
+        List<String> names = cluster.listProcesses(Role.STORAGE_NODE).stream()
+                .filter(node -> !node.isRunning())
+                .map(ProcessStatus::name)
+                .toList();
+        for (String name : names) {
+            unplannedExits.add("%s exited at %s; see %s"
+                    .formatted(
+                            name,
+                            LocalTime.now(ZoneOffset.UTC),
+                            cluster.getProcess(name).logFile()));
+            System.err.println(unplannedExits.getLast());
+        }
+        startNodes(names);
+    }
+
+    private void startNodes(List<String> names) throws IOException, InterruptedException {
+        for (String name : names) {
+            cluster.startProcess(name);
+        }
+        for (String name : names) {
+            cluster.awaitReady(name);
+        }
+    }
+}

@@ -1,0 +1,260 @@
+package io.mergepool.bench.extremes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Multiset;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.mergepool.bench.load.TaskGroup;
+import io.mergepool.client.MergepoolClient;
+import io.mergepool.cluster.LocalCluster;
+import io.mergepool.cluster.Role;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.common.TlsSettings;
+import io.mergepool.protocol.AdminServiceGrpc;
+import io.mergepool.protocol.TenantUpdate;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.BigIntVector;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.VarCharVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.jspecify.annotations.Nullable;
+
+/** The random numbers, tables, threads and streams of one run of a {@link Scenario}. Closing it drops the tables. */
+final class ScenarioContext implements AutoCloseable {
+    static final String TENANT_NAME = "extreme";
+
+    /** Below the limit of 64 MiB by enough for Arrow's headers and padding. */
+    static final int MAX_BATCH_BYTES = 60 << 20;
+
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(10);
+    private static final AtomicInteger LAST_TABLE_NUMBER = new AtomicInteger();
+
+    /** A table with the BIGINT key k and the VARCHAR columns c0, c1 and so on. */
+    record Table(String name, int textColumnCount) {}
+
+    final MergepoolClient client;
+
+    /** Sends every request to the same node. */
+    final MergepoolClient singleNodeClient;
+
+    private final String nodeAddress;
+
+    private final LocalCluster cluster;
+    private final MergepoolClient tableClient;
+    private final MergepoolClient adminClient;
+    private final @Nullable SplittableRandom random;
+    private final Duration duration;
+    private final Multiset<String> outcomes;
+    private final Queue<Table> tables = new ConcurrentLinkedQueue<>();
+    private final Deque<Runnable> cleanups = new ConcurrentLinkedDeque<>();
+    private volatile long deadlineNanos;
+
+    /**
+     * @param random null to use the largest value of every size
+     * @param duration the time for which the scenario starts requests
+     * @param outcomes counts the outcomes of the requests; thread-safe
+     */
+    ScenarioContext(
+            LocalCluster cluster, @Nullable SplittableRandom random, Duration duration, Multiset<String> outcomes) {
+        this.cluster = cluster;
+        this.random = random;
+        this.duration = duration;
+        this.outcomes = outcomes;
+        tableClient = cluster.connect(cluster.loadTenantToken(TENANT_NAME));
+        adminClient = tableClient.withToken(cluster.getSecrets().adminToken());
+        List<String> addresses = cluster.listAddresses(Role.STORAGE_NODE);
+        nodeAddress = addresses.get(random == null ? 0 : random.nextInt(addresses.size()));
+        client = countRetries(tableClient);
+        singleNodeClient = countRetries(MergepoolClient.connect(
+                List.of(nodeAddress), cluster.loadTenantToken(TENANT_NAME), TlsSettings.DISABLED));
+        cleanups.push(singleNodeClient::close);
+        resetDeadline();
+    }
+
+    private MergepoolClient countRetries(MergepoolClient original) {
+        return original.withRetryTimeout(RETRY_TIMEOUT)
+                .withRetryListener((error, _) -> outcomes.add(describeError(error)));
+    }
+
+    /** Returns the code and message of {@code error} without the numbers and names that differ between occurrences. */
+    static String describeError(MergepoolException error) {
+        String message = String.valueOf(error.getMessage()).replaceAll("[\\w-]*\\d[\\w-]*", "N");
+        return error.getCode() + ": " + Ascii.truncate(message, 160, "...");
+    }
+
+    void resetDeadline() {
+        deadlineNanos = System.nanoTime() + duration.toNanos();
+    }
+
+    boolean isRunning() {
+        return System.nanoTime() - deadlineNanos < 0;
+    }
+
+    void sleepUntilDeadline() throws InterruptedException {
+        Thread.sleep(Duration.ofNanos(deadlineNanos - System.nanoTime()));
+    }
+
+    /** Returns {@code max} half of the time, and otherwise a log-uniform value. For the scenario's own thread. */
+    int drawSize(int min, int max) {
+        return random == null || random.nextBoolean()
+                ? max
+                : (int) (min * Math.pow((double) max / min, random.nextDouble()));
+    }
+
+    /** Returns {@code defaultCount} unless sizes are random. */
+    int drawShardCount(int defaultCount) {
+        return random == null ? defaultCount : 1 << random.nextInt(7);
+    }
+
+    /** Runs {@code request}, counts its outcome, and returns whether it succeeded. */
+    @CanIgnoreReturnValue
+    boolean runRequest(String name, Runnable request) {
+        try {
+            request.run();
+            outcomes.add("OK: " + name);
+            return true;
+        } catch (MergepoolException error) {
+            outcomes.add(describeError(error));
+            return false;
+        }
+    }
+
+    /** Throws INVALID_ARGUMENT if the tenant is at a limit. */
+    Table createTable(int textColumnCount, int shardCount) {
+        Table table = new Table("t" + LAST_TABLE_NUMBER.incrementAndGet(), textColumnCount);
+        tables.add(table);
+        String columns = IntStream.range(0, textColumnCount)
+                .mapToObj(index -> ", c" + index + " VARCHAR")
+                .collect(Collectors.joining());
+        tableClient.execute("CREATE TABLE IF NOT EXISTS %s (k BIGINT PRIMARY KEY%s) WITH (shard_count = %d)"
+                .formatted(table.name, columns, shardCount));
+        return table;
+    }
+
+    /** Upserts the keys from {@code firstKey} on. Rows share their text unless {@code hasDistinctValues}. */
+    @CanIgnoreReturnValue
+    boolean ingestRows(Table table, long firstKey, int rowCount, int valueBytes, boolean hasDistinctValues) {
+        try (VectorSchemaRoot rows = createRows(table, firstKey, rowCount, valueBytes, hasDistinctValues)) {
+            return runRequest("ingest", () -> client.ingest(table.name, rows));
+        }
+    }
+
+    VectorSchemaRoot createRows(Table table, long firstKey, int rowCount, int valueBytes, boolean hasDistinctValues) {
+        return createRows(
+                client.getAllocator(), table.textColumnCount, firstKey, rowCount, valueBytes, hasDistinctValues);
+    }
+
+    static VectorSchemaRoot createRows(
+            BufferAllocator allocator,
+            int textColumnCount,
+            long firstKey,
+            int rowCount,
+            int valueBytes,
+            boolean hasDistinctValues) {
+        BigIntVector keys = new BigIntVector("k", allocator);
+        keys.allocateNew(rowCount);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            keys.set(rowIndex, firstKey + rowIndex);
+        }
+        List<FieldVector> vectors = new ArrayList<>(List.of(keys));
+        byte[] value = "x".repeat(valueBytes).getBytes(UTF_8);
+        for (int columnIndex = 0; columnIndex < textColumnCount; columnIndex++) {
+            VarCharVector column = new VarCharVector("c" + columnIndex, allocator);
+            column.allocateNew((long) rowCount * valueBytes, rowCount);
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                for (int digit = 0; hasDistinctValues && digit < Math.min(valueBytes, 8); digit++) {
+                    value[digit] = (byte) ('a' + (((firstKey + rowIndex) >> (4 * digit)) & 15));
+                }
+                column.set(rowIndex, value);
+            }
+            vectors.add(column);
+        }
+        VectorSchemaRoot rows = new VectorSchemaRoot(vectors);
+        rows.setRowCount(rowCount);
+        return rows;
+    }
+
+    /** Loads the keys below {@code rowCount}, as far as the deadline allows, and then resets the deadline. */
+    void loadRows(Table table, int rowCount, int valueBytes) throws InterruptedException {
+        int batchRowCount = Math.min(rowCount, (8 << 20) / (8 + table.textColumnCount * (valueBytes + 4)));
+        AtomicLong nextKey = new AtomicLong();
+        runThreads(4, _ -> {
+            for (long key = nextKey.getAndAdd(batchRowCount);
+                    key < rowCount && isRunning();
+                    key = nextKey.getAndAdd(batchRowCount)) {
+                ingestRows(table, key, batchRowCount, valueBytes, true);
+            }
+        });
+        resetDeadline();
+    }
+
+    /** Reads the first batch of a query, and leaves the rest unread until the scenario ends. */
+    void openQuery(String sql) {
+        runRequest("open query", () -> cleanups.push(client.query(sql)::close));
+    }
+
+    /** Returns a source of ingests to one node that stay unfinished until the scenario ends. */
+    UnfinishedIngests connectUnfinishedIngests() {
+        UnfinishedIngests ingests = new UnfinishedIngests(
+                nodeAddress, cluster.loadTenantToken(TENANT_NAME), error -> outcomes.add(describeError(error)));
+        cleanups.push(ingests::close);
+        return ingests;
+    }
+
+    void pauseCompaction() {
+        cleanups.push(() -> setCompactionPaused(false));
+        setCompactionPaused(true);
+    }
+
+    private void setCompactionPaused(boolean isPaused) {
+        adminClient.callAdmin(
+                AdminServiceGrpc.getUpdateTenantMethod(),
+                TenantUpdate.newBuilder()
+                        .setTenantName(TENANT_NAME)
+                        .setIsCompactionPaused(isPaused)
+                        .build());
+    }
+
+    /** Calls {@code step} with ascending numbers from {@code threadCount} threads until the deadline. */
+    void repeatStep(int threadCount, LongConsumer step) throws InterruptedException {
+        AtomicLong nextNumber = new AtomicLong();
+        runThreads(threadCount, _ -> {
+            while (isRunning()) {
+                step.accept(nextNumber.getAndIncrement());
+            }
+        });
+    }
+
+    void runThreads(int threadCount, IntConsumer task) throws InterruptedException {
+        TaskGroup.runAll(
+                IntStream.range(0, threadCount)
+                        .<TaskGroup.Task>mapToObj(index -> () -> task.accept(index))
+                        .toList(),
+                threadCount);
+    }
+
+    @Override
+    public void close() {
+        try (tableClient) {
+            cleanups.forEach(Runnable::run);
+            for (Table table : tables) {
+                runRequest("drop", () -> tableClient.execute("DROP TABLE IF EXISTS " + table.name));
+            }
+        }
+    }
+}

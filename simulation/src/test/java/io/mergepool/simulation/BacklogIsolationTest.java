@@ -1,0 +1,95 @@
+package io.mergepool.simulation;
+
+import static io.mergepool.simulation.ScriptedCluster.SHARD;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.protocol.JobStatus;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.shard.write.BacklogBound;
+import java.time.Duration;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A backlog that the pool does not merge stops neither other tenants nor a takeover. */
+class BacklogIsolationTest {
+    private static final ShardId OTHER_SHARD =
+            ShardId.newBuilder().setTableId(2).build();
+
+    private static void writeOtherShard(ScriptedCluster script, int rowCount) {
+        byte[] rows = BatchCodec.encode(
+                script.createUpserts(1, LongStream.range(0, rowCount).toArray()));
+        script.simulator.waitForResult(script.owner.host.write(OTHER_SHARD, rows, null));
+    }
+
+    private static void assertRefused(Runnable request, String expectedText) {
+        assertThatThrownBy(request::run)
+                .hasMessageContaining(expectedText)
+                .matches(error -> MergepoolException.hasCode(error, ErrorCode.RETRY_LATER));
+    }
+
+    @Test
+    void admitsWritesOfNeighborWhileTenantIsAtItsBound() {
+        ScriptedCluster script = new ScriptedCluster(new BacklogBound(10_000, 1L << 30, 10_000));
+        script.createShard(OTHER_SHARD, "neighbor");
+        assertRefused(
+                () -> LongStream.range(0, 100)
+                        .forEach(value -> script.upsertRows(
+                                value, LongStream.range(0, 100).toArray())),
+                "at its bound");
+        for (int index = 0; index < 400; index++) {
+            writeOtherShard(script, 1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {8, 10_000})
+    void keepsFewDeltaFilesThroughPoolOutage(int maxFileCount) {
+        ScriptedCluster script = new ScriptedCluster(new BacklogBound(1_000_000, 1L << 30, maxFileCount));
+        for (int index = 0; index < 100; index++) {
+            script.upsertRows(index, index, index / 2);
+            script.deleteRows(index / 3);
+            script.simulator.advanceTime(Duration.ofSeconds(5));
+            assertThat(script.getLiveNames()).hasSizeLessThan(16);
+        }
+        script.verifyRows();
+    }
+
+    @Test
+    void mergesInheritedShardBeforeLoadingIt() {
+        ScriptedCluster script = new ScriptedCluster(new BacklogBound(1_000_000, 1 << 20, 10_000));
+        script.upsertRows(1, LongStream.range(0, 1000).toArray());
+        script.compactFully();
+        script.deleteRows(1, 2, 3);
+        int rowCount = 0;
+        for (; script.owner.getStatus().getBacklogBytes() < 700_000; rowCount += 1000) {
+            script.upsertRows(
+                    2, LongStream.range(rowCount + 500, rowCount + 1500).toArray());
+            script.simulator.advanceTime(Duration.ofSeconds(8));
+        }
+        script.simulator.waitForResult(script.owner.host.releaseShard(SHARD));
+        script.owner = script.startNode("second");
+        script.createShard(OTHER_SHARD, "neighbor");
+        writeOtherShard(script, rowCount);
+
+        script.simulator.waitForResult(script.owner.host.acquireShard(SHARD));
+        assertRefused(script::queryRows, "does not fit in the memory");
+        assertRefused(() -> script.upsertRows(3, 1), "does not fit in the memory");
+        script.simulator.advanceTime(Duration.ofSeconds(1));
+        JobStatus job = script.owner.getStatus().getJobsList().stream()
+                .filter(status -> status.getJob().getTenantName().equals("tenant"))
+                .findFirst()
+                .orElseThrow();
+        script.beginAttempt(job.getJob().getJobId()).installResult();
+        script.waitUntil(() -> script.getManifest().getOwnerId().isEmpty());
+        script.simulator.waitForResult(script.owner.host.acquireShard(SHARD));
+
+        script.upsertRows(3, 1);
+        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
+    }
+}
