@@ -29,6 +29,7 @@
     <dependency>
       <groupId>io.airlift</groupId>
       <artifactId>aircompressor-v3</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>dev.hardwood</groupId>

@@ -112,7 +112,9 @@ public final class Merger {
         if (checkpoint.getIsComplete()) {
             return checkpoint.build();
         }
-        try (PageScratch scratch = new PageScratch(environment.getBufferPool());
+        // A search reaches the oldest run last and mostly finds its key there, unless the run's files interleave.
+        boolean hasKeyFilters = specification.getDropTombstonesBelowSequence() == 0 || partitionKeyIndex > 0;
+        try (PageScratch scratch = new PageScratch(environment.getBufferPool(), hasKeyFilters);
                 TemporaryRuns runs =
                         new TemporaryRuns(spillDirectory, getMaxRunMemoryBytes(), environment.getBufferPool())) {
             OutputFiles outputs = new OutputFiles(

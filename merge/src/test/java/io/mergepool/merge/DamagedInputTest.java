@@ -12,9 +12,12 @@ import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.DeltaFile;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
+import io.mergepool.format.encoding.ByteOutput;
+import io.mergepool.format.index.KeyFilter;
+import io.mergepool.format.index.KeyIndexDecoder;
+import io.mergepool.format.index.KeyIndexPage;
 import io.mergepool.format.parquet.BaseFileReader;
 import io.mergepool.format.parquet.BaseFiles;
-import io.mergepool.format.vector.BytesVector;
 import io.mergepool.protocol.Checkpoint;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.MergeSpecification;
@@ -66,9 +69,23 @@ class DamagedInputTest {
         assertDetectsAllDamage(base.file().data(), "PAR1".length(), data -> {
             BaseFiles.read(data, base.table().schema);
             BaseFileReader reader = BaseFileReader.open(RandomAccessSource.wrap(data), base.table().schema);
-            BytesVector keys = reader.getPageFirstKeys();
-            reader.mightContainKey(keys.data(), 0, keys.getEnd(0));
+            for (int pageIndex = 0; pageIndex < reader.getPageCount(); pageIndex++) {
+                readKeyIndex(RandomAccessSource.wrap(data), reader.getKeyIndexPage(pageIndex));
+            }
         });
+    }
+
+    private static void readKeyIndex(RandomAccessSource source, KeyIndexPage page) {
+        KeyIndexDecoder decoder = new KeyIndexDecoder();
+        decoder.openPage(source, page);
+        byte[] filterBlock = new byte[KeyFilter.BLOCK_BYTES];
+        for (int rowIndex = 0; rowIndex < page.rowCount(); rowIndex++) {
+            decoder.readKey(rowIndex, new ByteOutput(0));
+            // Evenly spaced hashes reach every block.
+            long hash = Long.divideUnsigned(-1, page.rowCount()) * rowIndex;
+            KeyFilter.readBlock(source, page, hash, filterBlock, 0);
+            var _ = KeyFilter.mightContain(page, hash, filterBlock, 0);
+        }
     }
 
     @Test

@@ -19,7 +19,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.parquet.column.page.PageReadStore;
-import org.apache.parquet.column.values.bloomfilter.BloomFilter;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
 import org.apache.parquet.format.FileMetaData;
@@ -106,7 +105,6 @@ class ForeignReaderTest {
 
     @Test
     void parquetJavaReadsEveryValueAndIndex() throws IOException {
-        int bloomFilterCount = 0;
         for (int seed = 0; seed < FILE_COUNT; seed++) {
             try (ParquetFileReader reader = ParquetFileReader.open(new LocalInputFile(getPath(seed)))) {
                 List<Group> rows = readRows(reader);
@@ -128,15 +126,9 @@ class ForeignReaderTest {
                         assertThat(reader.readColumnIndex(chunk).getNullPages())
                                 .hasSize(reader.readOffsetIndex(chunk).getPageCount());
                     }
-                    BloomFilter filter = reader.readBloomFilter(chunk);
-                    if (filter != null) {
-                        bloomFilterCount++;
-                        assertThat(values).allMatch(value -> filter.findHash(filter.hash(value)));
-                    }
                 }
             }
         }
-        assertThat(bloomFilterCount).isPositive();
     }
 
     @Test

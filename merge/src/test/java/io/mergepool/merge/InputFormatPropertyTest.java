@@ -10,6 +10,7 @@ import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.DeltaFile;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
+import io.mergepool.format.index.KeyIndexDecoder;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.parquet.BaseFileReader;
 import io.mergepool.format.parquet.BaseFiles;
@@ -131,8 +132,11 @@ class InputFormatPropertyTest {
             assertThat(keyCodec.encodePrefix(keyValues)).isEqualTo(key);
             assertThat(row == 0 || KeyCodec.compareKeys(keys, row - 1, key) < 0).isTrue();
             assertThat(reader.findPageOfKey(key)).isEqualTo(reader.findPageOfRow(row));
-            assertThat(reader.mightContainKey(keys.data(), keys.getStart(row), keys.getEnd(row)))
-                    .isTrue();
+            int pageIndex = reader.findPageOfRow(row);
+            KeyIndexDecoder index = new KeyIndexDecoder();
+            index.openPage(RandomAccessSource.wrap(base.file().data()), reader.getKeyIndexPage(pageIndex));
+            assertThat(reader.getPageStartRow(pageIndex) + index.findRow(key, 0, key.length))
+                    .isEqualTo(row);
         }
     }
 

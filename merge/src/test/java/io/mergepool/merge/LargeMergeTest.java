@@ -128,24 +128,7 @@ class LargeMergeTest {
     }
 
     @Test
-    void bloomFiltersHaveEveryKeyAndRejectMostOthers() {
-        BaseFileReader reader = BaseFileReader.open(
-                RandomAccessSource.wrap(environment.files.get(writeEvenIds().getName())), SCHEMA);
-        BytesVector keys = new KeyCodec(SCHEMA)
-                .encodeKeys(createRows(LongStream.range(0, 2 * KEY_COUNT).toArray()));
-
-        int[] matchCounts = new int[2];
-        for (int id = 0; id < 2 * KEY_COUNT; id++) {
-            matchCounts[id % 2] += reader.mightContainKey(keys.data(), keys.getStart(id), keys.getEnd(id)) ? 1 : 0;
-        }
-
-        assertThat(reader.getRowGroupCount()).isEqualTo(2);
-        assertThat(matchCounts[0]).isEqualTo(KEY_COUNT);
-        assertThat(matchCounts[1]).isLessThan(KEY_COUNT * 3 / 100);
-    }
-
-    @Test
-    void rowGroupOfFewBytesPerRowHasNoBloomFilter() {
+    void fileOfDenseKeysHasASmallIndexWithoutFilters() {
         int rowCount = 200_000;
         RowBatchBuilder rows = new RowBatchBuilder(SCHEMA.getColumnTypes());
         LongStream.range(0, rowCount).forEach(id -> rows.appendUpsert(0, id, null, null, null));
@@ -155,12 +138,12 @@ class LargeMergeTest {
                         rows.build(),
                         LongStream.rangeClosed(1, rowCount).toArray())
                 .data();
-        BytesVector keys = new KeyCodec(SCHEMA).encodeKeys(rows.build());
 
         assertThat(file.length).isLessThan(rowCount / 2);
         assertThat(BaseFileReader.open(RandomAccessSource.wrap(file), SCHEMA)
-                        .mightContainKey(keys.data(), keys.getStart(5), keys.getEnd(5)))
-                .isTrue();
+                        .getKeyIndexPage(0)
+                        .filterBlockCount())
+                .isZero();
     }
 
     @Test

@@ -3,17 +3,13 @@ package io.mergepool.storage;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.key.Keys;
 import io.mergepool.format.vector.BytesVector;
-import io.mergepool.storage.file.BaseFile;
 import io.mergepool.storage.file.FileSet;
+import io.mergepool.storage.file.SortedRun;
 import io.mergepool.storage.index.KeyResolver;
-import io.mergepool.storage.index.SequenceHints;
 import io.mergepool.storage.memtable.Memtable;
-import io.mergepool.storage.visibility.RowReference;
 import io.mergepool.storage.visibility.Segment;
 import java.util.Arrays;
-import java.util.HashSet;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /** A write batch whose keys are resolved against one version of the base files. It holds no resource. */
 public final class PreparedBatch {
@@ -25,29 +21,24 @@ public final class PreparedBatch {
     final long[] hashes;
     /** For each row, the sequence of an in-memory row with its key that rules out a visible file row, or NO_LOCATION. */
     private final long[] memorySequences;
-    /** For each row, the base file row with its key that was visible, if any. */
-    private final @Nullable RowReference[] fileRows;
 
-    private final long fileSetVersion;
+    final FileSet fileSet;
+    final KeyResolver.Result fileRows;
 
-    PreparedBatch(RowBatch rows, BytesVector keys, FileSet fileSet, Memtable memoryRows, SequenceHints hints) {
+    /** @param runs those of fileSet whose rows the batch may supersede */
+    PreparedBatch(RowBatch rows, BytesVector keys, FileSet fileSet, List<SortedRun> runs, Memtable memoryRows) {
         int rowCount = rows.rowCount();
         this.rows = rows;
         this.keys = keys;
         this.hashes = Keys.computeHashes(keys, rowCount);
         this.memorySequences = new long[rowCount];
         Arrays.fill(memorySequences, Segment.NO_LOCATION);
-        this.fileSetVersion = fileSet.version;
+        this.fileSet = fileSet;
         for (int start = 0; start < rowCount; start += GROUP_SIZE) {
             findMemoryRows(memoryRows, fileSet.maxSequence, start, Math.min(rowCount, start + GROUP_SIZE));
         }
-        long lastSequence = Math.max(fileSet.maxSequence, memoryRows.lastSequence);
-        this.fileRows = KeyResolver.findVisibleRows(
-                fileSet.runs,
-                keys,
-                hashes,
-                rowIndex -> memorySequences[rowIndex] == Segment.NO_LOCATION,
-                rowIndex -> hints.getSequence(hashes[rowIndex], lastSequence));
+        this.fileRows = KeyResolver.findLocalRows(
+                runs, keys, rowCount, rowIndex -> memorySequences[rowIndex] == Segment.NO_LOCATION);
     }
 
     private void findMemoryRows(Memtable memoryRows, long maxFileSequence, int start, int end) {
@@ -72,30 +63,6 @@ public final class PreparedBatch {
                 memorySequences[rowIndex] = sequence;
             }
         }
-    }
-
-    /** Returns, for each key, null or a row of {@code fileSet} that has it. A visible one is always returned. */
-    @Nullable
-    RowReference[] findFileRows(FileSet fileSet) {
-        if (fileSet.version == fileSetVersion) {
-            return fileRows;
-        }
-        // An install may have moved a row, and the bitmap of a replaced file is no longer maintained.
-        @Nullable
-        RowReference[] currentRows = KeyResolver.findVisibleRows(
-                fileSet.version == fileSetVersion + 1 ? fileSet.addedRuns : fileSet.runs,
-                keys,
-                hashes,
-                _ -> true,
-                _ -> 0);
-        Set<BaseFile> liveFiles = new HashSet<>(fileSet.files);
-        for (int rowIndex = 0; rowIndex < currentRows.length; rowIndex++) {
-            RowReference row = fileRows[rowIndex];
-            if (row != null && row.isVisible() && liveFiles.contains(row.segment())) {
-                currentRows[rowIndex] = row;
-            }
-        }
-        return currentRows;
     }
 
     /**

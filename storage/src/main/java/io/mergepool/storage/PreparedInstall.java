@@ -4,7 +4,6 @@ import com.google.common.base.Preconditions;
 import com.google.common.primitives.ImmutableLongArray;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.format.key.Keys;
 import io.mergepool.format.parquet.BaseFileWriter;
 import io.mergepool.format.parquet.ColumnCursor;
 import io.mergepool.protocol.FileKind;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -41,12 +41,16 @@ public final class PreparedInstall implements AutoCloseable {
     final List<SortedRun> outputRuns;
 
     private final AtomicBoolean isFinished = new AtomicBoolean();
+    private final long snapshotSequence;
     private ChangeLogEntry lastAppliedChange;
     private Runnable releaseChangeLog = () -> {};
 
     /** Carries over the visibility of {@code snapshot}, from which nothing may have been read. */
     PreparedInstall(ShardSnapshot snapshot, List<FileMetadata> inputs, List<BaseFile> outputFiles) {
         this.lastAppliedChange = snapshot.getChangeLogPosition();
+        this.snapshotSequence = snapshot.getLastSequence();
+        // Deferred writes read their keys from the memtable, from which this install may remove them.
+        snapshot.resolveVisibility();
         Set<String> baseInputNames = inputs.stream()
                 .filter(file -> file.getKind() != FileKind.DELTA)
                 .map(FileMetadata::getName)
@@ -73,7 +77,6 @@ public final class PreparedInstall implements AutoCloseable {
             if (hiddenSequences.length > 0) {
                 hideSequences(file, hiddenSet);
             }
-            file.preloadKeyPages();
             liveRowCount += file.reader.getRowCount() - file.getHiddenRowCount();
         }
         if (liveRowCount != expectedLiveRowCount) {
@@ -144,10 +147,11 @@ public final class PreparedInstall implements AutoCloseable {
     void applyChanges() {
         for (ChangeLogEntry change = lastAppliedChange.next; change != null; change = change.next) {
             long[] locations = change.hiddenLocations;
-            IntPredicate isInputRow = rowIndex -> isInputLocation(locations[rowIndex]);
+            IntToLongFunction getSequence = change.getSequence;
+            IntPredicate isInputRow = rowIndex ->
+                    isInputLocation(locations[rowIndex]) && getSequence.applyAsLong(rowIndex) > snapshotSequence;
             @Nullable
-            RowReference[] rows = KeyResolver.findVisibleRows(
-                    outputRuns, change.keys, Keys.computeHashes(change.keys, locations.length), isInputRow, _ -> 0);
+            RowReference[] rows = KeyResolver.findVisibleRows(outputRuns, change.keys, locations.length, isInputRow);
             for (int rowIndex = 0; rowIndex < rows.length; rowIndex++) {
                 if (rows[rowIndex] == null && isInputRow.test(rowIndex)) {
                     throw new MergepoolException(

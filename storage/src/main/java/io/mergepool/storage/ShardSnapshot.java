@@ -2,12 +2,13 @@ package io.mergepool.storage;
 
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
+import io.mergepool.format.index.KeyFilter;
 import io.mergepool.format.key.Keys;
 import io.mergepool.storage.file.BaseFile;
 import io.mergepool.storage.file.FilePins;
 import io.mergepool.storage.file.FileSet;
 import io.mergepool.storage.file.SortedRun;
-import io.mergepool.storage.index.KeyPagePrefetch;
+import io.mergepool.storage.index.KeyIndexCursor;
 import io.mergepool.storage.memtable.KeyHashIndex;
 import io.mergepool.storage.memtable.MemoryChunk;
 import io.mergepool.storage.memtable.Memtable;
@@ -17,6 +18,7 @@ import io.mergepool.storage.visibility.ChangeLogEntry;
 import io.mergepool.storage.visibility.HiddenRowLog;
 import io.mergepool.storage.visibility.RowReference;
 import io.mergepool.storage.visibility.Segment;
+import io.mergepool.storage.visibility.VisibilityResolver;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -31,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * closed. Thread-safe; {@link #close} is idempotent.
  *
  * <p>No bitmap is copied. A read takes the latest bits and then restores those that the change log shows were cleared
- * since the snapshot was taken.
+ * since the snapshot was taken. Reading the bits of a base file may wait for its key index.
  */
 public final class ShardSnapshot implements AutoCloseable {
     private static final int OVERLAY_BLOCK_BITS = 11;
@@ -43,7 +45,7 @@ public final class ShardSnapshot implements AutoCloseable {
     public final HiddenRowLog hiddenRowLog;
 
     private final long lastSequence;
-    private final long liveRowCount;
+    private final VisibilityResolver resolver;
     private final FilePins pins;
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private final CompletableFuture<MergepoolException> revocation = new CompletableFuture<>();
@@ -52,13 +54,18 @@ public final class ShardSnapshot implements AutoCloseable {
 
     private ChangeLogEntry lastAppliedChange;
 
-    ShardSnapshot(TableSchema schema, ShardState state, HiddenRowLog hiddenRowLog, FilePins pins) {
+    ShardSnapshot(
+            TableSchema schema,
+            ShardState state,
+            HiddenRowLog hiddenRowLog,
+            VisibilityResolver resolver,
+            FilePins pins) {
         this.hiddenRowLog = hiddenRowLog;
         this.schema = schema;
         this.fileSet = state.fileSet();
         this.memoryRows = state.memoryRows();
-        this.lastSequence = memoryRows.lastSequence;
-        this.liveRowCount = state.liveRowCount();
+        this.lastSequence = Math.max(memoryRows.lastSequence, fileSet.maxSequence);
+        this.resolver = resolver;
         this.lastAppliedChange = state.lastChange();
         this.pins = pins;
         pins.acquireFileSet(fileSet);
@@ -70,7 +77,7 @@ public final class ShardSnapshot implements AutoCloseable {
         this.memoryRows = original.memoryRows;
         this.hiddenRowLog = original.hiddenRowLog;
         this.lastSequence = original.lastSequence;
-        this.liveRowCount = original.liveRowCount;
+        this.resolver = original.resolver;
         this.lastAppliedChange = original.lastAppliedChange;
         original.overlay.forEach((blockIndex, block) -> overlay.put(blockIndex, block.clone()));
         this.pins = original.pins;
@@ -82,8 +89,37 @@ public final class ShardSnapshot implements AutoCloseable {
         return new ShardSnapshot(this);
     }
 
+    /** Returns the sequence of the last write that the snapshot reflects, or a lower one if that was a dropped tombstone. */
+    public long getLastSequence() {
+        return lastSequence;
+    }
+
+    /** Counts the bits of all bitmaps. */
     public long getLiveRowCount() {
-        return liveRowCount;
+        resolveVisibility();
+        return fileSet.files.stream()
+                        .mapToLong(file -> countVisibleRows(file, 0, file.reader.getRowCount()))
+                        .sum()
+                + memoryRows.getSlices().stream()
+                        .mapToLong(slice -> countVisibleRows(slice.chunk(), slice.startRow(), slice.endRow()))
+                        .sum();
+    }
+
+    private long countVisibleRows(Segment segment, int startRow, int endRow) {
+        return Arrays.stream(readVisibleBits(segment, startRow, startRow, endRow))
+                .map(Long::bitCount)
+                .sum();
+    }
+
+    /** Brings all bitmaps up to date with this snapshot, so that no later read of them blocks. */
+    public void resolveVisibility() {
+        resolver.resolveFiles(fileSet.files, lastSequence);
+    }
+
+    private void resolveRows(Segment segment, int startRow, int endRow) {
+        if (segment instanceof BaseFile file) {
+            resolver.resolveRows(file, startRow, endRow, lastSequence);
+        }
     }
 
     /** Returns the change log entry at which the snapshot was taken. Valid only before the first read. */
@@ -93,6 +129,7 @@ public final class ShardSnapshot implements AutoCloseable {
 
     /** Returns whether a row that the snapshot contains is visible in it. */
     public boolean isVisible(Segment segment, int rowIndex) {
+        resolveRows(segment, rowIndex, rowIndex + 1);
         if (segment.isVisible(rowIndex)) {
             return true;
         }
@@ -103,7 +140,12 @@ public final class ShardSnapshot implements AutoCloseable {
     }
 
     /** Returns a bitmap in which bit {@code row - baseRow} is set for each visible row in [startRow, endRow). */
-    public synchronized long[] readVisibleBits(Segment segment, int baseRow, int startRow, int endRow) {
+    public long[] readVisibleBits(Segment segment, int baseRow, int startRow, int endRow) {
+        resolveRows(segment, startRow, endRow);
+        return copyVisibleBits(segment, baseRow, startRow, endRow);
+    }
+
+    private synchronized long[] copyVisibleBits(Segment segment, int baseRow, int startRow, int endRow) {
         int firstWord = startRow >>> 6;
         long[] words = Arrays.copyOfRange(segment.visibleBits, firstWord, Math.ceilDiv(endRow, Long.SIZE));
         updateOverlay();
@@ -140,16 +182,31 @@ public final class ShardSnapshot implements AutoCloseable {
         if (sequence != Segment.NO_LOCATION && isMemoryRowVisible(sequence)) {
             return memoryRows.getRow(sequence);
         }
-        boolean isPrefetched = false;
-        for (SortedRun run : fileSet.runs) {
-            int runPage = run.findPage(key, 0, key.length);
-            if (!isPrefetched && run.isKeyPageRemote(runPage)) {
-                KeyPagePrefetch.prefetchKey(fileSet.runs, key);
-                isPrefetched = true;
+        return findVisibleFileRow(key);
+    }
+
+    private @Nullable RowReference findVisibleFileRow(byte[] key) {
+        int[] runPages = new int[fileSet.runs.size()];
+        for (int runIndex = 0; runIndex < runPages.length; runIndex++) {
+            SortedRun run = fileSet.runs.get(runIndex);
+            runPages[runIndex] = run.findPage(key, 0, key.length);
+            if (runPages[runIndex] >= 0) {
+                run.getFile(runPages[runIndex]).prefetchKeyPage(run.getPageIndex(runPages[runIndex]));
             }
-            RowReference row = run.findRow(runPage, key, 0, key.length, hash);
-            if (row != null && isVisible(row.segment(), row.rowIndex())) {
-                return row;
+        }
+        KeyIndexCursor cursor = new KeyIndexCursor();
+        long hash = KeyFilter.hashKey(key, 0, key.length);
+        for (int runIndex = 0; runIndex < runPages.length; runIndex++) {
+            if (runPages[runIndex] < 0) {
+                continue;
+            }
+            BaseFile file = fileSet.runs.get(runIndex).getFile(runPages[runIndex]);
+            int pageIndex = fileSet.runs.get(runIndex).getPageIndex(runPages[runIndex]);
+            int rowIndex = cursor.mightContain(file, pageIndex, hash)
+                    ? cursor.findRow(file, pageIndex, key, 0, key.length)
+                    : -1;
+            if (rowIndex >= 0 && isVisible(file, rowIndex)) {
+                return new RowReference(file, rowIndex);
             }
         }
         return null;
@@ -172,8 +229,12 @@ public final class ShardSnapshot implements AutoCloseable {
     private void updateOverlay() {
         VarHandle.loadLoadFence();
         for (ChangeLogEntry change = lastAppliedChange.next; change != null; change = change.next) {
-            for (long location : change.hiddenLocations) {
-                if (location > lastSequence ? BaseFile.isFileLocation(location) : location != Segment.NO_LOCATION) {
+            for (int index = 0; index < change.hiddenLocations.length; index++) {
+                long location = change.hiddenLocations[index];
+                // A deferred write can precede the snapshot although its entry follows it.
+                if (location > lastSequence
+                        ? BaseFile.isFileLocation(location) && change.getSequence.applyAsLong(index) > lastSequence
+                        : location != Segment.NO_LOCATION) {
                     addToOverlay(location);
                     if (location < memoryRows.clusteredSequence) {
                         addToOverlay(memoryRows.getClusteredLocation(location));

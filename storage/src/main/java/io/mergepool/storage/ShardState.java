@@ -5,4 +5,4 @@ import io.mergepool.storage.memtable.Memtable;
 import io.mergepool.storage.visibility.ChangeLogEntry;
 
 /** A shard after one publication or install. */
-record ShardState(FileSet fileSet, Memtable memoryRows, ChangeLogEntry lastChange, long liveRowCount) {}
+record ShardState(FileSet fileSet, Memtable memoryRows, ChangeLogEntry lastChange) {}

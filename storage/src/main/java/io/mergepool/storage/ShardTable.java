@@ -9,8 +9,8 @@ import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.DeltaFile;
 import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.format.batch.RowBatch;
-import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.key.KeyCodec;
+import io.mergepool.format.vector.BytesVector;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.storage.cache.FileCache;
@@ -18,7 +18,7 @@ import io.mergepool.storage.file.BaseFile;
 import io.mergepool.storage.file.FilePins;
 import io.mergepool.storage.file.FilePrefetcher;
 import io.mergepool.storage.file.FileSet;
-import io.mergepool.storage.index.SequenceHints;
+import io.mergepool.storage.file.SortedRun;
 import io.mergepool.storage.memtable.ClusteredRun;
 import io.mergepool.storage.memtable.ClusteringJob;
 import io.mergepool.storage.memtable.ClusteringPolicy;
@@ -29,9 +29,10 @@ import io.mergepool.storage.visibility.HiddenRowLog;
 import io.mergepool.storage.visibility.RowReference;
 import io.mergepool.storage.visibility.Segment;
 import io.mergepool.storage.visibility.SequenceRanges;
+import io.mergepool.storage.visibility.VisibilityCheckpoints;
 import io.mergepool.storage.visibility.VisibilityRecovery;
+import io.mergepool.storage.visibility.VisibilityResolver;
 import io.mergepool.storage.visibility.VisibilityVerifier;
-import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -39,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +57,7 @@ public final class ShardTable implements AutoCloseable {
     private final KeyCodec keyCodec;
     private final FileCache cache;
     private final FilePins pins = new FilePins();
-    private final SequenceHints hints = new SequenceHints();
+    private final VisibilityResolver resolver;
     private final HiddenRowLog hiddenRowLog = new HiddenRowLog();
     private final AtomicInteger nextFileNumber = new AtomicInteger();
     /** A state with another file set is assigned while holding the monitor of pins. */
@@ -69,60 +71,69 @@ public final class ShardTable implements AutoCloseable {
     /** Guarded by pins. */
     private boolean isClosed;
 
-    private ShardTable(TableSchema schema, FileCache cache) {
+    private ShardTable(TableSchema schema, List<FileMetadata> baseFiles, FileCache cache) {
         this.schema = schema;
         this.keyCodec = new KeyCodec(schema);
         this.cache = cache;
         this.state = new ShardState(
-                new FileSet(List.of(), 0, List.of()), new Memtable(schema), ChangeLogEntry.createEmpty(), 0);
+                new FileSet(openBaseFiles(baseFiles)), new Memtable(schema), ChangeLogEntry.createEmpty());
+        this.resolver = new VisibilityResolver(state.lastChange());
+        pins.acquireFileSet(state.fileSet());
     }
 
-    /** Opens the live files of a manifest. Blocks to read the delta files and the keys of overlapping base files. */
+    /** Opens the live files of a manifest that names no visibility checkpoint. */
     public static ShardTable open(TableSchema schema, List<FileMetadata> files, FileCache cache) {
-        ShardTable table = new ShardTable(schema, cache);
-        List<FileMetadata> baseFiles =
-                files.stream().filter(file -> file.getKind() != FileKind.DELTA).toList();
-        baseFiles.stream().limit(CONCURRENT_OPEN_COUNT).forEach(file -> FilePrefetcher.prefetchMetadata(file, cache));
-        table.publishDeltaFiles(files);
-        table.addBaseFiles(baseFiles);
-        return table;
+        return open(schema, files, FileMetadata.getDefaultInstance(), cache);
+    }
+
+    /** Opens the live files of a manifest. Blocks to read the checkpoint, the delta files and the base files' metadata. */
+    public static ShardTable open(
+            TableSchema schema, List<FileMetadata> files, FileMetadata checkpoint, FileCache cache) {
+        ShardTable table = new ShardTable(
+                schema,
+                files.stream().filter(file -> file.getKind() != FileKind.DELTA).toList(),
+                cache);
+        try {
+            FileSet fileSet = table.state.fileSet();
+            VisibilityRecovery recovery = new VisibilityRecovery(
+                    fileSet,
+                    VisibilityCheckpoints.restoreBitmaps(
+                            VisibilityCheckpoints.readCheckpoint(checkpoint, cache), fileSet.files));
+            table.resolver.deferRecovery(recovery);
+            table.readDeltaFiles(files, (rows, firstSequence) -> table.replayRows(rows, firstSequence, recovery));
+            return table;
+        } catch (RuntimeException e) {
+            table.close();
+            throw e;
+        }
+    }
+
+    private void replayRows(RowBatch rows, long firstSequence, VisibilityRecovery recovery) {
+        BytesVector keys = keyCodec.encodeKeys(rows);
+        List<SortedRun> olderRuns = recovery.selectRuns(firstSequence, /* isOlder= */ true);
+        publish(new PreparedBatch(rows, keys, state.fileSet(), olderRuns, state.memoryRows()), firstSequence);
+        if (firstSequence <= state.fileSet().maxSequence) {
+            recovery.hideOlderVersions(state.memoryRows(), keys, firstSequence);
+        }
     }
 
     /** Reads and publishes the delta files among {@code files}, whose rows must follow all others. Blocks. */
     public void publishDeltaFiles(List<FileMetadata> files) {
-        cache.readFiles(SequenceRanges.sortDeltaFiles(files), this::publishDeltaFile);
+        readDeltaFiles(files, (rows, firstSequence) -> publish(prepare(rows), firstSequence));
     }
 
-    private void publishDeltaFile(byte[] data) {
-        List<EncodedBatch> fileBlocks = DeltaFile.readBlocks(data, data.length);
-        long sequence = DeltaFile.getFirstSequence(data);
-        // A block is often one small write, and larger batches cost less per row.
-        for (List<EncodedBatch> blocks : BatchCodec.groupBySize(fileBlocks, EncodedBatch::estimateLogicalBytes)) {
-            RowBatch rows = EncodedBatch.decodeAll(blocks);
-            publish(prepare(rows), sequence);
-            sequence += rows.rowCount();
-        }
-    }
-
-    private void addBaseFiles(List<FileMetadata> files) {
-        ShardState current = state;
-        FileSet fileSet = new FileSet(openBaseFiles(files), 0, List.of());
-        pins.acquireFileSet(fileSet);
-        try {
-            VisibilityRecovery.hideSupersededRows(fileSet, current.memoryRows());
-        } catch (RuntimeException e) {
-            pins.releaseFileSet(fileSet);
-            throw e;
-        }
-        long liveRowCount = fileSet.files.stream()
-                        .mapToLong(file -> file.reader.getRowCount() - file.getHiddenRowCount())
-                        .sum()
-                + current.memoryRows()
-                        .listChunks()
-                        .flatMapToLong(chunk -> Arrays.stream(chunk.visibleBits))
-                        .map(Long::bitCount)
-                        .sum();
-        state = new ShardState(fileSet, current.memoryRows(), current.lastChange(), liveRowCount);
+    /** Passes on batches of rows, each with its first sequence. */
+    private void readDeltaFiles(List<FileMetadata> files, ObjLongConsumer<RowBatch> consumer) {
+        cache.readFiles(SequenceRanges.sortDeltaFiles(files), data -> {
+            List<EncodedBatch> fileBlocks = DeltaFile.readBlocks(data, data.length);
+            long sequence = DeltaFile.getFirstSequence(data);
+            // A block is often one small write, and larger batches cost less per row.
+            for (List<EncodedBatch> blocks : BatchCodec.groupBySize(fileBlocks, EncodedBatch::estimateLogicalBytes)) {
+                RowBatch rows = EncodedBatch.decodeAll(blocks);
+                consumer.accept(rows, sequence);
+                sequence += rows.rowCount();
+            }
+        });
     }
 
     private List<BaseFile> openBaseFiles(List<FileMetadata> files) {
@@ -140,20 +151,22 @@ public final class ShardTable implements AutoCloseable {
         }
     }
 
-    /** Resolves the keys of {@code rows} against the base files. Changes nothing. Blocks if keys are not cached. */
+    /** Resolves the keys of {@code rows} against the key indexes that are on the local disk. Changes nothing. */
     public PreparedBatch prepare(RowBatch rows) {
         try (ShardSnapshot snapshot = acquireSnapshot()) {
-            return new PreparedBatch(rows, keyCodec.encodeKeys(rows), snapshot.fileSet, snapshot.memoryRows, hints);
+            return new PreparedBatch(
+                    rows, keyCodec.encodeKeys(rows), snapshot.fileSet, snapshot.fileSet.runs, snapshot.memoryRows);
         }
     }
 
     /**
-     * Makes a batch visible atomically. Each batch is published once, in sequence order. Reads a file only if an install
-     * intervened and its keys are not cached; if that read fails, nothing has changed.
+     * Makes a batch visible atomically. Each batch is published once, in sequence order. Reads a local file if an install
+     * intervened; if that read fails, nothing has changed.
      */
     public void publish(PreparedBatch batch, long firstSequence) {
         synchronized (updateLock) {
-            publishBatch(batch, firstSequence);
+            // An install may have moved a row, and the bitmap of a replaced file is no longer maintained.
+            publishBatch(batch.fileSet.equals(state.fileSet()) ? batch : prepare(batch.rows), firstSequence);
         }
     }
 
@@ -169,15 +182,16 @@ public final class ShardTable implements AutoCloseable {
                 "firstSequence=%s is not above lastSequence=%s",
                 firstSequence,
                 lastSequence);
-        @Nullable RowReference[] supersededRows = batch.findFileRows(current.fileSet());
+        @Nullable RowReference[] supersededRows = batch.fileRows.rows();
         Memtable memoryRows = current.memoryRows().appendRows(batch.rows, batch.keys, firstSequence);
-        hints.recordWrites(batch.hashes, firstSequence, current.fileSet().rowCount);
+        // A write from this sequence on has superseded the file row, even if that is not hidden yet.
+        long minNewerSequence = Math.min(firstSequence, current.fileSet().maxSequence + 1);
         long[] hiddenLocations = batch.indexRows(memoryRows, firstSequence);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             long previousSequence = hiddenLocations[rowIndex];
             RowReference row = supersededRows[rowIndex];
             if (previousSequence != Segment.NO_LOCATION
-                    && (row == null || previousSequence >= firstSequence || !row.isVisible())) {
+                    && (row == null || previousSequence >= minNewerSequence || !row.isVisible())) {
                 row = memoryRows.getRow(previousSequence);
             }
             row = row != null && row.isVisible() ? row : null;
@@ -185,18 +199,13 @@ public final class ShardTable implements AutoCloseable {
             hiddenLocations[rowIndex] = row == null ? Segment.NO_LOCATION : row.getLocation();
         }
         hiddenRowLog.appendLocations(firstSequence, memoryRows.toClusteredLocations(hiddenLocations));
-        ChangeLogEntry change = new ChangeLogEntry(batch.keys, hiddenLocations);
-        current.lastChange().next = change;
-        // A reader that sees a cleared bit must also see the entry that restores it.
-        VarHandle.storeStoreFence();
-        long liveRowCount =
-                current.liveRowCount() + rowCount - RowBatches.countFlags(batch.rows.tombstones(), rowCount);
-        for (RowReference row : supersededRows) {
-            if (row != null && row.segment().hideRow(row.rowIndex())) {
-                liveRowCount--;
-            }
+        if (!batch.fileRows.skippedSearches().isEmpty()) {
+            hiddenRowLog.markIncomplete(firstSequence + rowCount);
         }
-        state = new ShardState(current.fileSet(), memoryRows.sortNewRows(), change, liveRowCount);
+        ChangeLogEntry change = new ChangeLogEntry(batch.keys, hiddenLocations, rowIndex -> firstSequence + rowIndex);
+        resolver.hideRows(change, supersededRows);
+        resolver.deferSearches(batch.fileRows.skippedSearches(), memoryRows, firstSequence);
+        state = new ShardState(current.fileSet(), memoryRows.sortNewRows(), change);
         synchronized (pins) {
             if (!isClosed && !pins.hasChangeLogReaders()) {
                 // A dead entry in the old generation would otherwise keep all later ones alive in young collections.
@@ -266,16 +275,17 @@ public final class ShardTable implements AutoCloseable {
         }
         files.addAll(install.outputFiles);
         SequenceRanges memorySequences = current.memoryRows().sequences.removeRanges(install.inputSequences);
+        resolver.resolveFiles(install.inputFiles, Long.MAX_VALUE);
         install.applyChanges();
         Memtable memoryRows = install.inputSequences.getRangeCount() == 0
                 ? current.memoryRows()
                 : current.memoryRows().retainRows(memorySequences);
-        FileSet fileSet = new FileSet(files, current.fileSet().version + 1, install.outputRuns);
+        FileSet fileSet = new FileSet(files);
         synchronized (pins) {
             checkOpen();
             install.markCommitted();
             pins.acquireFileSet(fileSet);
-            state = new ShardState(fileSet, memoryRows, current.lastChange(), current.liveRowCount());
+            state = new ShardState(fileSet, memoryRows, current.lastChange());
         }
         memoryRows.hashIndex.removeOtherRows(memoryRows);
         pins.releaseFileSet(current.fileSet());
@@ -310,10 +320,7 @@ public final class ShardTable implements AutoCloseable {
             synchronized (updateLock) {
                 ShardState current = state;
                 state = new ShardState(
-                        current.fileSet(),
-                        current.memoryRows().replaceRuns(job, run),
-                        current.lastChange(),
-                        current.liveRowCount());
+                        current.fileSet(), current.memoryRows().replaceRuns(job, run), current.lastChange());
             }
         }
     }
@@ -322,7 +329,7 @@ public final class ShardTable implements AutoCloseable {
     public ShardSnapshot acquireSnapshot() {
         synchronized (pins) {
             checkOpen();
-            return new ShardSnapshot(schema, state, hiddenRowLog, pins);
+            return new ShardSnapshot(schema, state, hiddenRowLog, resolver, pins);
         }
     }
 
@@ -337,15 +344,26 @@ public final class ShardTable implements AutoCloseable {
         return pins.getPinnedFileNames();
     }
 
-    /** Returns, by base file name, the number of rows that are tombstones or superseded. */
+    /** Returns, by base file name, the number of rows that are known to be tombstones or superseded. */
     public Map<String, Long> getDeadRowCounts() {
         Map<String, Long> counts = new HashMap<>();
         state.fileSet().files.forEach(file -> counts.put(file.metadata.getName(), (long) file.getHiddenRowCount()));
         return counts;
     }
 
+    /** Returns the live base files that have no usable key index. */
+    public Set<String> getUnindexedFileNames() {
+        return state.fileSet().files.stream()
+                .filter(file -> !file.hasKeyIndex())
+                .map(file -> file.metadata.getName())
+                .collect(Collectors.toSet());
+    }
+
+    /** May block; see {@link ShardSnapshot#getLiveRowCount}. */
     public long getLiveRowCount() {
-        return state.liveRowCount();
+        try (ShardSnapshot snapshot = acquireSnapshot()) {
+            return snapshot.getLiveRowCount();
+        }
     }
 
     /** Returns the latest in-memory rows, or none once the table is closed. */
@@ -364,14 +382,10 @@ public final class ShardTable implements AutoCloseable {
         return sizeBytes;
     }
 
-    /**
-     * Recomputes visibility from the base files and the in-memory rows. For tests: it holds every key in memory.
-     *
-     * @throws IllegalStateException if a bitmap differs, as after a wrongly dropped tombstone
-     */
-    public void verifyVisibility() {
+    /** See {@link VisibilityVerifier#verifySnapshot}. */
+    public long verifyVisibility() {
         try (ShardSnapshot snapshot = acquireSnapshot()) {
-            VisibilityVerifier.verifySnapshot(snapshot);
+            return VisibilityVerifier.verifySnapshot(snapshot);
         }
     }
 

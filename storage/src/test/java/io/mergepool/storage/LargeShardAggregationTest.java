@@ -130,7 +130,7 @@ final class LargeShardAggregationTest {
     @ValueSource(ints = {1, 2})
     void repeatedAggregationsMatchTheModel(int seed) throws Exception {
         SplittableRandom random = new SplittableRandom(seed);
-        InMemoryFileCache cache = new InMemoryFileCache(1 << 30);
+        InMemoryFileCache cache = new InMemoryFileCache();
         long[] ids = LongStream.range(0, KEY_COUNT).toArray();
         ClusteringPolicy policy = new ClusteringPolicy(4 * MemoryChunk.ROW_CAPACITY, 1 << 30);
         Deque<Future<?>> scans = new ArrayDeque<>();

@@ -50,7 +50,7 @@ final class MergeOnReadBenchmark {
     private final ShardTable bitmapTable;
 
     private MergeOnReadBenchmark() {
-        InMemoryFileCache cache = new InMemoryFileCache(1 << 30);
+        InMemoryFileCache cache = new InMemoryFileCache();
         long[] keys = LongStream.range(0, BASE_ROW_COUNT).toArray();
         List<FileMetadata> files = List.of(cache.addFile(BaseFiles.write("base", SCHEMA, createRows(keys), keys)));
         baseTable = ShardTable.open(SCHEMA, files, cache);

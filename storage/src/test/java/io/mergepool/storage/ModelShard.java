@@ -8,6 +8,7 @@ import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.format.parquet.BaseFiles;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.storage.cache.InMemoryFileCache;
+import io.mergepool.storage.visibility.VisibilityCheckpoints;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,11 +37,12 @@ public final class ModelShard implements AutoCloseable {
     private final Map<String, List<Version>> fileContents = new HashMap<>();
     private final List<Version> unflushedVersions = new ArrayList<>();
     private long nextSequence = 1;
+    private FileMetadata checkpoint = FileMetadata.getDefaultInstance();
 
-    public ModelShard(RandomTable definition, SplittableRandom random, long keyPageCapacityBytes) {
+    public ModelShard(RandomTable definition, SplittableRandom random) {
         this.definition = definition;
         this.random = random;
-        this.cache = new InMemoryFileCache(keyPageCapacityBytes);
+        this.cache = new InMemoryFileCache();
         this.table = ShardTable.open(definition.schema, List.of(), cache);
     }
 
@@ -122,7 +124,15 @@ public final class ModelShard implements AutoCloseable {
     public void reopenTable() {
         flushRows();
         table.close();
-        table = ShardTable.open(definition.schema, liveFiles, cache);
+        table = ShardTable.open(definition.schema, liveFiles, checkpoint, cache);
+    }
+
+    /** Stores the bitmaps for every later {@link #reopenTable}. */
+    public FileMetadata storeVisibility() {
+        try (ShardSnapshot snapshot = table.acquireSnapshot()) {
+            checkpoint = cache.addFile(VisibilityCheckpoints.encodeCheckpoint("visibility", snapshot));
+            return checkpoint;
+        }
     }
 
     @Override

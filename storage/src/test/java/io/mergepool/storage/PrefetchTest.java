@@ -12,7 +12,6 @@ import io.mergepool.protocol.KeyRange;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.storage.cache.CachedFile;
 import io.mergepool.storage.cache.FileCache;
-import io.mergepool.storage.index.KeyPageCache;
 import io.mergepool.storage.scan.Scans;
 import java.util.HashMap;
 import java.util.List;
@@ -26,19 +25,15 @@ final class PrefetchTest {
     private static final int ROW_COUNT = 30_000;
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final ModelShard shard = new ModelShard(RandomTable.COMPOSITE_KEY, random, 1 << 30);
+    private final ModelShard shard = new ModelShard(RandomTable.COMPOSITE_KEY, random);
     private final TableSchema schema = shard.definition.schema;
 
     /** A read of bytes that have not arrived takes a round trip, in which all announced bytes arrive too. */
     private final class RemoteFileCache implements FileCache {
         private final Map<String, RangeSet<Long>> announcedBytes = new HashMap<>();
         private final Map<String, RangeSet<Long>> arrivedBytes = new HashMap<>();
-        private final KeyPageCache keyPages;
-        int roundTripCount;
 
-        RemoteFileCache(long keyPageCapacityBytes) {
-            keyPages = new KeyPageCache(keyPageCapacityBytes);
-        }
+        int roundTripCount;
 
         void reset() {
             announcedBytes.clear();
@@ -54,6 +49,11 @@ final class PrefetchTest {
         @Override
         public CachedFile openFile(FileMetadata file) {
             return new CachedFile() {
+                @Override
+                public boolean isIndexLocal() {
+                    return false;
+                }
+
                 @Override
                 public long getSize() {
                     return file.getSizeBytes();
@@ -83,11 +83,6 @@ final class PrefetchTest {
         public boolean isLocal(FileMetadata file) {
             return false;
         }
-
-        @Override
-        public KeyPageCache getKeyPageCache() {
-            return keyPages;
-        }
     }
 
     /** Writes four runs that overlap everywhere, and opens them through {@code cache}. */
@@ -97,9 +92,19 @@ final class PrefetchTest {
                     shard.writeDeltaFile(IntStream.range(0, ROW_COUNT).filter(id -> id % step == 0), false);
             shard.installMerge(shard.mergeFiles(List.of(delta), _ -> true));
         }
+        FileMetadata checkpoint = shard.storeVisibility();
         shard.table.close();
-        shard.table = ShardTable.open(schema, shard.liveFiles, cache);
+        shard.table = ShardTable.open(schema, shard.liveFiles, checkpoint, cache);
         cache.reset();
+    }
+
+    private void openRunsWithCachedIndexes(RemoteFileCache cache) {
+        openRuns(cache);
+        for (FileMetadata file : shard.liveFiles) {
+            int length = (int) (file.getSizeBytes() - file.getKeyIndexOffset());
+            cache.openFile(file).read(file.getKeyIndexOffset(), new byte[length], 0, length);
+        }
+        cache.roundTripCount = 0;
     }
 
     private ByteString encodeKey(int id) {
@@ -116,24 +121,24 @@ final class PrefetchTest {
 
     @Test
     void readsAllColumnsOfALookupInOneRoundTrip() {
-        RemoteFileCache cache = new RemoteFileCache(1 << 30);
-        openRuns(cache);
+        RemoteFileCache cache = new RemoteFileCache();
+        openRunsWithCachedIndexes(cache);
         verifyScan(ScanRequest.newBuilder().addKeys(encodeKey(10_001)));
         assertThat(cache.roundTripCount).isEqualTo(1);
     }
 
     @Test
-    void readsFiltersThenKeysThenColumnsOfALookupWithoutKeyPages() {
-        RemoteFileCache cache = new RemoteFileCache(0);
+    void readsAllIndexesThenAllColumnsOfALookup() {
+        RemoteFileCache cache = new RemoteFileCache();
         openRuns(cache);
         verifyScan(ScanRequest.newBuilder().addKeys(encodeKey(10_001)));
-        assertThat(cache.roundTripCount).isEqualTo(3);
+        assertThat(cache.roundTripCount).isEqualTo(2);
     }
 
     @Test
     void readsAllRunsOfARangeScanInOneRoundTrip() {
-        RemoteFileCache cache = new RemoteFileCache(1 << 30);
-        openRuns(cache);
+        RemoteFileCache cache = new RemoteFileCache();
+        openRunsWithCachedIndexes(cache);
         verifyScan(ScanRequest.newBuilder()
                 .setIsOrdered(true)
                 .setRowLimit(200)
@@ -142,11 +147,12 @@ final class PrefetchTest {
     }
 
     @Test
-    void resolvesAWriteInAtMostTwoRoundTripsPerRun() {
-        RemoteFileCache cache = new RemoteFileCache(0);
+    void publishesAWriteWithoutARoundTripAndResolvesItInOnePerFile() {
+        RemoteFileCache cache = new RemoteFileCache();
         openRuns(cache);
         shard.publishWrite(shard.prepareWrite(IntStream.range(0, 60).map(index -> index * 499), 0));
-        assertThat(cache.roundTripCount).isBetween(1, 8);
+        assertThat(cache.roundTripCount).isZero();
         assertThat(shard.table.getLiveRowCount()).isEqualTo(ROW_COUNT);
+        assertThat(cache.roundTripCount).isBetween(1, shard.liveFiles.size());
     }
 }

@@ -25,7 +25,7 @@ final class RowClusteringTest {
     private static final int ROW_COUNT = ClusteringPolicy.DEFAULT.minSequenceCount();
     private static final ClusteringPolicy POLICY = new ClusteringPolicy(ROW_COUNT, 1 << 30);
 
-    private final ShardTable table = ShardTable.open(SCHEMA, List.of(), new InMemoryFileCache(1 << 20));
+    private final ShardTable table = ShardTable.open(SCHEMA, List.of(), new InMemoryFileCache());
 
     /** The functions give the id and the text for a sequence. */
     private void publishRows(int rowCount, LongUnaryOperator getId, LongFunction<String> getText) {

@@ -106,7 +106,7 @@ final class ScanBenchmark {
     }
 
     private void measureQueries(String namePattern, int backlogRowCount) {
-        InMemoryFileCache cache = new InMemoryFileCache(1 << 30);
+        InMemoryFileCache cache = new InMemoryFileCache();
         long[] ids = LongStream.range(0, BASE_ROW_COUNT).toArray();
         List<FileMetadata> files =
                 List.of(cache.addFile(BaseFiles.write("base", schema, createRows(Arrays.stream(ids)), ids)));

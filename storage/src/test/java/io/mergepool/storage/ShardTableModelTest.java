@@ -53,11 +53,19 @@ final class ShardTableModelTest {
         RandomOwner(RandomTable table, int seed) {
             random = new SplittableRandom(seed);
             keyCount = List.of(12, 400, 15_000, 30_000).get(seed % 4);
-            shard = new ModelShard(table, random, seed % 3 == 2 ? 200_000 : 1 << 30);
+            shard = new ModelShard(table, random);
             shard.writeDeltaFile(IntStream.range(0, keyCount / 2), false);
         }
 
         void runOperation() {
+            if (random.nextInt(12) == 0) {
+                long localBits = random.nextBoolean() ? -1 : random.nextLong() & random.nextLong();
+                shard.cache.setLocalIndexes(
+                        file -> ((localBits >>> file.getName().hashCode()) & 1) != 0);
+            }
+            if (random.nextInt(60) == 0) {
+                shard.storeVisibility();
+            }
             int choice = random.nextInt(100);
             if (choice < 30) {
                 int rowCount = 1 + random.nextInt(random.nextInt(8) == 0 ? 1 + keyCount / 5 : Math.min(keyCount, 60));
@@ -116,7 +124,10 @@ final class ShardTableModelTest {
 
         void verifyRandomScan(OpenSnapshot open, SplittableRandom requestRandom) {
             ScanRequest request = ReferenceScan.createRequest(shard.definition, keyCount, requestRandom);
-            assertThat(open.snapshot.getLiveRowCount()).isEqualTo(open.expectedRows.size());
+            // Counting resolves every page, so most scans go without it and resolve only the pages that they read.
+            if (requestRandom.nextInt(4) == 0) {
+                assertThat(open.snapshot.getLiveRowCount()).isEqualTo(open.expectedRows.size());
+            }
             ReferenceScan.verifyResult(
                     Scans.scan(List.of(open.snapshot), request), shard.definition.schema, request, open.expectedRows);
         }
@@ -125,7 +136,6 @@ final class ShardTableModelTest {
             finishPendingOperations();
             shard.close();
             assertThat(shard.cache.getOpenFileNames()).isEmpty();
-            assertThat(shard.cache.getKeyPageCache().getUsedBytes()).isZero();
         }
     }
 
@@ -171,6 +181,8 @@ final class ShardTableModelTest {
                 .toList();
         OpenSnapshot previous = owner.acquireSnapshot();
         for (int step = 1; step <= 12; step++) {
+            boolean isDeferred = step % 4 == 3;
+            shard.cache.setLocalIndexes(_ -> !isDeferred);
             shard.publishWrite(shard.prepareWrite(owner.random.ints(step % 2 == 0 ? 40 : 300, 0, owner.keyCount), 0.3));
             if (step % 4 == 2) {
                 shard.table.clusterRows(new ClusteringPolicy(1, 1 << 30), Long.MAX_VALUE, () -> {});
@@ -270,7 +282,7 @@ final class ShardTableModelTest {
         TreeMap<ByteString, List<Object>> expectedRows = new TreeMap<>(ByteString.unsignedLexicographicalComparator());
         for (int shardIndex = 0; shardIndex < 3; shardIndex++) {
             int firstId = shardIndex;
-            ModelShard shard = new ModelShard(table, random, 1 << 30);
+            ModelShard shard = new ModelShard(table, random);
             shard.writeDeltaFile(IntStream.range(0, keyCount / 3).map(index -> firstId + 3 * index), false);
             shard.installMerge(shard.mergeFiles(shard.liveFiles, _ -> true));
             shard.publishWrite(

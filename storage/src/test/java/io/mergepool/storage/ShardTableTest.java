@@ -27,7 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 final class ShardTableTest {
-    private final ModelShard shard = new ModelShard(RandomTable.INTEGER_KEY, new SplittableRandom(1), 1 << 30);
+    private final ModelShard shard = new ModelShard(RandomTable.INTEGER_KEY, new SplittableRandom(1));
 
     private void compactShard() {
         shard.installMerge(shard.mergeFiles(shard.liveFiles, version -> !version.isTombstone()));
@@ -101,7 +101,7 @@ final class ShardTableTest {
     @ParameterizedTest
     @EnumSource
     void memoryEstimateIsAnUpperBoundWithinAFactorOfTwo(RandomTable definition) {
-        try (ModelShard other = new ModelShard(definition, new SplittableRandom(1), 1 << 30)) {
+        try (ModelShard other = new ModelShard(definition, new SplittableRandom(1))) {
             FileMetadata delta = other.writeDeltaFile(IntStream.range(0, 40_000), false);
 
             long estimatedBytes = MemtableSize.createEstimator(definition.schema)
@@ -161,7 +161,7 @@ final class ShardTableTest {
 
     @Test
     void installCachesOnlyTheOutputPagesWhoseInputPagesWereCached() {
-        try (ModelShard shard = new ModelShard(RandomTable.COMPOSITE_KEY, new SplittableRandom(1), 1 << 30)) {
+        try (ModelShard shard = new ModelShard(RandomTable.COMPOSITE_KEY, new SplittableRandom(1))) {
             int scannedColumn = 2;
             shard.writeDeltaFile(IntStream.range(0, 3000), false);
             shard.installMerge(shard.mergeFiles(shard.liveFiles, _ -> true));

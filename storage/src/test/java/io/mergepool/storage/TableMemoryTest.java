@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TableMemoryTest {
     private static final int MIB = 1 << 20;
 
-    private final InMemoryFileCache cache = new InMemoryFileCache(MIB);
+    private final InMemoryFileCache cache = new InMemoryFileCache();
 
     private static TableSchema createSchema(int textColumnCount) {
         List<Column> columns = new ArrayList<>(List.of(new Column("k", ColumnType.BIGINT, false)));

@@ -41,7 +41,7 @@ final class WritePathBenchmark {
     private final int batchRowCount;
     private final int jobsPerFullMerge;
     private final TableSchema schema;
-    private final InMemoryFileCache cache = new InMemoryFileCache(1L << 31);
+    private final InMemoryFileCache cache = new InMemoryFileCache();
     private final SplittableRandom random = new SplittableRandom(1);
     private final long[] stepNanos = new long[4];
 

@@ -1,6 +1,6 @@
 package io.mergepool.format.encoding;
 
-/** A 64-bit multiply-and-fold hash. Stored Bloom filters depend on its values. */
+/** A 64-bit multiply-and-fold hash. Stored key filters depend on its values. */
 public final class FastHash {
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 

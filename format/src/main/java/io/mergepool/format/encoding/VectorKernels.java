@@ -263,20 +263,4 @@ public final class VectorKernels {
         }
         return maxLengths.reduceLanes(VectorOperators.MAX) <= Long.SIZE - Byte.SIZE;
     }
-
-    /** Sets the bits of {@code hashes[0, count)} in a split block Bloom filter with eight salts. */
-    public static void insertHashes(long[] hashes, int count, int[] salts, byte[] bitSet) {
-        IntVector multipliers = IntVector.fromArray(IntVector.SPECIES_256, salts, 0);
-        IntVector ones = IntVector.broadcast(IntVector.SPECIES_256, 1);
-        int blockBytes = ByteVector.SPECIES_256.length();
-        long blockCount = bitSet.length / blockBytes;
-        for (int index = 0; index < count; index++) {
-            long hash = hashes[index];
-            int offset = (int) (((hash >>> 32) * blockCount) >>> 32) * blockBytes;
-            ones.lanewise(LSHL, multipliers.mul((int) hash).lanewise(LSHR, 27))
-                    .reinterpretAsBytes()
-                    .or(ByteVector.fromArray(ByteVector.SPECIES_256, bitSet, offset))
-                    .intoArray(bitSet, offset);
-        }
-    }
 }

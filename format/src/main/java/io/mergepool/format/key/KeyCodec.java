@@ -7,7 +7,9 @@ import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.encoding.Bytes;
+import io.mergepool.format.encoding.Prefetcher;
 import io.mergepool.format.vector.BytesVector;
+import io.mergepool.format.vector.ColumnBuffer;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.format.vector.Values;
@@ -78,6 +80,42 @@ public final class KeyCodec {
             offsets[rowIndex + 1] = output.getSize();
         }
         return new BytesVector(output.getData(), offsets, null, null);
+    }
+
+    /**
+     * Replaces the content of {@code output} with the normalized keys of the rows at {@code selection[start, start +
+     * count)}, and stores the end of key {@code i} in {@code offsets[i + 1]}.
+     */
+    public void encodeSelectedKeys(
+            List<ColumnBuffer> keyColumns, int[] selection, int start, int count, ByteOutput output, int[] offsets) {
+        output.setSize(0);
+        ColumnBuffer[] columns = keyColumns.toArray(ColumnBuffer[]::new);
+        long[][] slices = new long[columns.length][];
+        Arrays.setAll(slices, keyIndex -> new long[keyTypes.get(keyIndex).isBytes() ? Prefetcher.BATCH_SIZE : 0]);
+        for (int first = 0; first < count; first += Prefetcher.BATCH_SIZE) {
+            int batchCount = Math.min(Prefetcher.BATCH_SIZE, count - first);
+            for (int keyIndex = 0; keyIndex < columns.length; keyIndex++) {
+                if (slices[keyIndex].length > 0) {
+                    columns[keyIndex].gatherSlices(selection, start + first, batchCount, slices[keyIndex]);
+                }
+            }
+            for (int index = 0; index < batchCount; index++) {
+                for (int keyIndex = 0; keyIndex < columns.length; keyIndex++) {
+                    if (slices[keyIndex].length > 0) {
+                        long slice = slices[keyIndex][index];
+                        appendBytes(
+                                keyIndex,
+                                columns[keyIndex].getData(),
+                                ColumnBuffer.getSliceStart(slice),
+                                ColumnBuffer.getSliceEnd(slice),
+                                output);
+                    } else {
+                        appendLong(columns[keyIndex].getValues()[selection[start + first + index]], output);
+                    }
+                }
+                offsets[first + index + 1] = output.getSize();
+            }
+        }
     }
 
     /** Returns the normalized key of one row, given the key columns, or the first few, in key order. */

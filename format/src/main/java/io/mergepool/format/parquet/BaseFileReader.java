@@ -8,6 +8,7 @@ import io.mergepool.format.TableSchema;
 import io.mergepool.format.encoding.ByteInput;
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.encoding.Bytes;
+import io.mergepool.format.index.KeyIndexPage;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.parquet.FileIndex.Section;
 import io.mergepool.format.vector.BytesVector;
@@ -35,26 +36,22 @@ public final class BaseFileReader {
     private final BaseFileLayout layout;
     private final FileIndex index;
     private final KeyCodec keyCodec;
-    private final KeyBloomFilter keyHasher;
     private final StatisticsReader statistics;
     private final boolean shouldCacheDictionaries;
     private final AtomicReferenceArray<SoftReference<ColumnVector>> dictionaries;
-    private final AtomicReferenceArray<SoftReference<byte[]>> bloomFilters;
 
     private BaseFileReader(RandomAccessSource source, BaseFileLayout layout, boolean shouldCacheDictionaries) {
         this.source = source;
         this.layout = layout;
         this.index = new FileIndex(source, layout);
         this.keyCodec = layout.createKeyCodec();
-        this.keyHasher = new KeyBloomFilter(layout);
         this.statistics = new StatisticsReader(index, layout);
         this.shouldCacheDictionaries = shouldCacheDictionaries;
-        this.dictionaries = new AtomicReferenceArray<>(
-                index.bloomFilters.length * layout.columns().size());
-        this.bloomFilters = new AtomicReferenceArray<>(index.bloomFilters.length);
+        this.dictionaries =
+                new AtomicReferenceArray<>(getRowGroupCount() * layout.columns().size());
     }
 
-    /** Reads the metadata. Dictionaries and Bloom filters are read on first use and kept while the heap has room. */
+    /** Reads the metadata. Dictionaries are read on first use and kept while the heap has room. */
     public static BaseFileReader open(RandomAccessSource source, TableSchema schema) {
         return new BaseFileReader(source, BaseFileLayout.create(schema), true);
     }
@@ -121,7 +118,7 @@ public final class BaseFileReader {
     }
 
     public int getRowGroupCount() {
-        return index.bloomFilters.length;
+        return index.rowGroupFirstPages.length - 1;
     }
 
     /** {@code groupIndex} may be the row group count, which gives the page count. */
@@ -133,23 +130,14 @@ public final class BaseFileReader {
         return FileIndex.findFloorIndex(index.rowGroupFirstPages, pageIndex);
     }
 
-    /** Returns false only if the file lacks the whole normalized key {@code data[start, end)}. */
-    public boolean mightContainKey(byte[] data, int start, int end) {
-        int groupIndex = getRowGroupCount() == 1 ? 0 : findRowGroupOfPage(findPageOfKey(data, start, end));
-        if (groupIndex < 0) {
-            return false;
-        }
-        byte[] bitSet = findCachedValue(bloomFilters, groupIndex);
-        if (bitSet == null) {
-            ByteInput input = readSection(index.bloomFilters[groupIndex], new ByteOutput(0));
-            bitSet = Arrays.copyOfRange(
-                    input.getData(), input.getPosition(), input.getPosition() + input.getRemaining());
-            bloomFilters.set(groupIndex, new SoftReference<>(bitSet));
-        }
-        long hash = keyCodec.getFixedLength() > 0
-                ? keyHasher.hashNormalizedKey(data, start)
-                : keyHasher.hashKey(keyCodec.decodeKey(Arrays.copyOfRange(data, start, end)));
-        return bitSet.length == 0 || KeyBloomFilter.mightContain(bitSet, hash);
+    /** Returns false for a file of format version 1. */
+    public boolean hasKeyIndex() {
+        return index.keyIndexPages.length > 0;
+    }
+
+    /** Requires {@link #hasKeyIndex}. */
+    public KeyIndexPage getKeyIndexPage(int pageIndex) {
+        return index.keyIndexPages[pageIndex];
     }
 
     public ColumnStatistics getPageStatistics(int columnIndex, int pageIndex) {
@@ -181,13 +169,6 @@ public final class BaseFileReader {
     private static <T> @Nullable T findCachedValue(AtomicReferenceArray<SoftReference<T>> references, int index) {
         SoftReference<T> reference = references.get(index);
         return reference == null ? null : reference.get();
-    }
-
-    /** Returns the bytes that {@link #mightContainKey} would read for a row group, which are empty if they are in memory. */
-    public ByteRange getUnreadBloomFilterRange(int groupIndex) {
-        Section section = index.bloomFilters[groupIndex];
-        return new ByteRange(
-                section.offset(), findCachedValue(bloomFilters, groupIndex) == null ? section.length() : 0);
     }
 
     public ColumnCursor createCursor(int columnIndex) {

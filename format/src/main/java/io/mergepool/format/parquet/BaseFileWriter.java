@@ -6,6 +6,8 @@ import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.EncodedFile;
 import io.mergepool.format.encoding.BufferPool;
+import io.mergepool.format.index.KeyIndexEncoder;
+import io.mergepool.format.index.KeyIndexPage;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.vector.ColumnBuffer;
 import io.mergepool.format.vector.ColumnVector;
@@ -29,9 +31,7 @@ public final class BaseFileWriter {
     private static final int MIN_COLUMN_PAGE_BYTES = 24 << 10;
 
     private static final int MAX_TARGET_PAGE_BYTES = 3 << 20;
-    private static final int MAX_UNCONDITIONAL_FILTER_BYTES = 64 << 10;
 
-    /** With one more batch, a row group stays under the 2^20 keys that a 1 MiB Bloom filter holds. */
     private static final int TARGET_ROW_GROUP_ROW_COUNT = 850_000;
 
     private static final int TARGET_ROW_GROUP_BYTES = 64 << 20;
@@ -52,9 +52,7 @@ public final class BaseFileWriter {
         }
     }
 
-    /** @param bloomFilter empty if the row group has none */
-    @SuppressWarnings("ArrayRecordComponent")
-    record RowGroup(List<PageRows> pages, List<ColumnChunk> chunks, byte[] bloomFilter) {}
+    record RowGroup(List<PageRows> pages, List<ColumnChunk> chunks) {}
 
     private final BaseFileLayout layout;
     private final boolean isTemporary;
@@ -62,23 +60,28 @@ public final class BaseFileWriter {
     private final KeyCodec keyCodec;
     private final List<ColumnType> keyTypes;
     private final List<ColumnWriter> columnWriters = new ArrayList<>();
-    private final KeyBloomFilter bloomFilter;
+    private final KeyIndexEncoder keyIndexEncoder;
+    private final PageBytes keyIndexBytes;
+    /** Their offsets are relative to keyIndexBytes. */
+    private final List<KeyIndexPage> keyIndexPages = new ArrayList<>();
+
     private final List<RowGroup> rowGroups = new ArrayList<>();
     private final List<PageRows> rowGroupPages = new ArrayList<>();
     private FileMetadata.Builder metadata = createMetadata();
     private long sizeBytesBeforeRowGroup;
     private long rowCountBeforeRowGroup;
-    private long dictionaryAndFilterBytes;
+    private long dictionaryBytes;
 
     private final PageSelection pages = new PageSelection();
     private int firstBatchPageIndex;
 
-    /** @param isTemporary omits compression and Bloom filters, for a file that is read once */
+    /** @param isTemporary omits compression and the key index, for a file that is read once */
     public BaseFileWriter(BaseFileLayout layout, PageScratch scratch, boolean isTemporary) {
         this.layout = layout;
         this.isTemporary = isTemporary;
         this.buffers = scratch.buffers;
-        this.bloomFilter = new KeyBloomFilter(layout);
+        this.keyIndexEncoder = scratch.keyIndexEncoder;
+        this.keyIndexBytes = new PageBytes(buffers);
         this.keyCodec = layout.createKeyCodec();
         this.keyTypes = layout.keyColumnIndexes().stream().map(layout::getType).toList();
         long bytesColumnCount = layout.columns().stream()
@@ -118,7 +121,7 @@ public final class BaseFileWriter {
 
     /** Returns the size of the current file so far, without its metadata. */
     public long getSizeBytes() {
-        long sizeBytes = dictionaryAndFilterBytes;
+        long sizeBytes = dictionaryBytes + keyIndexBytes.getSize();
         for (ColumnWriter writer : columnWriters) {
             sizeBytes += writer.getDataPages().getSize();
         }
@@ -155,8 +158,15 @@ public final class BaseFileWriter {
         }
         metadata.setMaxKey(ByteString.copyFrom(encodeKey(keyColumns, selection[start + rowCount - 1])))
                 .setRowCount(getRowCount() + rowCount);
-        if (!isTemporary) {
-            bloomFilter.addKeys(keyColumns, selection, start, rowCount);
+        for (int offset = 0; !isTemporary && offset < rowCount; offset += pageRowCount) {
+            keyIndexPages.add(keyIndexEncoder.encodePage(
+                    keyCodec,
+                    keyColumns,
+                    selection,
+                    start + offset,
+                    Math.min(pageRowCount, rowCount - offset),
+                    keyIndexBytes.getSize()));
+            keyIndexBytes.appendBytes(keyIndexEncoder.getPageBytes());
         }
     }
 
@@ -194,7 +204,7 @@ public final class BaseFileWriter {
                     chunks.size(),
                     chunk.pages.size(),
                     rowGroupPages.size());
-            dictionaryAndFilterBytes += chunk.dictionaryPage.getSize();
+            dictionaryBytes += chunk.dictionaryPage.getSize();
             chunks.add(chunk);
         }
         for (ColumnChunk.Page page : chunks.get(layout.sequenceColumnIndex()).pages) {
@@ -204,22 +214,10 @@ public final class BaseFileWriter {
                     .setMaxSequence(Math.max(metadata.getMaxSequence(), max));
         }
         metadata.setTombstoneCount(metadata.getTombstoneCount() + chunks.get(layout.getDeletedColumnIndex()).trueCount);
-        byte[] bitSet = isTemporary ? new byte[0] : bloomFilter.finishBitSet(computeMaxFilterBytes(chunks));
-        dictionaryAndFilterBytes += bitSet.length;
-        rowGroups.add(new RowGroup(List.copyOf(rowGroupPages), chunks, bitSet));
+        rowGroups.add(new RowGroup(List.copyOf(rowGroupPages), chunks));
         rowGroupPages.clear();
         rowCountBeforeRowGroup = getRowCount();
         sizeBytesBeforeRowGroup = getSizeBytes();
-    }
-
-    /** A large filter is not worth storing if it exceeds the keys themselves and an eighth of the row group. */
-    private long computeMaxFilterBytes(List<ColumnChunk> chunks) {
-        long keyBytes = layout.keyColumnIndexes().stream()
-                .mapToLong(index -> chunks.get(index).getStoredLength())
-                .sum();
-        long totalBytes =
-                chunks.stream().mapToLong(ColumnChunk::getStoredLength).sum();
-        return Math.max(MAX_UNCONDITIONAL_FILTER_BYTES, Math.max(keyBytes, totalBytes / 8));
     }
 
     /** Returns the current file, which must have a row, in an array from the scratch's pool, and starts an empty one. */
@@ -229,19 +227,22 @@ public final class BaseFileWriter {
             finishRowGroup();
         }
         CRC32C checksum = new CRC32C();
-        ByteBuffer data = new FileAssembler(layout, rowGroups)
-                .assembleFile(
-                        columnWriters.stream().map(ColumnWriter::getDataPages).toList(), checksum, buffers);
+        FileAssembler assembler = new FileAssembler(layout, rowGroups, keyIndexPages);
+        ByteBuffer data = assembler.assembleFile(
+                columnWriters.stream().map(ColumnWriter::getDataPages).toList(), keyIndexBytes, checksum, buffers);
         FileMetadata finishedMetadata = metadata.setName(name)
                 .setSizeBytes(data.limit())
+                .setKeyIndexOffset(assembler.getKeyIndexOffset())
                 .setChecksum((int) checksum.getValue())
                 .build();
         columnWriters.forEach(writer -> writer.getDataPages().clear());
         rowGroups.clear();
+        keyIndexBytes.clear();
+        keyIndexPages.clear();
         metadata = createMetadata();
         sizeBytesBeforeRowGroup = 0;
         rowCountBeforeRowGroup = 0;
-        dictionaryAndFilterBytes = 0;
+        dictionaryBytes = 0;
         return new EncodedFile(data.array(), finishedMetadata);
     }
 }

@@ -4,6 +4,7 @@ import io.mergepool.format.ColumnType;
 import io.mergepool.format.encoding.BufferPool;
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.encoding.Bytes;
+import io.mergepool.format.index.KeyIndexPage;
 import io.mergepool.format.parquet.BaseFileWriter.PageRows;
 import io.mergepool.protocol.TypeKind;
 import java.io.ByteArrayOutputStream;
@@ -14,10 +15,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.zip.Checksum;
-import org.apache.parquet.format.BloomFilterAlgorithm;
-import org.apache.parquet.format.BloomFilterCompression;
-import org.apache.parquet.format.BloomFilterHash;
-import org.apache.parquet.format.BloomFilterHeader;
 import org.apache.parquet.format.BoundaryOrder;
 import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.ColumnMetaData;
@@ -28,14 +25,11 @@ import org.apache.parquet.format.OffsetIndex;
 import org.apache.parquet.format.PageLocation;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SortingColumn;
-import org.apache.parquet.format.SplitBlockAlgorithm;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.TypeDefinedOrder;
-import org.apache.parquet.format.Uncompressed;
 import org.apache.parquet.format.Util;
-import org.apache.parquet.format.XxHash;
 
-/** Lays out one file: column chunks, Bloom filters, then the metadata that {@link FileIndex} describes. */
+/** Lays out one file: column chunks, the key index, then the metadata that {@link FileIndex} describes. */
 final class FileAssembler {
     private static final String CREATED_BY = "mergepool version 1.0.0 (build format-" + FileIndex.FORMAT_VERSION + ")";
 
@@ -46,26 +40,30 @@ final class FileAssembler {
 
     private final BaseFileLayout layout;
     private final List<BaseFileWriter.RowGroup> rowGroups;
+    private final List<KeyIndexPage> keyIndexPages;
     /** Everything before the metadata, in order. */
     private final List<ByteBuffer> sections = new ArrayList<>();
 
     private long position = Integer.BYTES;
+    private long keyIndexOffset;
 
-    FileAssembler(BaseFileLayout layout, List<BaseFileWriter.RowGroup> rowGroups) {
+    /** @param keyIndexPages empty for a file without a key index */
+    FileAssembler(BaseFileLayout layout, List<BaseFileWriter.RowGroup> rowGroups, List<KeyIndexPage> keyIndexPages) {
         this.layout = layout;
         this.rowGroups = rowGroups;
+        this.keyIndexPages = keyIndexPages;
     }
 
     /**
      * @param dataPages for each column, the data pages of all its chunks
      * @param checksum is updated with the whole file
      */
-    ByteBuffer assembleFile(List<PageBytes> dataPages, Checksum checksum, BufferPool buffers) {
+    ByteBuffer assembleFile(List<PageBytes> dataPages, PageBytes keyIndexBytes, Checksum checksum, BufferPool buffers) {
         try {
             List<RowGroup> footerGroups = addColumnChunks(dataPages);
-            long[] bloomFilterOffsets = addBloomFilters(footerGroups);
+            addKeyIndex(keyIndexBytes);
             ByteArrayOutputStream metadata = new ByteArrayOutputStream();
-            metadata.writeBytes(FileIndex.encode(layout, rowGroups, bloomFilterOffsets));
+            metadata.writeBytes(FileIndex.encode(layout, rowGroups, keyIndexOffset, keyIndexPages));
             writePageIndexes(footerGroups, metadata);
             ByteArrayOutputStream footer = new ByteArrayOutputStream();
             Util.writeFileMetaData(createFooter(footerGroups), footer);
@@ -151,34 +149,17 @@ final class FileAssembler {
         return chunk.dictionaryPage.getSize() == 0 ? description : description.setDictionary_page_offset(position);
     }
 
-    /** Returns the offset of each row group's bit set. */
-    private long[] addBloomFilters(List<RowGroup> footerGroups) throws IOException {
-        boolean isStandard = new KeyBloomFilter(layout).isStandard();
-        long[] offsets = new long[rowGroups.size()];
-        for (int groupIndex = 0; groupIndex < offsets.length; groupIndex++) {
-            byte[] bitSet = rowGroups.get(groupIndex).bloomFilter();
-            if (isStandard && bitSet.length > 0) {
-                ByteArrayOutputStream header = new ByteArrayOutputStream();
-                Util.writeBloomFilterHeader(
-                        new BloomFilterHeader(
-                                bitSet.length,
-                                BloomFilterAlgorithm.BLOCK(new SplitBlockAlgorithm()),
-                                BloomFilterHash.XXHASH(new XxHash()),
-                                BloomFilterCompression.UNCOMPRESSED(new Uncompressed())),
-                        header);
-                footerGroups
-                        .get(groupIndex)
-                        .columns
-                        .get(layout.keyColumnIndexes().getFirst())
-                        .meta_data
-                        .setBloom_filter_offset(position)
-                        .setBloom_filter_length(header.size() + bitSet.length);
-                addSection(header.toByteArray(), 0, header.size());
-            }
-            offsets[groupIndex] = position;
-            addSection(bitSet, 0, bitSet.length);
+    private void addKeyIndex(PageBytes keyIndexBytes) {
+        if (!keyIndexPages.isEmpty()) {
+            keyIndexOffset = position;
+            sections.addAll(keyIndexBytes.getRange(0, keyIndexBytes.getSize()));
+            position += keyIndexBytes.getSize();
         }
-        return offsets;
+    }
+
+    /** Returns 0 if the assembled file has no key index. */
+    long getKeyIndexOffset() {
+        return keyIndexOffset;
     }
 
     /** Appends all column indexes and then all offset indexes to {@code metadata}, which starts at position. */

@@ -6,6 +6,7 @@ import io.mergepool.format.RandomAccessSource;
 import io.mergepool.format.encoding.ByteInput;
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.encoding.Bytes;
+import io.mergepool.format.index.KeyIndexPage;
 import io.mergepool.format.parquet.BaseFileWriter.PageRows;
 import io.mergepool.format.parquet.BaseFileWriter.RowGroup;
 import io.mergepool.format.vector.BytesVector;
@@ -14,14 +15,17 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * What Parquet's own metadata lacks: the first key of each page, and checksums that also cover page headers, Bloom
- * filters and the footer. Other readers never see these bytes. docs/file-formats.md has the layout.
+ * What Parquet's own metadata lacks: the first key of each page, and checksums that also cover page headers and
+ * the footer. Other readers never see these bytes. docs/file-formats.md has the layout.
  */
 final class FileIndex {
     /** "PAR1" */
     static final int MAGIC = 0x31524150;
 
-    static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
+
+    /** Has a Bloom filter for each row group, which is not read, and no key index. */
+    private static final int FIRST_FORMAT_VERSION = 1;
 
     /** Two ints: before the footer, a checksum and the metadata length; after it, its length and the magic. */
     private static final int TRAILER_BYTES = 8;
@@ -38,22 +42,23 @@ final class FileIndex {
     /** By column and row group; empty if there is none. */
     final Section[][] dictionaries;
 
-    final Section[] bloomFilters;
+    /** Empty if the file has no key index. */
+    final KeyIndexPage[] keyIndexPages;
     /** The bytes from metadataOffset to the end of the file. */
     final byte[] tail;
 
     final long metadataOffset;
     final int footerOffsetInTail;
 
-    static byte[] encode(BaseFileLayout layout, List<RowGroup> rowGroups, long[] bloomFilterOffsets) {
+    static byte[] encode(
+            BaseFileLayout layout, List<RowGroup> rowGroups, long keyIndexOffset, List<KeyIndexPage> keyIndexPages) {
         ByteOutput output = new ByteOutput(1024);
         output.writeVarint(FORMAT_VERSION);
         output.writeInt(layout.computeFingerprint());
         output.writeVarint(rowGroups.size());
         output.writeVarint(
                 rowGroups.stream().mapToInt(group -> group.pages().size()).sum());
-        for (int groupIndex = 0; groupIndex < rowGroups.size(); groupIndex++) {
-            RowGroup rowGroup = rowGroups.get(groupIndex);
+        for (RowGroup rowGroup : rowGroups) {
             output.writeVarint(rowGroup.pages().size());
             for (PageRows page : rowGroup.pages()) {
                 output.writeVarint(page.rowCount);
@@ -68,8 +73,12 @@ final class FileIndex {
                     output.writeInt(page.checksum());
                 }
             }
-            output.writeVarint(bloomFilterOffsets[groupIndex]);
-            writeSection(rowGroup.bloomFilter(), rowGroup.bloomFilter().length, output);
+        }
+        output.writeVarint(keyIndexOffset);
+        for (KeyIndexPage page : keyIndexPages) {
+            output.writeVarint(page.length());
+            output.writeVarint(page.filterBlockCount());
+            output.writeVarint(page.headerLength());
         }
         return output.toByteArray();
     }
@@ -110,7 +119,9 @@ final class FileIndex {
 
         ByteInput input = new ByteInput(tail, 0, metadataLength);
         long version = input.readVarint();
-        checkFormat(version == FORMAT_VERSION, "its format version is " + version + ", expected " + FORMAT_VERSION);
+        checkFormat(
+                version == FIRST_FORMAT_VERSION || version == FORMAT_VERSION,
+                "its format version is " + version + ", expected at most " + FORMAT_VERSION);
         checkFormat(input.readInt() == layout.computeFingerprint(), "its columns are not those of the table");
         int groupCount = input.readCount(metadataLength);
         int pageCount = input.readCount(metadataLength);
@@ -120,7 +131,7 @@ final class FileIndex {
         rowGroupFirstPages = new int[groupCount + 1];
         pages = new Section[columnCount][pageCount];
         dictionaries = new Section[columnCount][groupCount];
-        bloomFilters = new Section[groupCount];
+
         ColumnBuilder firstKeys = new ColumnBuilder(true, pageCount);
         long offset = Integer.BYTES;
         for (int groupIndex = 0; groupIndex < groupCount; groupIndex++) {
@@ -141,9 +152,20 @@ final class FileIndex {
                     offset += pages[columnIndex][pageIndex].length();
                 }
             }
-            bloomFilters[groupIndex] = readSection(input.readVarint(), input);
+            if (version == FIRST_FORMAT_VERSION) {
+                var _ = readSection(input.readVarint(), input);
+            }
         }
         pageFirstKeys = (BytesVector) firstKeys.build();
+        offset = version == FIRST_FORMAT_VERSION ? 0 : input.readVarint();
+        keyIndexPages = new KeyIndexPage[offset == 0 ? 0 : pageCount];
+        for (int pageIndex = 0; pageIndex < keyIndexPages.length; pageIndex++) {
+            int length = input.readCount(Integer.MAX_VALUE);
+            int rowCount = pageStartRows[pageIndex + 1] - pageStartRows[pageIndex];
+            keyIndexPages[pageIndex] =
+                    new KeyIndexPage(offset, length, rowCount, input.readCount(length), input.readCount(length));
+            offset += length;
+        }
     }
 
     private static Section readSection(long offset, ByteInput input) {

@@ -4,6 +4,7 @@ import io.mergepool.format.encoding.BitPacking;
 import io.mergepool.format.encoding.BufferPool;
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.encoding.Prefetcher;
+import io.mergepool.format.index.KeyIndexEncoder;
 
 /** The working memory for encoding one page, which the writers of one thread share so that it stays in cache. */
 public final class PageScratch implements AutoCloseable {
@@ -26,8 +27,16 @@ public final class PageScratch implements AutoCloseable {
 
     final PageCompressor compressor = new PageCompressor();
 
+    final KeyIndexEncoder keyIndexEncoder;
+
     public PageScratch(BufferPool buffers) {
+        this(buffers, /* hasKeyFilters= */ true);
+    }
+
+    /** @param hasKeyFilters whether the key indexes of the files get Bloom filters */
+    public PageScratch(BufferPool buffers, boolean hasKeyFilters) {
         this.buffers = buffers;
+        this.keyIndexEncoder = new KeyIndexEncoder(BaseFileWriter.MAX_PAGE_ROW_COUNT, hasKeyFilters);
     }
 
     @Override

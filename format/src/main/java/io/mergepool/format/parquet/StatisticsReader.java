@@ -51,7 +51,7 @@ final class StatisticsReader {
     private ColumnStatistics[] readPageStatistics(int columnIndex) {
         ColumnType type = layout.getType(columnIndex);
         ColumnStatistics[] statistics = new ColumnStatistics[index.pageLogicalBytes.length];
-        for (int groupIndex = 0; groupIndex < index.bloomFilters.length; groupIndex++) {
+        for (int groupIndex = 0; groupIndex < (index.rowGroupFirstPages.length - 1); groupIndex++) {
             var chunk = getChunk(columnIndex, groupIndex);
             ColumnIndex bounds = chunk.isSetColumn_index_offset() ? readColumnIndex(chunk.column_index_offset) : null;
             int firstPage = index.rowGroupFirstPages[groupIndex];

@@ -1,7 +1,6 @@
 package io.mergepool.storage.cache;
 
 import io.mergepool.protocol.FileMetadata;
-import io.mergepool.storage.index.KeyPageCache;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -48,9 +47,4 @@ public interface FileCache {
 
     /** Frees the space of files that will not be opened again, once they are closed. Does not block. */
     default void discardFiles(Collection<String> names) {}
-
-    /** Returns the memory budget for the decoded keys of this cache's files. */
-    default KeyPageCache getKeyPageCache() {
-        return KeyPageCache.DEFAULT;
-    }
 }

@@ -2,33 +2,40 @@ package io.mergepool.storage.file;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.format.RandomAccessSource;
 import io.mergepool.format.TableSchema;
-import io.mergepool.format.key.KeyCodec;
+import io.mergepool.format.index.KeyIndexPage;
 import io.mergepool.format.parquet.BaseFileReader;
 import io.mergepool.format.parquet.ColumnCursor;
 import io.mergepool.format.vector.BytesVector;
-import io.mergepool.format.vector.ColumnVector;
+import io.mergepool.format.vector.LongVector;
 import io.mergepool.protocol.FileMetadata;
+import io.mergepool.storage.cache.CachedFile;
 import io.mergepool.storage.cache.FileCache;
-import io.mergepool.storage.index.KeyPage;
+import io.mergepool.storage.index.KeyIndexCursor;
 import io.mergepool.storage.scan.ColumnPageCache;
+import io.mergepool.storage.scan.KeyBounds;
 import io.mergepool.storage.visibility.Segment;
+import io.mergepool.storage.visibility.UnresolvedPages;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** An open base file with its visibility bitmap and its lazily decoded keys. Reads are thread-safe and may block. */
+/** An open base file with its visibility bitmap. Reads are thread-safe and may block. */
 public final class BaseFile extends Segment {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BaseFile.class);
+
     /** In-memory rows use their sequence as their location, which is below this value. */
     private static final long FIRST_FILE_LOCATION = 1L << 62;
 
     public final FileMetadata metadata;
     public final TableSchema schema;
+    public final CachedFile source;
     public final BaseFileReader reader;
+    public final UnresolvedPages unresolvedPages;
     public final FilePrefetcher prefetcher;
 
     final byte[] minKey;
@@ -36,22 +43,27 @@ public final class BaseFile extends Segment {
     public final List<byte[]> pageFirstKeys = new ArrayList<>();
 
     private final FileCache cache;
-    private final KeyCodec keyCodec;
-    private final AtomicReferenceArray<KeyPage> keyPages;
+    private volatile boolean hasKeyIndex;
     private int hiddenRowCount;
 
     private BaseFile(
-            FileMetadata metadata, BaseFileReader reader, int fileNumber, TableSchema schema, FileCache cache) {
+            FileMetadata metadata,
+            CachedFile source,
+            BaseFileReader reader,
+            int fileNumber,
+            TableSchema schema,
+            FileCache cache) {
         super(FIRST_FILE_LOCATION + ((long) fileNumber << 31), reader.getRowCount());
         this.metadata = metadata;
         this.reader = reader;
         this.prefetcher = new FilePrefetcher(metadata, reader, cache);
         this.cache = cache;
         this.schema = schema;
-        this.keyCodec = new KeyCodec(schema);
+        this.source = source;
+        this.hasKeyIndex = reader.hasKeyIndex();
         this.minKey = metadata.getMinKey().toByteArray();
         this.maxKey = metadata.getMaxKey().toByteArray();
-        this.keyPages = new AtomicReferenceArray<>(reader.getPageCount());
+        this.unresolvedPages = new UnresolvedPages(reader.getPageCount());
         Arrays.fill(visibleBits, -1L);
         BytesVector keys = reader.getPageFirstKeys();
         for (int pageIndex = 0; pageIndex < reader.getPageCount(); pageIndex++) {
@@ -61,7 +73,7 @@ public final class BaseFile extends Segment {
 
     /** Opens a file with every row visible. {@code fileNumber} is unique in the shard table. */
     public static BaseFile open(FileMetadata metadata, TableSchema schema, int fileNumber, FileCache cache) {
-        RandomAccessSource source = cache.openFile(metadata);
+        CachedFile source = cache.openFile(metadata);
         try {
             BaseFileReader reader = readWithRetry(metadata, cache, () -> BaseFileReader.open(source, schema));
             if (reader.getRowCount() != metadata.getRowCount()) {
@@ -70,7 +82,7 @@ public final class BaseFile extends Segment {
                         "File %s has %d rows, expected %d"
                                 .formatted(metadata.getName(), reader.getRowCount(), metadata.getRowCount()));
             }
-            return new BaseFile(metadata, reader, fileNumber, schema, cache);
+            return new BaseFile(metadata, source, reader, fileNumber, schema, cache);
         } catch (RuntimeException e) {
             cache.removeFile(metadata);
             throw e;
@@ -113,7 +125,14 @@ public final class BaseFile extends Segment {
         return wasVisible;
     }
 
-    /** Counts tombstones and superseded rows. Exact on the publishing thread. */
+    /** Replaces the bitmap of a file that has not been read yet. Bits after the last row must be 0. */
+    public void restoreVisibleBits(LongBuffer bits) {
+        bits.get(visibleBits);
+        hiddenRowCount = reader.getRowCount()
+                - Arrays.stream(visibleBits).mapToInt(Long::bitCount).sum();
+    }
+
+    /** Counts the tombstones and superseded rows that have been found so far. */
     public int getHiddenRowCount() {
         return hiddenRowCount;
     }
@@ -140,84 +159,43 @@ public final class BaseFile extends Segment {
         });
     }
 
-    @Nullable
-    KeyPage getCachedKeyPage(int pageIndex) {
-        KeyPage page = keyPages.get(pageIndex);
-        if (page != null && !page.isRecentlyUsed) {
-            page.isRecentlyUsed = true;
-        }
-        return page;
-    }
-
-    public KeyPage getKeyPage(int pageIndex) {
-        KeyPage page = getCachedKeyPage(pageIndex);
-        return page == null ? loadKeyPage(pageIndex) : page;
-    }
-
-    /** Like {@link #getKeyPage}, but returns null if the Bloom filter saves decoding the page. */
-    @Nullable
-    KeyPage getKeyPageForKey(int pageIndex, byte[] key, int start, int end) {
-        return keyPages.get(pageIndex) == null && isKeyFilteredOut(key, start, end) ? null : getKeyPage(pageIndex);
-    }
-
-    private boolean isKeyFilteredOut(byte[] key, int start, int end) {
-        return usesBloomFilter() && !readWithRetry(() -> reader.mightContainKey(key, start, end));
-    }
-
-    private boolean usesBloomFilter() {
-        return !cache.getKeyPageCache().hasFreeCapacity();
-    }
-
-    /** Returns whether a search of a page's keys would wait for the object store. */
-    boolean isKeyPageRemote(int pageIndex) {
-        return keyPages.get(pageIndex) == null && !prefetcher.isLocal();
-    }
-
-    /** Announces {@link #prefetchKeyPageForKey}. Does not block. */
-    public void prefetchKeyFilter(int pageIndex) {
-        if (usesBloomFilter()) {
-            prefetcher.prefetchBloomFilter(pageIndex);
-        }
-    }
-
-    /** Announces {@link #getKeyPageForKey}. Blocks only to read the Bloom filter. */
-    public void prefetchKeyPageForKey(int pageIndex, byte[] key, int start, int end) {
-        if (!isKeyFilteredOut(key, start, end)) {
-            prefetchKeyPage(pageIndex);
-        }
-    }
-
-    /** Announces {@link #getKeyPage}. Does not block. */
-    public void prefetchKeyPage(int pageIndex) {
-        if (keyPages.get(pageIndex) == null) {
-            prefetcher.prefetchPage(schema.keyColumnIndexes(), pageIndex);
-        }
-    }
-
-    private KeyPage loadKeyPage(int pageIndex) {
-        prefetchKeyPage(pageIndex);
-        int rowCount = getPageRowCount(pageIndex);
+    /** Returns one page of a fixed-width column without NULLs, in a new array. */
+    public long[] readLongPage(int columnIndex, int pageIndex) {
         int startRow = reader.getPageStartRow(pageIndex);
-        List<ColumnVector> keyColumns = readWithRetry(() -> schema.keyColumnIndexes().stream()
-                .map(columnIndex -> reader.readColumn(columnIndex, startRow, rowCount))
-                .toList());
-        KeyPage page = KeyPage.create(keyColumns, startRow, rowCount, keyCodec);
-        cache.getKeyPageCache().addPage(keyPages, pageIndex, page);
-        return page;
+        return ((LongVector) readWithRetry(() -> reader.readColumn(columnIndex, startRow, getPageRowCount(pageIndex))))
+                .values();
     }
 
-    /** Decodes key pages for as long as that evicts none. */
-    public void preloadKeyPages() {
-        if (cache.getKeyPageCache().hasFreeCapacity()) {
-            schema.keyColumnIndexes().forEach(prefetcher::prefetchColumn);
+    /** Returns false if the file has format version 1, or if its stored key index was found to be damaged. */
+    public boolean hasKeyIndex() {
+        return hasKeyIndex;
+    }
+
+    public void discardKeyIndex(MergepoolException cause) {
+        hasKeyIndex = false;
+        LOGGER.warn("Searching the key columns until the pool has rewritten the file. {}", cause.getMessage());
+    }
+
+    /** Returns whether a search for a key needs neither the object store nor the key columns. */
+    public boolean isKeyIndexLocal() {
+        return hasKeyIndex && source.isIndexLocal();
+    }
+
+    /** Announces a use of a {@link KeyIndexCursor} on one page. Does not block. */
+    public void prefetchKeyPage(int pageIndex) {
+        if (!hasKeyIndex) {
+            prefetcher.prefetchPage(schema.keyColumnIndexes(), pageIndex);
+        } else if (!isKeyIndexLocal()) {
+            KeyIndexPage page = reader.getKeyIndexPage(pageIndex);
+            cache.prefetchRange(metadata, page.offset(), page.length());
         }
-        for (int pageIndex = 0;
-                pageIndex < keyPages.length() && cache.getKeyPageCache().hasFreeCapacity();
-                pageIndex++) {
-            if (keyPages.get(pageIndex) == null) {
-                loadKeyPage(pageIndex);
-            }
-        }
+    }
+
+    /** Returns a range that has the keys of the pages [firstPage, endPage) and no other key of this file. */
+    public KeyBounds getKeyBounds(int firstPage, int endPage) {
+        return new KeyBounds(
+                pageFirstKeys.get(firstPage),
+                endPage < pageFirstKeys.size() ? pageFirstKeys.get(endPage) : Arrays.copyOf(maxKey, maxKey.length + 1));
     }
 
     /** Returns the first row whose key is at least {@code key}, or the row count. */
@@ -228,8 +206,7 @@ public final class BaseFile extends Segment {
         if (Arrays.compareUnsigned(key, maxKey) > 0) {
             return reader.getRowCount();
         }
-        int pageIndex = reader.findPageOfKey(key);
-        return reader.getPageStartRow(pageIndex) + getKeyPage(pageIndex).findLowerBound(key, 0, key.length);
+        return new KeyIndexCursor().findLowerBound(this, key);
     }
 
     /** Returns the first row at or above the exclusive {@code bound}; an empty bound gives the row count. */
@@ -253,9 +230,6 @@ public final class BaseFile extends Segment {
 
     /** Frees the file's cached data. No read may follow. */
     public void close() {
-        for (int pageIndex = 0; pageIndex < keyPages.length(); pageIndex++) {
-            cache.getKeyPageCache().removePage(keyPages, pageIndex);
-        }
         ColumnPageCache.removePages(this);
         cache.removeFile(metadata);
     }

@@ -81,11 +81,6 @@ public final class FilePrefetcher {
         }
     }
 
-    /** Announces a use of the Bloom filter that covers a page. */
-    void prefetchBloomFilter(int pageIndex) {
-        prefetchRange(reader.getUnreadBloomFilterRange(reader.findRowGroupOfPage(pageIndex)));
-    }
-
     private void prefetchPageRange(List<Integer> columnIndexes, int firstPage, int endPage) {
         int groupIndex = reader.findRowGroupOfPage(firstPage);
         List<ByteRange> ranges = new ArrayList<>();

@@ -1,15 +1,8 @@
 package io.mergepool.storage.file;
 
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import io.mergepool.format.key.Keys;
 import io.mergepool.storage.index.KeyDirectory;
-import io.mergepool.storage.index.KeyPage;
-import io.mergepool.storage.index.SequenceHints;
 import io.mergepool.storage.scan.KeyBounds;
-import io.mergepool.storage.visibility.RowReference;
-import io.mergepool.storage.visibility.SequenceRanges;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -17,13 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Base files with disjoint key ranges, in key order. Immutable. */
 public final class SortedRun {
     public final List<BaseFile> files;
-    /** Contains the {@link SequenceHints hint} of every row. */
-    public final SequenceRanges sequenceHints;
     /** The first key of every page of every file, and then a key above the last file. */
     private final KeyDirectory pageDirectory;
     /** By page of the run: its file, and its index in that file. */
@@ -47,15 +37,6 @@ public final class SortedRun {
         }
         boundaries.add(Arrays.copyOf(files.getLast().maxKey, files.getLast().maxKey.length + 1));
         this.pageDirectory = new KeyDirectory(boundaries);
-        RangeSet<Long> hints = TreeRangeSet.create();
-        files.forEach(file -> hints.add(Range.closedOpen(
-                file.metadata.getMinSequence() & -1L << SequenceHints.GRANULE_BITS,
-                file.metadata.getMaxSequence() + 1)));
-        SequenceRanges ranges = SequenceRanges.EMPTY;
-        for (Range<Long> range : hints.asRanges()) {
-            ranges = ranges.appendRange(range.lowerEndpoint(), range.upperEndpoint());
-        }
-        this.sequenceHints = ranges;
     }
 
     /** Groups files into few runs. Newer files are in earlier runs, where a search for a visible row ends sooner. */
@@ -109,19 +90,8 @@ public final class SortedRun {
         return boundaryCount > pageFiles.length ? -1 : boundaryCount - 1;
     }
 
-    /** Returns whether a file's key range overlaps the keys from {@code firstKey} to {@code lastKey}. */
-    public boolean overlapsKeys(byte[] firstKey, byte[] lastKey) {
-        int runPage = Math.min(pageFiles.length, pageDirectory.countKeysUpTo(lastKey, 0, lastKey.length)) - 1;
-        return runPage >= 0 && Arrays.compareUnsigned(pageFiles[runPage].maxKey, firstKey) >= 0;
-    }
-
     public int getPageCount() {
         return pageFiles.length;
-    }
-
-    /** Returns the first key of a page. {@code runPage} may be the page count, which gives a key above the run. */
-    public byte[] getBoundary(int runPage) {
-        return pageDirectory.getKey(runPage);
     }
 
     /** Returns the index of a page in its file. */
@@ -131,23 +101,5 @@ public final class SortedRun {
 
     public BaseFile getFile(int runPage) {
         return pageFiles[runPage];
-    }
-
-    @Nullable
-    public KeyPage getCachedKeyPage(int runPage) {
-        return pageFiles[runPage].getCachedKeyPage(pageIndexes[runPage]);
-    }
-
-    /** Returns whether {@link #findRow} may wait for the object store, given the result of {@link #findPage}. */
-    public boolean isKeyPageRemote(int runPage) {
-        return runPage >= 0 && pageFiles[runPage].isKeyPageRemote(pageIndexes[runPage]);
-    }
-
-    /** Returns the row with the key {@code key[start, end)}, visible or not, given the result of {@link #findPage}. */
-    @Nullable
-    public RowReference findRow(int runPage, byte[] key, int start, int end, long hash) {
-        KeyPage page = runPage < 0 ? null : pageFiles[runPage].getKeyPageForKey(pageIndexes[runPage], key, start, end);
-        int rowInPage = page == null ? -1 : page.findRow(key, start, end, page.computeProbe(key, start, end, hash));
-        return page == null || rowInPage < 0 ? null : new RowReference(pageFiles[runPage], page.startRow + rowInPage);
     }
 }

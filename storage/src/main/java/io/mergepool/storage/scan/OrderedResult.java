@@ -2,6 +2,7 @@ package io.mergepool.storage.scan;
 
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.parquet.BaseFileWriter;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnVector;
@@ -10,7 +11,7 @@ import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.column.ColumnPage;
 import io.mergepool.storage.file.BaseFile;
 import io.mergepool.storage.file.SortedRun;
-import io.mergepool.storage.index.KeyPage;
+import io.mergepool.storage.index.KeyIndexCursor;
 import io.mergepool.storage.memtable.ClusteredRows;
 import io.mergepool.storage.memtable.ClusteredRun;
 import io.mergepool.storage.memtable.MemoryChunk;
@@ -254,7 +255,8 @@ final class OrderedResult extends ResultIterator {
         private final Iterator<BaseFile> remainingFiles;
         private @Nullable FileScanner scanner;
         private @Nullable FileRows takenRows;
-        private @Nullable KeyPage keyPage;
+        private final KeyIndexCursor keys = new KeyIndexCursor();
+        private int pageIndex;
         private int[] selection = new int[0];
         private int selectedCount;
         private int selectionIndex;
@@ -292,15 +294,15 @@ final class OrderedResult extends ResultIterator {
                     return false;
                 }
             }
-            KeyPage page = Objects.requireNonNull(keyPage);
-            int rowInPage = selection[selectionIndex];
-            page.readKey(rowInPage, this);
+            ByteOutput key = keys.readKey(
+                    Objects.requireNonNull(scanner).file, pageIndex, pageStartRow + selection[selectionIndex]);
+            setKey(key.getData(), 0, key.getSize());
             return true;
         }
 
         private void readWindow(FileScanner scanner) {
             BaseFile file = scanner.file;
-            int pageIndex = file.reader.findPageOfRow(windowEndRow);
+            pageIndex = file.reader.findPageOfRow(windowEndRow);
             pageStartRow = file.reader.getPageStartRow(pageIndex);
             int windowStartRow = windowEndRow;
             windowEndRow = Math.min(
@@ -311,7 +313,6 @@ final class OrderedResult extends ResultIterator {
             selectedCount = window.selectedCount;
             selectionIndex = 0;
             if (selectedCount > 0) {
-                keyPage = file.getKeyPage(pageIndex);
                 averageRowBytes = file.reader.getPageLogicalBytes(pageIndex) / file.getPageRowCount(pageIndex);
             }
         }

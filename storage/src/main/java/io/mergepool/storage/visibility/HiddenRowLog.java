@@ -23,6 +23,14 @@ public final class HiddenRowLog {
 
     private final AtomicReferenceArray<Page> pages = new AtomicReferenceArray<>(PAGE_COUNT);
 
+    /** The entries below this sequence may lack rows that were hidden later. */
+    private volatile long firstCompleteSequence;
+
+    /** Records that a write below {@code endSequence} may supersede a row that has not been found yet. */
+    public void markIncomplete(long endSequence) {
+        firstCompleteSequence = endSequence;
+    }
+
     public long getMemoryBytes() {
         long sizeBytes = 0;
         for (int pageIndex = 0; pageIndex < PAGE_COUNT; pageIndex++) {
@@ -54,6 +62,9 @@ public final class HiddenRowLog {
      */
     public boolean readLocations(
             long startSequence, long endSequence, long startLocation, long endLocation, LongConsumer consumer) {
+        if (startSequence < Math.min(endSequence, firstCompleteSequence)) {
+            return false;
+        }
         long biasedWidth = endLocation - startLocation + Long.MIN_VALUE;
         for (long sequence = startSequence; sequence < endSequence; ) {
             Page page = pages.get((int) ((sequence >>> PAGE_BITS) % PAGE_COUNT));

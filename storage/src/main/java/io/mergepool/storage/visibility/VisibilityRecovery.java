@@ -1,220 +1,172 @@
 package io.mergepool.storage.visibility;
 
-import com.google.common.collect.Lists;
-import io.mergepool.format.key.Keys;
-import io.mergepool.format.parquet.BaseFileWriter;
-import io.mergepool.format.parquet.ColumnCursor;
+import io.mergepool.format.encoding.ByteOutput;
+import io.mergepool.format.key.KeyCodec;
+import io.mergepool.format.vector.BytesVector;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.storage.file.BaseFile;
 import io.mergepool.storage.file.FileSet;
 import io.mergepool.storage.file.SortedRun;
-import io.mergepool.storage.index.KeyPage;
-import io.mergepool.storage.memtable.MemoryChunk;
-import io.mergepool.storage.memtable.MemoryRun;
+import io.mergepool.storage.index.KeyIndexCursor;
 import io.mergepool.storage.memtable.Memtable;
 import io.mergepool.storage.scan.KeyBounds;
-import io.mergepool.storage.scan.KeyCursor;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
- * Computes the visibility of a shard that is being opened: of each key's rows, only that with the highest sequence.
- *
- * <p>Each key is searched in every larger run, and of two rows the older is hidden. The keys of the largest run are thus
- * never iterated. All sources advance together through windows of keys, so that a page is decoded about once.
+ * Finds the rows that were dead when a shard was opened, and that its stored bitmaps do not show as dead: tombstones, and
+ * rows whose key has a higher sequence elsewhere. Thread-safe.
  */
 public final class VisibilityRecovery {
-    private static final int PAGES_PER_WINDOW = 8;
-    private static final int CONCURRENT_FILE_COUNT = 16;
+    private final FileSet fileSet;
+    private final Map<BaseFile, Long> coveredSequences;
 
-    private VisibilityRecovery() {}
-
-    /** Rows in key order, and the runs in which their keys are searched. */
-    private abstract static class Source extends KeyCursor {
-        final List<RunReader> targets;
-        /** The current row, and bounds on its sequence that need no read. */
-        int rowIndex;
-
-        long minSequence;
-        long maxSequence;
-
-        Source(List<RunReader> targets) {
-            this.targets = List.copyOf(targets);
-        }
-
-        abstract Segment getSegment();
-
-        abstract long getSequence();
-
-        /** Handles the current row and the following ones below {@code bound}. Returns whether any row remains. */
-        final boolean hideOlderRows(byte[] bound) {
-            while (Keys.isBelowBound(keyData, keyStart, keyEnd, bound)) {
-                long hash = Keys.computeHash(keyData, keyStart, keyEnd);
-                for (RunReader target : targets) {
-                    int targetRow = target.findRow(this, hash);
-                    if (targetRow < 0) {
-                        continue;
-                    }
-                    FileMetadata file = target.getFile().metadata;
-                    if (minSequence > file.getMaxSequence()
-                            || (maxSequence >= file.getMinSequence()
-                                    && getSequence() > target.getSequence(targetRow))) {
-                        target.getFile().hideRow(targetRow);
-                    } else {
-                        getSegment().hideRow(rowIndex);
-                    }
-                }
-                if (!advanceRow()) {
-                    return false;
-                }
-            }
-            return true;
-        }
+    /** @param coveredSequences for each file with a stored bitmap, the last sequence that it reflects */
+    public VisibilityRecovery(FileSet fileSet, Map<BaseFile, Long> coveredSequences) {
+        this.fileSet = fileSet;
+        this.coveredSequences = coveredSequences;
     }
 
-    /** Hides the tombstones and superseded rows of {@code fileSet}, and the in-memory rows that its rows supersede. */
-    public static void hideSupersededRows(FileSet fileSet, Memtable memoryRows) {
-        if (fileSet.runs.isEmpty()) {
-            return;
-        }
-        List<SortedRun> runs = new ArrayList<>(fileSet.runs);
-        runs.sort(Comparator.comparingInt(SortedRun::getPageCount).reversed());
-        List<RunReader> targets = new ArrayList<>();
-        List<Source> sources = new ArrayList<>();
-        List<byte[]> windowEnds = new ArrayList<>();
-        for (SortedRun run : runs) {
-            if (!targets.isEmpty()) {
-                sources.add(new FileSource(run, targets));
-            }
-            targets.add(new RunReader(run));
-            for (int runPage = PAGES_PER_WINDOW; runPage < run.getPageCount(); runPage += PAGES_PER_WINDOW) {
-                windowEnds.add(run.getBoundary(runPage));
-            }
-        }
-        windowEnds.sort(Arrays::compareUnsigned);
-        windowEnds.add(KeyBounds.ALL.end());
-        // The runs of memoryRows lack the tombstones, which hide file rows too.
-        for (MemoryRun run : memoryRows.sortRows(MemoryChunk::getVisibleOrTombstoneBits)) {
-            sources.add(new MemorySource(memoryRows, run, targets));
-        }
-        if (!sources.isEmpty()) {
-            targets.forEach(target -> target.prefetchKeys(0));
-        }
-        hideTombstones(fileSet.files);
-        sources.removeIf(source -> !source.advanceRow());
-        for (byte[] windowEnd : windowEnds) {
-            sources.removeIf(source -> !source.hideOlderRows(windowEnd));
-        }
-    }
-
-    private static void hideTombstones(List<BaseFile> files) {
-        List<BaseFile> filesWithTombstones = files.stream()
-                .filter(file -> file.metadata.getTombstoneCount() > 0)
+    /** Returns the files for which {@link #findDeadRows} may find a row. */
+    List<BaseFile> listStaleFiles() {
+        return fileSet.files.stream()
+                .filter(file -> hasVisibleTombstones(file)
+                        || !findNewerFiles(file, file.getKeyBounds(0, file.reader.getPageCount()))
+                                .isEmpty())
                 .toList();
-        for (List<BaseFile> group : Lists.partition(filesWithTombstones, CONCURRENT_FILE_COUNT)) {
-            for (BaseFile file : group) {
-                file.prefetcher.prefetchColumn(file.reader.getDeletedColumnIndex());
+    }
+
+    private boolean hasVisibleTombstones(BaseFile file) {
+        return file.metadata.getTombstoneCount() > 0 && !coveredSequences.containsKey(file);
+    }
+
+    /** Returns the files that may supersede a row of {@code file} within {@code bounds} without its bitmap showing it. */
+    private List<BaseFile> findNewerFiles(BaseFile file, KeyBounds bounds) {
+        long coveredSequence = coveredSequences.getOrDefault(file, file.metadata.getMinSequence());
+        long runId = file.metadata.getRunId();
+        return fileSet.runs.stream()
+                .flatMap(run -> run.findFiles(bounds).stream())
+                .filter(other -> other.metadata.getMaxSequence() > coveredSequence
+                        && !other.equals(file)
+                        && (runId == 0 || other.metadata.getRunId() != runId))
+                .toList();
+    }
+
+    /** Returns the dead rows of one page, relative to its start. Blocks. */
+    BitSet findDeadRows(BaseFile file, int pageIndex) {
+        KeyBounds bounds = file.getKeyBounds(pageIndex, pageIndex + 1);
+        List<BaseFile> newerFiles = findNewerFiles(file, bounds);
+        newerFiles.forEach(other -> other.prefetchKeyPage(Math.max(0, other.reader.findPageOfKey(bounds.start()))));
+        PageJoin join = new PageJoin(file, pageIndex);
+        if (hasVisibleTombstones(file)) {
+            long[] flags = file.readLongPage(file.reader.getDeletedColumnIndex(), pageIndex);
+            IntStream.range(0, flags.length).filter(index -> flags[index] != 0).forEach(join.deadRows::set);
+        }
+        for (BaseFile other : newerFiles) {
+            join.joinRows(other, other.findLowerBound(bounds.start()), other.findEndRow(bounds.end()));
+        }
+        return join.deadRows;
+    }
+
+    /** Finds the rows of one page that rows of other files supersede. */
+    private static final class PageJoin {
+        final BitSet deadRows = new BitSet();
+
+        private final BaseFile file;
+        private final int pageIndex;
+        private final int startRow;
+        private final SequenceReader sequences;
+        private final KeyIndexCursor keys = new KeyIndexCursor();
+        private final KeyIndexCursor otherKeys = new KeyIndexCursor();
+
+        PageJoin(BaseFile file, int pageIndex) {
+            this.file = file;
+            this.pageIndex = pageIndex;
+            this.startRow = file.reader.getPageStartRow(pageIndex);
+            this.sequences = new SequenceReader(file);
+        }
+
+        /** Reads the keys of the side with fewer rows and searches them in the other. */
+        void joinRows(BaseFile other, int otherStartRow, int otherEndRow) {
+            SequenceReader otherSequences = new SequenceReader(other);
+            int rowCount = file.getPageRowCount(pageIndex);
+            if (otherEndRow - otherStartRow <= rowCount) {
+                for (int otherRow = otherStartRow; otherRow < otherEndRow; otherRow++) {
+                    ByteOutput key = otherKeys.readKey(other, other.reader.findPageOfRow(otherRow), otherRow);
+                    int rowIndex = keys.findRow(file, pageIndex, key.getData(), 0, key.getSize());
+                    compareRows(rowIndex, other.metadata, otherSequences, otherRow);
+                }
+                return;
             }
-            group.forEach(VisibilityRecovery::hideTombstones);
+            for (int rowIndex = startRow; rowIndex < startRow + rowCount; rowIndex++) {
+                ByteOutput key = keys.readKey(file, pageIndex, rowIndex);
+                int otherPage = Math.max(0, other.reader.findPageOfKey(key.getData(), 0, key.getSize()));
+                int otherRow = otherKeys.findRow(other, otherPage, key.getData(), 0, key.getSize());
+                compareRows(rowIndex, other.metadata, otherSequences, otherRow);
+            }
+        }
+
+        private void compareRows(int rowIndex, FileMetadata other, SequenceReader otherSequences, int otherRow) {
+            if (rowIndex >= 0
+                    && otherRow >= 0
+                    && file.isVisible(rowIndex)
+                    && (other.getMinSequence() > file.metadata.getMaxSequence()
+                            || otherSequences.getSequence(otherRow) > sequences.getSequence(rowIndex))) {
+                deadRows.set(rowIndex - startRow);
+            }
         }
     }
 
-    private static void hideTombstones(BaseFile file) {
-        long[] flags = new long[BaseFileWriter.MAX_PAGE_ROW_COUNT];
-        ColumnCursor cursor = file.reader.createCursor(file.reader.getDeletedColumnIndex());
-        for (int pageIndex = 0; pageIndex < file.reader.getPageCount(); pageIndex++) {
-            file.readLongPage(cursor, pageIndex, flags);
-            for (int index = 0, rowCount = file.getPageRowCount(pageIndex); index < rowCount; index++) {
-                if (flags[index] != 0) {
-                    file.hideRow(file.reader.getPageStartRow(pageIndex) + index);
+    /**
+     * Hides the older of each in-memory row from {@code firstSequence} on, which have {@code keys}, and a file row with
+     * its key. Merges are installed in any order, so a delta file can be older than a base file. Call it before the first
+     * snapshot is taken. Blocks.
+     */
+    public void hideOlderVersions(Memtable rows, BytesVector keys, long firstSequence) {
+        List<Integer> ascendingKeyIndexes = IntStream.rangeClosed(0, Math.toIntExact(rows.lastSequence - firstSequence))
+                .boxed()
+                .sorted((left, right) -> KeyCodec.compareKeys(keys, left, keys, right))
+                .toList();
+        KeyIndexCursor cursor = new KeyIndexCursor();
+        for (SortedRun run : selectRuns(firstSequence, /* isOlder= */ false)) {
+            int[] runPages = IntStream.range(0, ascendingKeyIndexes.size())
+                    .map(keyIndex -> run.findPage(keys.data(), keys.getStart(keyIndex), keys.getEnd(keyIndex)))
+                    .toArray();
+            IntStream.of(runPages)
+                    .filter(runPage -> runPage >= 0)
+                    .distinct()
+                    .forEach(runPage -> run.getFile(runPage).prefetchKeyPage(run.getPageIndex(runPage)));
+            Map<BaseFile, SequenceReader> sequences = new HashMap<>();
+            for (int keyIndex : ascendingKeyIndexes) {
+                if (runPages[keyIndex] < 0) {
+                    continue;
+                }
+                BaseFile file = run.getFile(runPages[keyIndex]);
+                int pageIndex = run.getPageIndex(runPages[keyIndex]);
+                int rowIndex =
+                        cursor.findRow(file, pageIndex, keys.data(), keys.getStart(keyIndex), keys.getEnd(keyIndex));
+                if (rowIndex >= 0) {
+                    long sequence = firstSequence + keyIndex;
+                    RowReference olderRow =
+                            sequences.computeIfAbsent(file, SequenceReader::new).getSequence(rowIndex) < sequence
+                                    ? new RowReference(file, rowIndex)
+                                    : rows.getRow(sequence);
+                    olderRow.segment().hideRow(olderRow.rowIndex());
                 }
             }
         }
     }
 
-    private static final class MemorySource extends Source {
-        private final Memtable rows;
-        private final MemoryRun run;
-        private int nextIndex;
-
-        MemorySource(Memtable rows, MemoryRun run, List<RunReader> targets) {
-            super(targets);
-            this.rows = rows;
-            this.run = run;
+    /** Returns the runs of the files whose rows all precede {@code sequence}, or those of the other files. */
+    public List<SortedRun> selectRuns(long sequence, boolean isOlder) {
+        if (sequence > fileSet.maxSequence) {
+            return isOlder ? fileSet.runs : List.of();
         }
-
-        @Override
-        public boolean advanceRow() {
-            if (nextIndex == run.getRowCount()) {
-                return false;
-            }
-            minSequence = run.getSequence(nextIndex++);
-            maxSequence = minSequence;
-            rowIndex = MemoryChunk.getRowIndex(minSequence);
-            rows.readKey(minSequence, this);
-            return true;
-        }
-
-        @Override
-        Segment getSegment() {
-            return rows.getChunk(minSequence);
-        }
-
-        @Override
-        long getSequence() {
-            return minSequence;
-        }
-    }
-
-    /** Skips the pages whose key range overlaps no file of a target. */
-    private static final class FileSource extends Source {
-        private final RunReader reader;
-        private int nextRunPage;
-        private int endRow;
-
-        FileSource(SortedRun run, List<RunReader> targets) {
-            super(targets);
-            this.reader = new RunReader(run);
-        }
-
-        @Override
-        public boolean advanceRow() {
-            if (++rowIndex >= endRow && !advancePage()) {
-                return false;
-            }
-            KeyPage page = reader.getKeyPage();
-            page.readKey(rowIndex - page.startRow, this);
-            return true;
-        }
-
-        private boolean advancePage() {
-            SortedRun run = reader.run;
-            while (nextRunPage < run.getPageCount()) {
-                int runPage = nextRunPage++;
-                if (targets.stream()
-                        .anyMatch(target ->
-                                target.run.overlapsKeys(run.getBoundary(runPage), run.getBoundary(runPage + 1)))) {
-                    reader.moveToPage(runPage);
-                    rowIndex = reader.getKeyPage().startRow;
-                    endRow = rowIndex + reader.getKeyPage().rowCount;
-                    minSequence = reader.getFile().metadata.getMinSequence();
-                    maxSequence = reader.getFile().metadata.getMaxSequence();
-                    return true;
-                }
-            }
-            return false;
-        }
-
-        @Override
-        Segment getSegment() {
-            return reader.getFile();
-        }
-
-        @Override
-        long getSequence() {
-            return reader.getSequence(rowIndex);
-        }
+        return SortedRun.groupFiles(fileSet.files.stream()
+                .filter(file -> (file.metadata.getMaxSequence() < sequence) == isOlder)
+                .toList());
     }
 }

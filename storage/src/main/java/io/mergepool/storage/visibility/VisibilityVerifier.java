@@ -1,74 +1,177 @@
 package io.mergepool.storage.visibility;
 
-import com.google.common.base.Preconditions;
-import com.google.protobuf.ByteString;
-import io.mergepool.format.parquet.BaseFileReader;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.encoding.ByteOutput;
+import io.mergepool.format.index.KeyFilter;
 import io.mergepool.format.vector.BytesVector;
-import io.mergepool.format.vector.LongVector;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.file.BaseFile;
+import io.mergepool.storage.file.SortedRun;
+import io.mergepool.storage.index.KeyIndexCursor;
 import io.mergepool.storage.memtable.MemoryChunk;
-import io.mergepool.storage.memtable.Memtable;
+import io.mergepool.storage.memtable.MemoryRun;
+import io.mergepool.storage.scan.CursorHeap;
+import io.mergepool.storage.scan.KeyCursor;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 
-/** Checks a snapshot's bitmaps against the rows themselves. Simple and slow: it holds every key in a map. */
+/**
+ * Recomputes a snapshot's derived data, its bitmaps and key indexes, from the key, sequence and tombstone columns. It
+ * merges all rows in key order, and holds one page of each run.
+ */
 public final class VisibilityVerifier {
-    private record Version(ByteString key, long sequence, boolean isTombstone, boolean isVisible) {}
+    private record Version(String sourceName, long sequence, boolean isTombstone, boolean isVisible) {}
 
-    private VisibilityVerifier() {}
+    private final ShardSnapshot snapshot;
+    private long liveRowCount;
 
-    public static void verifySnapshot(ShardSnapshot snapshot) {
-        List<Version> versions = readVersions(snapshot);
-        Map<ByteString, Long> newestSequences = new HashMap<>();
-        versions.forEach(version -> newestSequences.merge(version.key, version.sequence, Math::max));
-        for (Version version : versions) {
-            long newestSequence = newestSequences.getOrDefault(version.key, 0L);
-            Preconditions.checkState(
-                    version.isVisible == (!version.isTombstone && version.sequence == newestSequence),
-                    "Wrong visibility of %s; the highest sequence of its key is %s",
-                    version,
-                    newestSequence);
-        }
-        long visibleRowCount = versions.stream().filter(Version::isVisible).count();
-        Preconditions.checkState(
-                visibleRowCount == snapshot.getLiveRowCount(),
-                "%s rows are visible, but liveRowCount=%s",
-                visibleRowCount,
-                snapshot.getLiveRowCount());
+    private VisibilityVerifier(ShardSnapshot snapshot) {
+        this.snapshot = snapshot;
     }
 
-    private static List<Version> readVersions(ShardSnapshot snapshot) {
+    /**
+     * Returns the live row count. Blocks.
+     *
+     * @throws MergepoolException CORRUPT_DATA at the first difference, as after a wrongly dropped tombstone
+     */
+    public static long verifySnapshot(ShardSnapshot snapshot) {
+        return new VisibilityVerifier(snapshot).verifyRows();
+    }
+
+    private long verifyRows() {
+        List<VersionCursor> cursors = new ArrayList<>();
+        snapshot.fileSet.runs.forEach(run -> cursors.add(new FileCursor(run)));
+        snapshot.memoryRows.sortRows((_, _) -> -1L).forEach(run -> cursors.add(new MemoryCursor(run)));
+        CursorHeap<VersionCursor> heap = new CursorHeap<>(cursors);
+        ByteOutput key = new ByteOutput(0);
         List<Version> versions = new ArrayList<>();
-        for (BaseFile file : snapshot.fileSet.files) {
-            BaseFileReader reader = file.reader;
-            int rowCount = reader.getRowCount();
-            BytesVector keys = reader.readKeys(0, rowCount);
-            long[] sequences = ((LongVector) reader.readColumn(reader.getSequenceColumnIndex(), 0, rowCount)).values();
-            long[] deletedFlags =
-                    ((LongVector) reader.readColumn(reader.getDeletedColumnIndex(), 0, rowCount)).values();
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                int keyStart = keys.getStart(rowIndex);
-                ByteString key = ByteString.copyFrom(keys.data(), keyStart, keys.getEnd(rowIndex) - keyStart);
-                versions.add(new Version(
-                        key, sequences[rowIndex], deletedFlags[rowIndex] != 0, snapshot.isVisible(file, rowIndex)));
+        for (VersionCursor cursor = heap.advanceRow(); cursor != null; cursor = heap.advanceRow()) {
+            if (!cursor.hasKey(key)) {
+                verifyVersions(versions);
+                versions.clear();
+                key.setSize(0);
+                key.writeBytes(cursor.keyData, cursor.keyStart, cursor.keyEnd - cursor.keyStart);
+            }
+            versions.add(cursor.getVersion());
+        }
+        verifyVersions(versions);
+        return liveRowCount;
+    }
+
+    private void verifyVersions(List<Version> versions) {
+        long newestSequence = Long.MIN_VALUE;
+        for (Version version : versions) {
+            newestSequence = Math.max(newestSequence, version.sequence);
+        }
+        for (Version version : versions) {
+            if (version.isVisible != (!version.isTombstone && version.sequence == newestSequence)) {
+                throw new MergepoolException(
+                        ErrorCode.CORRUPT_DATA,
+                        "Wrong visibility of %s; the highest sequence of its key is %d"
+                                .formatted(version, newestSequence));
+            }
+            liveRowCount += version.isVisible ? 1 : 0;
+        }
+    }
+
+    private abstract static class VersionCursor extends KeyCursor {
+        abstract Version getVersion();
+
+        final boolean hasKey(ByteOutput key) {
+            return Arrays.equals(keyData, keyStart, keyEnd, key.getData(), 0, key.getSize());
+        }
+    }
+
+    private final class MemoryCursor extends VersionCursor {
+        private final MemoryRun run;
+        private int index = -1;
+
+        MemoryCursor(MemoryRun run) {
+            this.run = run;
+        }
+
+        @Override
+        public boolean advanceRow() {
+            if (++index < run.getRowCount()) {
+                snapshot.memoryRows.readKey(run.getSequence(index), this);
+            }
+            return index < run.getRowCount();
+        }
+
+        @Override
+        Version getVersion() {
+            long sequence = run.getSequence(index);
+            boolean isTombstone = snapshot.memoryRows.getChunk(sequence).isTombstone(MemoryChunk.getRowIndex(sequence));
+            return new Version("memtable", sequence, isTombstone, snapshot.isMemoryRowVisible(sequence));
+        }
+    }
+
+    private final class FileCursor extends VersionCursor {
+        private final SortedRun run;
+        private final KeyIndexCursor keyIndex = new KeyIndexCursor();
+        private int runPage = -1;
+        private int rowInPage;
+        private int prefetchedEndPage;
+        private BytesVector keys = new BytesVector(new byte[0], new int[1], null, null);
+        private long[] sequences = new long[0];
+        private long[] deletedFlags = new long[0];
+        private long[] visibleBits = new long[0];
+
+        FileCursor(SortedRun run) {
+            this.run = run;
+        }
+
+        @Override
+        public boolean advanceRow() {
+            if (++rowInPage >= sequences.length) {
+                if (++runPage == run.getPageCount()) {
+                    return false;
+                }
+                readPage(run.getFile(runPage), run.getPageIndex(runPage));
+                rowInPage = 0;
+            }
+            setKey(keys.data(), keys.getStart(rowInPage), keys.getEnd(rowInPage));
+            return true;
+        }
+
+        private void readPage(BaseFile file, int pageIndex) {
+            if (pageIndex == 0 || pageIndex >= prefetchedEndPage) {
+                file.schema.keyColumnIndexes().forEach(column -> file.prefetcher.prefetchPages(column, pageIndex));
+                file.prefetcher.prefetchPages(file.reader.getDeletedColumnIndex(), pageIndex);
+                prefetchedEndPage = file.prefetcher.prefetchPages(file.reader.getSequenceColumnIndex(), pageIndex);
+            }
+            int startRow = file.reader.getPageStartRow(pageIndex);
+            int rowCount = file.getPageRowCount(pageIndex);
+            keys = file.readWithRetry(() -> file.reader.readKeys(startRow, rowCount));
+            sequences = file.readLongPage(file.reader.getSequenceColumnIndex(), pageIndex);
+            deletedFlags = file.readLongPage(file.reader.getDeletedColumnIndex(), pageIndex);
+            visibleBits = snapshot.readVisibleBits(file, startRow, startRow, startRow + rowCount);
+            for (int index = 0; index < rowCount && file.hasKeyIndex(); index++) {
+                setKey(keys.data(), keys.getStart(index), keys.getEnd(index));
+                verifyKeyIndex(file, pageIndex, startRow + index);
             }
         }
-        for (Memtable.ChunkSlice slice : snapshot.memoryRows.getSlices()) {
-            MemoryChunk chunk = slice.chunk();
-            for (int rowIndex = slice.startRow(); rowIndex < slice.endRow(); rowIndex++) {
-                versions.add(new Version(
-                        ByteString.copyFrom(
-                                chunk.keyData,
-                                chunk.getKeyStart(rowIndex),
-                                chunk.getKeyStart(rowIndex + 1) - chunk.getKeyStart(rowIndex)),
-                        chunk.firstLocation + rowIndex,
-                        chunk.isTombstone(rowIndex),
-                        snapshot.isVisible(chunk, rowIndex)));
+
+        private void verifyKeyIndex(BaseFile file, int pageIndex, int rowIndex) {
+            if (!keyIndex.mightContain(file, pageIndex, KeyFilter.hashKey(keyData, keyStart, keyEnd))
+                    || keyIndex.findRow(file, pageIndex, keyData, keyStart, keyEnd) != rowIndex
+                    || !hasKey(keyIndex.readKey(file, pageIndex, rowIndex))) {
+                throw new MergepoolException(
+                        ErrorCode.CORRUPT_DATA,
+                        "The key index of file %s differs from the key of row %d"
+                                .formatted(file.metadata.getName(), rowIndex));
             }
         }
-        return versions;
+
+        @Override
+        Version getVersion() {
+            return new Version(
+                    run.getFile(runPage).metadata.getName(),
+                    sequences[rowInPage],
+                    deletedFlags[rowInPage] != 0,
+                    (visibleBits[rowInPage >>> 6] & (1L << rowInPage)) != 0);
+        }
     }
 }

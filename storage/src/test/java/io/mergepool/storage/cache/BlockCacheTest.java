@@ -336,7 +336,7 @@ final class BlockCacheTest {
 
     @Test
     void answersAScanAfterBlocksAreDamagedWhileInUse() throws IOException {
-        ModelShard shard = new ModelShard(RandomTable.INTEGER_KEY, new SplittableRandom(1), 1 << 30);
+        ModelShard shard = new ModelShard(RandomTable.INTEGER_KEY, new SplittableRandom(1));
         FileMetadata delta = shard.writeDeltaFile(IntStream.range(0, 15_000), false);
         shard.installMerge(shard.mergeFiles(List.of(delta), _ -> true));
         for (FileMetadata file : shard.liveFiles) {

@@ -3,19 +3,20 @@ package io.mergepool.storage.cache;
 import com.google.common.base.Preconditions;
 import io.mergepool.format.EncodedFile;
 import io.mergepool.protocol.FileMetadata;
-import io.mergepool.storage.index.KeyPageCache;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /** Holds files in a map, and fails a read of a file that is not open. */
 public final class InMemoryFileCache implements FileCache {
     private final Map<String, byte[]> contents = new ConcurrentHashMap<>();
     private final Map<String, Integer> openCounts = new ConcurrentHashMap<>();
-    private final KeyPageCache keyPages;
+    private volatile Predicate<FileMetadata> hasLocalIndex = _ -> true;
 
-    public InMemoryFileCache(long keyPageCapacityBytes) {
-        keyPages = new KeyPageCache(keyPageCapacityBytes);
+    /** Selects the files whose key index is reported as local. Writes defer their searches in the others. */
+    public void setLocalIndexes(Predicate<FileMetadata> condition) {
+        hasLocalIndex = condition;
     }
 
     public FileMetadata addFile(EncodedFile file) {
@@ -37,6 +38,11 @@ public final class InMemoryFileCache implements FileCache {
         openCounts.merge(file.getName(), 1, Integer::sum);
         return new CachedFile() {
             @Override
+            public boolean isIndexLocal() {
+                return hasLocalIndex.test(file);
+            }
+
+            @Override
             public long getSize() {
                 return file.getSizeBytes();
             }
@@ -52,10 +58,5 @@ public final class InMemoryFileCache implements FileCache {
     @Override
     public void removeFile(FileMetadata file) {
         openCounts.compute(file.getName(), (_, count) -> count == 1 ? null : count - 1);
-    }
-
-    @Override
-    public KeyPageCache getKeyPageCache() {
-        return keyPages;
     }
 }

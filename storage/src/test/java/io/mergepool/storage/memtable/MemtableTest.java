@@ -44,7 +44,7 @@ final class MemtableTest {
             OptionalInt.empty());
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final ShardTable table = ShardTable.open(SCHEMA, List.of(), new InMemoryFileCache(1 << 20));
+    private final ShardTable table = ShardTable.open(SCHEMA, List.of(), new InMemoryFileCache());
     /** By normalized key, the sequence of its visible row. */
     private final TreeMap<byte[], Long> expectedSequences = new TreeMap<>(Arrays::compareUnsigned);
 
@@ -139,7 +139,7 @@ final class MemtableTest {
 
     @Test
     void snapshotFindsItsRowsAfterAnInstallHasClearedTheHashIndex() {
-        try (ModelShard shard = new ModelShard(RandomTable.STRING_KEY, random, 1 << 30)) {
+        try (ModelShard shard = new ModelShard(RandomTable.STRING_KEY, random)) {
             shard.writeDeltaFile(IntStream.range(0, 700), false);
             shard.writeDeltaFile(IntStream.range(700, 800), false);
             try (ShardSnapshot snapshot = shard.table.acquireSnapshot()) {
@@ -166,7 +166,7 @@ final class MemtableTest {
 
     @Test
     void repeatedAggregationIsExactAfterAnInstallHasReplacedTheLastChunk() {
-        try (ModelShard shard = new ModelShard(RandomTable.INTEGER_KEY, random, 1 << 30)) {
+        try (ModelShard shard = new ModelShard(RandomTable.INTEGER_KEY, random)) {
             // Sequences start at 1, so the second delta file begins a chunk.
             shard.writeDeltaFile(IntStream.range(1, 2 * MemoryChunk.ROW_CAPACITY), false);
             FileMetadata lastDelta = shard.writeDeltaFile(IntStream.range(10_000, 10_010), false);
@@ -179,7 +179,7 @@ final class MemtableTest {
 
     @Test
     void repeatedAggregationIsExactAfterAnInstallHasRemovedTheFirstRowsOfAChunk() {
-        try (ModelShard shard = new ModelShard(RandomTable.INTEGER_KEY, random, 1 << 30)) {
+        try (ModelShard shard = new ModelShard(RandomTable.INTEGER_KEY, random)) {
             FileMetadata firstDelta = shard.writeDeltaFile(IntStream.range(10_000, 10_010), false);
             shard.writeDeltaFile(IntStream.range(0, 2 * MemoryChunk.ROW_CAPACITY), false);
             verifySum(shard);
@@ -202,7 +202,7 @@ final class MemtableTest {
 
     @Test
     void writeHidesAFileRowThatIsNewerThanAnInMemoryTombstone() {
-        try (ModelShard shard = new ModelShard(RandomTable.INTEGER_KEY, random, 1 << 30)) {
+        try (ModelShard shard = new ModelShard(RandomTable.INTEGER_KEY, random)) {
             shard.writeDeltaFile(IntStream.of(1), true);
             shard.installMerge(shard.mergeFiles(List.of(shard.writeDeltaFile(IntStream.of(1), false)), _ -> true));
             shard.reopenTable();

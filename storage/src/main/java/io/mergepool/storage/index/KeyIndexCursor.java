@@ -1,0 +1,111 @@
+package io.mergepool.storage.index;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.RandomAccessSource;
+import io.mergepool.format.encoding.ByteOutput;
+import io.mergepool.format.index.KeyFilter;
+import io.mergepool.format.index.KeyIndexDecoder;
+import io.mergepool.format.index.KeyIndexEncoder;
+import io.mergepool.format.index.KeyIndexPage;
+import io.mergepool.format.vector.BytesVector;
+import io.mergepool.storage.file.BaseFile;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the key indexes of base files. If a file has none, or a damaged one, it builds the index of the page that it
+ * needs from the key columns. Rows are numbered within their file. For one thread; every method may block.
+ */
+public final class KeyIndexCursor {
+    private final KeyIndexDecoder decoder = new KeyIndexDecoder();
+    private final ByteOutput key = new ByteOutput(0);
+    private final byte[] filterBlock = new byte[KeyFilter.BLOCK_BYTES];
+
+    private @Nullable BaseFile openFile;
+    private int openPageIndex;
+
+    /** Returns false only if the page has no key whose {@link KeyFilter#hashKey} is {@code hash}. */
+    public boolean mightContain(BaseFile file, int pageIndex, long hash) {
+        IntSupplier countCandidates = () -> {
+            if (!file.hasKeyIndex()) {
+                return 1;
+            }
+            KeyIndexPage page = file.reader.getKeyIndexPage(pageIndex);
+            KeyFilter.readBlock(file.source, page, hash, filterBlock, 0);
+            return KeyFilter.mightContain(page, hash, filterBlock, 0) ? 1 : 0;
+        };
+        return readIndex(file, countCandidates) > 0;
+    }
+
+    /** Returns the row of a page that has the whole key {@code data[start, end)}, visible or not, or -1. */
+    public int findRow(BaseFile file, int pageIndex, byte[] data, int start, int end) {
+        int rowInPage = readIndex(file, () -> openPage(file, pageIndex).findRow(data, start, end));
+        return rowInPage < 0 ? -1 : file.reader.getPageStartRow(pageIndex) + rowInPage;
+    }
+
+    /** Returns the first row whose key is at least {@code bound}, or the row count. */
+    public int findLowerBound(BaseFile file, byte[] bound) {
+        int pageIndex = Math.max(0, file.reader.findPageOfKey(bound));
+        return file.reader.getPageStartRow(pageIndex)
+                + readIndex(file, () -> openPage(file, pageIndex).findLowerBound(bound, key));
+    }
+
+    /** Returns the normalized key of a row of a page, in a buffer that the next call may overwrite. */
+    public ByteOutput readKey(BaseFile file, int pageIndex, int rowIndex) {
+        readIndex(file, () -> {
+            openPage(file, pageIndex).readKey(rowIndex - file.reader.getPageStartRow(pageIndex), key);
+            return key.getSize();
+        });
+        return key;
+    }
+
+    private int readIndex(BaseFile file, IntSupplier read) {
+        boolean hadKeyIndex = file.hasKeyIndex();
+        try {
+            return read.getAsInt();
+        } catch (MergepoolException error) {
+            if (error.getCode() != ErrorCode.CORRUPT_DATA || !hadKeyIndex) {
+                throw error;
+            }
+        }
+        return readDamagedIndex(file, read);
+    }
+
+    /** Tries the stored object, and then the key columns. */
+    private int readDamagedIndex(BaseFile file, IntSupplier read) {
+        try {
+            return file.readWithRetry(read::getAsInt);
+        } catch (MergepoolException error) {
+            if (error.getCode() != ErrorCode.CORRUPT_DATA) {
+                throw error;
+            }
+            file.discardKeyIndex(error);
+        }
+        openFile = null;
+        return read.getAsInt();
+    }
+
+    private KeyIndexDecoder openPage(BaseFile file, int pageIndex) {
+        if (!file.equals(openFile) || pageIndex != openPageIndex) {
+            openFile = null;
+            if (file.hasKeyIndex()) {
+                decoder.openPage(file.source, file.reader.getKeyIndexPage(pageIndex));
+            } else {
+                rebuildPage(file, pageIndex);
+            }
+            openFile = file;
+            openPageIndex = pageIndex;
+        }
+        return decoder;
+    }
+
+    private void rebuildPage(BaseFile file, int pageIndex) {
+        int rowCount = file.getPageRowCount(pageIndex);
+        BytesVector keys =
+                file.readWithRetry(() -> file.reader.readKeys(file.reader.getPageStartRow(pageIndex), rowCount));
+        KeyIndexEncoder encoder = new KeyIndexEncoder(rowCount, /* hasFilters= */ false);
+        KeyIndexPage page = encoder.encodePage(keys.data(), keys.offsets(), rowCount, 0);
+        decoder.openPage(RandomAccessSource.wrap(encoder.getPageBytes().getData()), page);
+    }
+}

@@ -1,0 +1,220 @@
+package io.mergepool.storage.visibility;
+
+import static java.util.Objects.requireNonNull;
+
+import io.mergepool.format.vector.BytesVector;
+import io.mergepool.format.vector.ColumnBuilder;
+import io.mergepool.storage.file.BaseFile;
+import io.mergepool.storage.index.KeyIndexCursor;
+import io.mergepool.storage.index.KeyResolver.SkippedSearch;
+import io.mergepool.storage.memtable.Memtable;
+import io.mergepool.storage.scan.KeyCursor;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Clears the visibility bits of one shard, and keeps the change log from which snapshots restore them. Thread-safe.
+ *
+ * <p>Neither opening a shard nor a write waits for a key index that is not on the local disk. They leave the pages
+ * concerned <em>unresolved</em>, and whoever reads the bits of such a page resolves it first. No lock is held meanwhile,
+ * so two threads may resolve the same page.
+ */
+public final class VisibilityResolver {
+    /** A reader of many pages requests the key index of this many ahead. */
+    private static final int READAHEAD_PAGE_COUNT = 32;
+
+    /** A read of this many rows is probably followed by one of the next page. */
+    private static final int MIN_SEQUENTIAL_ROW_COUNT = 1024;
+
+    private ChangeLogEntry lastChange;
+    private int unresolvedPageCount;
+
+    /** Has the rows of all deferred writes: an install resolves every page before it removes rows. */
+    private @Nullable Memtable memtable;
+
+    private @Nullable VisibilityRecovery recovery;
+
+    public VisibilityResolver(ChangeLogEntry lastChange) {
+        this.lastChange = lastChange;
+    }
+
+    /** Appends {@code change} to the change log and hides its {@code rows}. */
+    public synchronized void hideRows(ChangeLogEntry change, @Nullable RowReference[] rows) {
+        lastChange.next = change;
+        lastChange = change;
+        // A reader that sees a cleared bit must also see the entry that restores it.
+        VarHandle.storeStoreFence();
+        for (RowReference row : rows) {
+            if (row != null) {
+                row.segment().hideRow(row.rowIndex());
+            }
+        }
+    }
+
+    /** Marks the pages that {@code newRecovery} has to visit. Call it before the first snapshot is taken. */
+    public synchronized void deferRecovery(VisibilityRecovery newRecovery) {
+        for (BaseFile file : newRecovery.listStaleFiles()) {
+            recovery = newRecovery;
+            for (int pageIndex = 0; pageIndex < file.reader.getPageCount(); pageIndex++) {
+                getOrAddPage(file, pageIndex).needsRecovery = true;
+            }
+        }
+    }
+
+    /** Records the skipped searches of the batch that {@code rows} has from firstSequence on, before it is published. */
+    public synchronized void deferSearches(List<SkippedSearch> searches, Memtable rows, long firstSequence) {
+        for (SkippedSearch search : searches) {
+            getOrAddPage(search.file(), search.pageIndex()).addWrite(firstSequence + search.keyIndex());
+        }
+        memtable = unresolvedPageCount == 0 ? null : rows;
+    }
+
+    private UnresolvedPages.Page getOrAddPage(BaseFile file, int pageIndex) {
+        UnresolvedPages.Page page = file.unresolvedPages.findPage(pageIndex);
+        if (page != null) {
+            return page;
+        }
+        unresolvedPageCount++;
+        return file.unresolvedPages.addPage(pageIndex);
+    }
+
+    /** Makes the bitmaps of {@code files}, which the caller pins, reflect the writes up to lastSequence. Blocks. */
+    public void resolveFiles(List<BaseFile> files, long lastSequence) {
+        // The cache downloads the indexes in the same order.
+        files.stream()
+                .filter(file -> !file.unresolvedPages.isEmpty())
+                .sorted(Comparator.comparingLong(file -> file.metadata.getSizeBytes()))
+                .forEach(file -> resolvePages(file, 0, file.reader.getPageCount(), READAHEAD_PAGE_COUNT, lastSequence));
+    }
+
+    /** Like {@link #resolveFiles}, for the rows [startRow, endRow) of one file. */
+    public void resolveRows(BaseFile file, int startRow, int endRow, long lastSequence) {
+        if (!file.unresolvedPages.isEmpty()) {
+            resolvePages(
+                    file,
+                    file.reader.findPageOfRow(startRow),
+                    file.reader.findPageOfRow(endRow - 1) + 1,
+                    endRow - startRow < MIN_SEQUENTIAL_ROW_COUNT ? 0 : READAHEAD_PAGE_COUNT,
+                    lastSequence);
+        }
+    }
+
+    private void resolvePages(BaseFile file, int firstPage, int endPage, int readaheadPageCount, long lastSequence) {
+        int requestedEndPage = firstPage;
+        for (int pageIndex = firstPage; pageIndex < endPage; pageIndex++) {
+            if (!needsResolution(file, pageIndex, lastSequence)) {
+                continue;
+            }
+            int readaheadEndPage = Math.min(file.reader.getPageCount(), pageIndex + 1 + readaheadPageCount);
+            IntStream.range(Math.max(pageIndex, requestedEndPage), readaheadEndPage)
+                    .filter(nextPage -> needsResolution(file, nextPage, lastSequence))
+                    .forEach(file::prefetchKeyPage);
+            requestedEndPage = readaheadEndPage;
+            resolvePage(file, pageIndex);
+        }
+    }
+
+    private synchronized boolean needsResolution(BaseFile file, int pageIndex, long lastSequence) {
+        UnresolvedPages.Page page = file.unresolvedPages.findPage(pageIndex);
+        return page != null
+                && (page.needsRecovery
+                        || page.getSequence(page.appliedWriteCount, requireNonNull(memtable).lastSequence)
+                                <= lastSequence);
+    }
+
+    private void resolvePage(BaseFile file, int pageIndex) {
+        UnresolvedPages.Page page;
+        VisibilityRecovery pageRecovery;
+        Memtable rows;
+        long[] sequences;
+        int writeCount;
+        synchronized (this) {
+            page = file.unresolvedPages.findPage(pageIndex);
+            if (page == null) {
+                return;
+            }
+            pageRecovery = page.needsRecovery ? recovery : null;
+            rows = memtable;
+            writeCount = page.writeCount;
+            sequences = new long[writeCount - page.appliedWriteCount];
+            Arrays.setAll(
+                    sequences,
+                    index -> page.getSequence(page.appliedWriteCount + index, requireNonNull(rows).lastSequence));
+        }
+        if (pageRecovery != null) {
+            hideRecoveredRows(file, pageIndex, pageRecovery.findDeadRows(file, pageIndex));
+        }
+        if (sequences.length > 0) {
+            applyWrites(file, pageIndex, sequences, readKeys(requireNonNull(rows), sequences));
+        }
+        finishPage(file, pageIndex, page, writeCount);
+    }
+
+    /** These rows are dead in every snapshot, so the change log does not have them. */
+    private synchronized void hideRecoveredRows(BaseFile file, int pageIndex, BitSet rowsInPage) {
+        int startRow = file.reader.getPageStartRow(pageIndex);
+        rowsInPage.stream().forEach(rowInPage -> file.hideRow(startRow + rowInPage));
+    }
+
+    private static BytesVector readKeys(Memtable rows, long[] sequences) {
+        ColumnBuilder keys = new ColumnBuilder(true, sequences.length);
+        KeyCursor cursor = new KeyCursor() {
+            private int index = -1;
+
+            @Override
+            public boolean advanceRow() {
+                if (++index < sequences.length) {
+                    rows.readKey(sequences[index], this);
+                }
+                return index < sequences.length;
+            }
+        };
+        while (cursor.advanceRow()) {
+            keys.appendBytes(cursor.keyData, cursor.keyStart, cursor.keyEnd);
+        }
+        return (BytesVector) keys.build();
+    }
+
+    private void applyWrites(BaseFile file, int pageIndex, long[] sequences, BytesVector keys) {
+        KeyIndexCursor cursor = new KeyIndexCursor();
+        int[] rowIndexes = new int[sequences.length];
+        Arrays.setAll(
+                rowIndexes,
+                index -> cursor.findRow(file, pageIndex, keys.data(), keys.getStart(index), keys.getEnd(index)));
+        int startRow = file.reader.getPageStartRow(pageIndex);
+        BitSet foundRows = new BitSet();
+        @Nullable RowReference[] rows = new RowReference[sequences.length];
+        long[] locations = new long[sequences.length];
+        Arrays.fill(locations, Segment.NO_LOCATION);
+        synchronized (this) {
+            for (int index = 0; index < sequences.length; index++) {
+                int rowIndex = rowIndexes[index];
+                // Only the first write of a key supersedes the file's row.
+                if (rowIndex >= 0 && file.isVisible(rowIndex) && !foundRows.get(rowIndex - startRow)) {
+                    foundRows.set(rowIndex - startRow);
+                    rows[index] = new RowReference(file, rowIndex);
+                    locations[index] = file.firstLocation + rowIndex;
+                }
+            }
+            if (!foundRows.isEmpty()) {
+                hideRows(new ChangeLogEntry(keys, locations, index -> sequences[index]), rows);
+            }
+        }
+    }
+
+    private synchronized void finishPage(BaseFile file, int pageIndex, UnresolvedPages.Page page, int writeCount) {
+        page.needsRecovery = false;
+        page.appliedWriteCount = Math.max(page.appliedWriteCount, writeCount);
+        if (page.appliedWriteCount == page.writeCount
+                && file.unresolvedPages.removePage(pageIndex, page)
+                && --unresolvedPageCount == 0) {
+            memtable = null;
+            recovery = null;
+        }
+    }
+}
