@@ -146,7 +146,10 @@ final class SimulatedNode {
         if (isProtected() && host.getOwnedShards().contains(shard)) {
             try {
                 host.verifyVisibility(shard);
-            } catch (IllegalStateException error) {
+            } catch (MergepoolException error) {
+                if (error.getCode() != ErrorCode.CORRUPT_DATA) {
+                    throw error;
+                }
                 simulator.checkInvariant(false, Invariant.BITMAPS_EQUAL_RECOMPUTED, error::toString);
             }
         }
