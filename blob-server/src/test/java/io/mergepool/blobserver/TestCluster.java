@@ -238,7 +238,8 @@ final class TestCluster implements AutoCloseable {
     }
 
     long getClientRetryCount() {
-        return (long) clientRegistry.get("mergepool.store.retries").counter().count();
+        return (long)
+                clientRegistry.get("mergepool.store.retries").functionCounter().count();
     }
 
     String getEndpoint(int index) {

@@ -171,7 +171,7 @@ public final class Lease {
         LeaseRecord written = record.setVersion(record.getVersion() + 1).build();
         List<CompletableFuture<Void>> updates = takeUnsentUpdates();
         SendTime sendTime = new SendTime(loop.getNanoTime(), loop.getEpochMillis());
-        var _ = store.writeConditionally(key, StoredMessages.encodeMessage(written), expectedEtag)
+        var _ = store.writeLease(key, StoredMessages.encodeMessage(written), expectedEtag)
                 .whenComplete((result, error) -> loop.execute(() -> {
                     isWriting = false;
                     if (error == null && result.isApplied()) {

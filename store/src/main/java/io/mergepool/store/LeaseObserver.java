@@ -20,12 +20,17 @@ public final class LeaseObserver {
     public record Observation(
             LeaseRecord lease, String etag, long unchangedNanos, boolean isExpired, boolean isAbandoned) {}
 
+    /** Bounds the delay of a takeover from a holder that has failed while the store throttles or refuses requests. */
+    private static final Duration MAX_EXCUSED_SILENCE = Duration.ofMinutes(1);
+
     private final RetryingStore store;
     private final EventLoop loop;
     private final String key;
     private final LeaseConfiguration configuration;
     private @Nullable Observation latest;
     private long latestNanos;
+    /** The part of the silence in which the store rejected this process's requests, and so probably the holder's. */
+    private long excusedNanos;
 
     public LeaseObserver(RetryingStore store, EventLoop loop, String key, LeaseConfiguration configuration) {
         this.store = store;
@@ -48,6 +53,12 @@ public final class LeaseObserver {
             long maxGapNanos = 2 * configuration.renewalInterval().toNanos();
             unchangedNanos = latest.unchangedNanos() + Math.min(nowNanos - latestNanos, maxGapNanos);
         }
+        if (latest == null || !latest.etag().equals(object.etag())) {
+            excusedNanos = 0;
+        } else if (store.isThrottled() || store.findRefusal().isPresent()) {
+            excusedNanos =
+                    Math.min(MAX_EXCUSED_SILENCE.toNanos(), excusedNanos + unchangedNanos - latest.unchangedNanos());
+        }
         latestNanos = nowNanos;
         LeaseRecord lease = StoredMessages.decodeMessage(key, object.body(), LeaseRecord.parser());
         Duration elapsed = Duration.ofNanos(unchangedNanos).minus(configuration.margin());
@@ -60,7 +71,7 @@ public final class LeaseObserver {
                 object.etag(),
                 unchangedNanos,
                 isExpired,
-                isExpired && elapsed.compareTo(configuration.silenceTimeout()) >= 0);
+                isExpired && elapsed.minusNanos(excusedNanos).compareTo(configuration.silenceTimeout()) >= 0);
         return latest;
     }
 }

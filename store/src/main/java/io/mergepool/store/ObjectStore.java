@@ -21,9 +21,19 @@ public interface ObjectStore {
     /**
      * The result of a HEAD request.
      *
-     * @param checksum CRC32C of the whole object, as the store verified it on upload
+     * @param checksum CRC32C of the whole object, as the store verified it on upload, or else computed by reading it
      */
     record ObjectAttributes(long sizeBytes, int checksum) {}
+
+    /** Returns a view that sends each request once, for a caller that repeats requests itself. */
+    default ObjectStore withoutRetries() {
+        return this;
+    }
+
+    /** Returns the record of failures, which a production store shares among all of its callers. */
+    default StoreHealth getHealth() {
+        return new StoreHealth();
+    }
 
     /** Writes an object whose key is never written with another body. */
     CompletableFuture<Void> put(String key, ByteBuffer body);

@@ -1,8 +1,13 @@
 package io.mergepool.store;
 
+import io.mergepool.common.SlowStart;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -14,8 +19,8 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
- * One server, its SDK client and its health. A timeout cannot tell a large transfer from a paused server, so a request
- * without a response triggers a probe, and only a probe that times out aborts the server's requests. Thread-safe.
+ * One server, its SDK client and its health. A slow request triggers a probe, and a probe that times out aborts the
+ * server's requests before their own deadlines, so that other servers take them. Thread-safe.
  */
 final class S3Endpoint implements AutoCloseable {
     /** In order of preference. A server that refuses requests costs less to try than one that does not respond. */
@@ -24,8 +29,6 @@ final class S3Endpoint implements AutoCloseable {
         REFUSING,
         UNRESPONSIVE
     }
-
-    private record Transmission(ExecutableHttpRequest request, long startNanos) {}
 
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
     private static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
@@ -36,6 +39,7 @@ final class S3Endpoint implements AutoCloseable {
     private final S3ObjectClient objectClient;
     private final Map<Thread, Transmission> transmissions = new ConcurrentHashMap<>();
     private final AtomicBoolean isProbing = new AtomicBoolean();
+    private final SlowStart slowStart = new SlowStart();
     private volatile Health health = Health.HEALTHY;
     private volatile long lastContactNanos = System.nanoTime();
 
@@ -44,7 +48,12 @@ final class S3Endpoint implements AutoCloseable {
         this.bucket = bucket;
         SdkHttpClient trackingClient = new TrackingHttpClient(httpClient);
         this.client = builder.httpClient(trackingClient).build();
-        this.objectClient = new S3ObjectClient(client, trackingClient, bucket);
+        this.objectClient = new S3ObjectClient(
+                client,
+                trackingClient,
+                bucket,
+                () -> Objects.requireNonNull(transmissions.get(Thread.currentThread()))
+                        .recordProgress());
     }
 
     String getName() {
@@ -57,6 +66,10 @@ final class S3Endpoint implements AutoCloseable {
 
     S3ObjectClient getObjectClient() {
         return objectClient;
+    }
+
+    SlowStart getSlowStart() {
+        return slowStart;
     }
 
     Health getHealth() {
@@ -76,22 +89,26 @@ final class S3Endpoint implements AutoCloseable {
             if (health == Health.HEALTHY) {
                 health = Health.REFUSING;
             }
-            throw error;
+            slowStart.recordFailure();
+            Transmission transmission = transmissions.get(Thread.currentThread());
+            String abortCause = transmission == null ? null : transmission.getAbortCause();
+            throw abortCause == null ? error : new UncheckedIOException(abortCause, new IOException(error));
         } finally {
             transmissions.remove(Thread.currentThread());
         }
     }
 
-    /** Starts a probe if the server is unhealthy or silent, and aborts its requests if a probe has timed out. */
-    void checkHealth(Function<Runnable, Thread> threadFactory) {
+    /** Aborts the requests that are past their deadlines, and starts a probe if the server is unhealthy or silent. */
+    void checkHealth(boolean hasOtherServers, ThreadFactory threadFactory) {
         long nowNanos = System.nanoTime();
-        if (nowNanos - lastContactNanos < PROBE_INTERVAL.toNanos()) {
+        transmissions.values().forEach(transmission -> transmission.checkDeadline(nowNanos));
+        if (!hasOtherServers || nowNanos - lastContactNanos < PROBE_INTERVAL.toNanos()) {
             return;
         }
         boolean hasSlowRequest = transmissions.values().stream()
-                .anyMatch(transmission -> nowNanos - transmission.startNanos() > PROBE_INTERVAL.toNanos());
+                .anyMatch(transmission -> nowNanos - transmission.getStartNanos() > PROBE_INTERVAL.toNanos());
         if ((hasSlowRequest || health != Health.HEALTHY) && isProbing.compareAndSet(false, true)) {
-            threadFactory.apply(this::probeServer).start();
+            threadFactory.newThread(this::probeServer).start();
         }
     }
 
@@ -106,7 +123,7 @@ final class S3Endpoint implements AutoCloseable {
                 health = Health.UNRESPONSIVE;
                 transmissions
                         .values()
-                        .forEach(transmission -> transmission.request().abort());
+                        .forEach(transmission -> transmission.abortRequest("The server does not answer a probe"));
             } else if (!(error instanceof S3Exception)) {
                 recordContact(Health.REFUSING);
             }
@@ -117,6 +134,11 @@ final class S3Endpoint implements AutoCloseable {
 
     private void recordContact(Health observedHealth) {
         lastContactNanos = System.nanoTime();
+        if (observedHealth == Health.HEALTHY) {
+            slowStart.recordSuccess();
+        } else {
+            slowStart.recordFailure();
+        }
         health = observedHealth;
     }
 
@@ -135,7 +157,8 @@ final class S3Endpoint implements AutoCloseable {
         @Override
         public ExecutableHttpRequest prepareRequest(HttpExecuteRequest request) {
             ExecutableHttpRequest prepared = delegate.prepareRequest(request);
-            transmissions.put(Thread.currentThread(), new Transmission(prepared, System.nanoTime()));
+            boolean isMultiKey = request.httpRequest().numRawQueryParameters() > 0;
+            transmissions.put(Thread.currentThread(), new Transmission(prepared, isMultiKey));
             return prepared;
         }
 

@@ -10,6 +10,7 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -51,9 +52,8 @@ final class S3Endpoints implements AutoCloseable {
                 .distinct()
                 .sorted()
                 .toList();
-        // Amazon S3's certificates chain to the JDK's trust store, whatever CA the cluster itself uses.
         httpClient = new S3HttpClient(
-                uris.isEmpty() ? TlsSettings.DISABLED : tls,
+                tls,
                 (maxRequestCount + 1) * Math.max(1, uris.size()),
                 uris.isEmpty() ? AMAZON_IDLE_TIMEOUT : IDLE_TIMEOUT);
         if (uris.isEmpty()) {
@@ -66,40 +66,52 @@ final class S3Endpoints implements AutoCloseable {
             endpoints.add(new S3Endpoint(uri.toString(), location.getBucket(), builder, httpClient));
         }
         slowServers = new SlowServerDetector(endpoints.size(), System::nanoTime);
-        if (endpoints.size() > 1) {
-            var _ = healthChecker.scheduleWithFixedDelay(
-                    () -> endpoints.forEach(endpoint -> endpoint.checkHealth(PROBE_THREADS::newThread)),
-                    HEALTH_CHECK_INTERVAL_MILLIS,
-                    HEALTH_CHECK_INTERVAL_MILLIS,
-                    TimeUnit.MILLISECONDS);
-        }
+
+        var _ = healthChecker.scheduleWithFixedDelay(
+                () -> endpoints.forEach(endpoint -> endpoint.checkHealth(endpoints.size() > 1, PROBE_THREADS)),
+                HEALTH_CHECK_INTERVAL_MILLIS,
+                HEALTH_CHECK_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
     }
 
     /**
-     * Returns the healthiest server. Among equals, the first attempt for a key always selects the same one, which is
-     * therefore the server that stored the body, and later attempts rotate.
+     * Returns the servers, healthiest first. Among equals a key always has the same order, so that a read reaches the
+     * server that stored the body.
      *
-     * @param avoidsSlowServer whether a slow server comes after all others in that rotation
+     * @param inFlightCount the attempts of the same request that are in flight, whose servers come last
+     * @param avoidsSlowServer whether a slow server comes after the other healthy ones
      */
-    S3Endpoint selectEndpoint(String key, int attemptIndex, boolean avoidsSlowServer) {
-        List<S3Endpoint> rotation = new ArrayList<>(endpoints);
+    List<S3Endpoint> rankEndpoints(String key, int inFlightCount, boolean avoidsSlowServer) {
+        int count = endpoints.size();
         int hash = Hashing.murmur3_32_fixed().hashInt(key.hashCode()).asInt();
         int slowIndex = avoidsSlowServer ? slowServers.getSlowIndex() : -1;
-        if (slowIndex >= 0) {
-            rotation.remove(slowIndex);
+        int firstIndex = Math.floorMod(hash, count);
+        // Each entry is a server's rank times count, plus its distance from firstIndex.
+        int[] entries = new int[count];
+        int healthyCount = 0;
+        for (int distance = 0; distance < count; distance++) {
+            int index = getIndex(hash, firstIndex, distance);
+            int rank = switch (endpoints.get(index).getHealth()) {
+                case HEALTHY ->
+                    index == slowIndex || !endpoints.get(index).getSlowStart().acceptsRequest(hash) ? 1 : 0;
+                case REFUSING -> 2;
+                case UNRESPONSIVE -> 3;
+            };
+            healthyCount += rank <= 1 ? 1 : 0;
+            entries[distance] = rank * count + distance;
         }
-        Collections.rotate(rotation, -Math.floorMod(hash, rotation.size()));
-        if (slowIndex >= 0) {
-            rotation.add(endpoints.get(slowIndex));
+        Arrays.sort(entries);
+        List<S3Endpoint> ranked = new ArrayList<>(count);
+        for (int entry : entries) {
+            ranked.add(endpoints.get(getIndex(hash, firstIndex, entry % count)));
         }
-        Collections.rotate(rotation, -attemptIndex);
-        S3Endpoint selected = rotation.getFirst();
-        for (S3Endpoint candidate : rotation) {
-            if (candidate.getHealth().compareTo(selected.getHealth()) < 0) {
-                selected = candidate;
-            }
-        }
-        return selected;
+        Collections.rotate(ranked.subList(0, healthyCount), -inFlightCount);
+        return ranked;
+    }
+
+    /** Half of the keys count backwards, so that a failed server's load goes to both of its neighbours. */
+    private int getIndex(int hash, int firstIndex, int distance) {
+        return Math.floorMod(firstIndex + (Integer.bitCount(hash) % 2 == 0 ? distance : -distance), endpoints.size());
     }
 
     void recordConditionalWrite(S3Endpoint endpoint, long durationNanos) {

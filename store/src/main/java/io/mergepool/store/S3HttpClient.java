@@ -1,8 +1,25 @@
 package io.mergepool.store;
 
+import com.google.common.collect.Lists;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.common.TlsSettings;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.config.RequestConfig;
@@ -45,7 +62,7 @@ final class S3HttpClient implements SdkHttpClient {
     private final CloseableHttpClient requestClient;
     private final CloseableHttpClient transferClient;
 
-    /** @param tls names the certificates to trust */
+    /** @param tls names certificates to trust besides the JDK's */
     S3HttpClient(TlsSettings tls, int maxConnectionCount, Duration idleTimeout) {
         requestClient = createClient(tls, maxConnectionCount, idleTimeout, SocketConfig.DEFAULT);
         transferClient = createClient(
@@ -69,7 +86,7 @@ final class S3HttpClient implements SdkHttpClient {
                         .setSocketTimeout(SOCKET_TIMEOUT)
                         .build());
         if (tls.caFile() != null) {
-            connections.setTlsSocketStrategy(new DefaultClientTlsStrategy(tls.createJdkClientContext()));
+            connections.setTlsSocketStrategy(new DefaultClientTlsStrategy(createTlsContext(tls, tls.caFile())));
         }
         return HttpClients.custom()
                 .setConnectionManager(connections.build())
@@ -84,6 +101,28 @@ final class S3HttpClient implements SdkHttpClient {
                 .disableAuthCaching()
                 .disableConnectionState()
                 .build();
+    }
+
+    /** A store's certificate may chain to a public root, whatever CA the cluster itself uses. */
+    private static SSLContext createTlsContext(TlsSettings tls, Path caFile) {
+        try (InputStream input = Files.newInputStream(caFile)) {
+            TrustManagerFactory defaults = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            defaults.init((KeyStore) null);
+            List<X509Certificate> roots =
+                    Lists.newArrayList(((X509TrustManager) defaults.getTrustManagers()[0]).getAcceptedIssuers());
+            CertificateFactory.getInstance("X.509")
+                    .generateCertificates(input)
+                    .forEach(root -> roots.add((X509Certificate) root));
+            return ((JdkSslContext) tls.buildContext(SslContextBuilder.forClient()
+                            .sslProvider(SslProvider.JDK)
+                            .trustManager(roots)))
+                    .context();
+        } catch (IOException | GeneralSecurityException error) {
+            throw new MergepoolException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "Cannot load --tls-ca=%s: %s".formatted(caFile, error.getMessage()),
+                    error);
+        }
     }
 
     @Override

@@ -1,8 +1,6 @@
 package io.mergepool.store;
 
 import com.fasterxml.jackson.databind.util.ByteBufferBackedInputStream;
-import io.mergepool.common.ErrorCode;
-import io.mergepool.common.MergepoolException;
 import io.mergepool.store.ObjectStore.ObjectAttributes;
 import io.mergepool.store.ObjectStore.StoredObject;
 import java.io.EOFException;
@@ -18,6 +16,7 @@ import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.http.HttpExecuteRequest;
@@ -26,9 +25,7 @@ import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.SdkHttpResponse;
-import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.S3ServiceClientConfiguration;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
@@ -47,13 +44,15 @@ final class S3ObjectClient {
     private static final int MAX_ERROR_BYTES = 64 * 1024;
     private static final Map<String, String> CHECKSUM_MODE = Map.of("x-amz-checksum-mode", "ENABLED");
 
-    private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
-    private final S3ServiceClientConfiguration configuration;
+    private final S3Signer signer;
+    private final Runnable progressListener;
     private final SdkHttpClient httpClient;
     private final URI bucketUri;
 
-    S3ObjectClient(S3Client client, SdkHttpClient httpClient, String bucket) {
-        this.configuration = client.serviceClientConfiguration();
+    /** @param progressListener runs on the calling thread after each piece of a body */
+    S3ObjectClient(S3Client client, SdkHttpClient httpClient, String bucket, Runnable progressListener) {
+        this.signer = new S3Signer(client, bucket);
+        this.progressListener = progressListener;
         this.httpClient = httpClient;
         this.bucketUri = URI.create(client.utilities()
                         .getUrl(request -> request.bucket(bucket).key("key"))
@@ -90,17 +89,26 @@ final class S3ObjectClient {
                 SdkHttpMethod.GET, key, range, null, (response, input) -> readBody(response, input, allocator));
     }
 
+    /** Reads the object if it has no whole-object CRC32C, as after a restore with a tool that stores another checksum. */
     ObjectAttributes headObject(String key) {
-        return sendRequest(
-                SdkHttpMethod.HEAD,
-                key,
-                CHECKSUM_MODE,
-                null,
-                (response, _) -> new ObjectAttributes(
-                        getContentLength(response),
-                        findChecksum(response)
-                                .orElseThrow(() -> new MergepoolException(
-                                        ErrorCode.CORRUPT_DATA, "Object has no whole-object CRC32C: key=" + key))));
+        Optional<ObjectAttributes> stored = sendRequest(SdkHttpMethod.HEAD, key, CHECKSUM_MODE, null, (response, _) -> {
+            long sizeBytes = getContentLength(response);
+            return findChecksum(response).map(checksum -> new ObjectAttributes(sizeBytes, checksum));
+        });
+        return stored.orElseGet(
+                () -> sendRequest(SdkHttpMethod.GET, key, Map.of(), null, (_, input) -> computeAttributes(input)));
+    }
+
+    private ObjectAttributes computeAttributes(InputStream input) throws IOException {
+        CRC32C checksum = new CRC32C();
+        byte[] piece = new byte[Transmission.PIECE_BYTES];
+        long sizeBytes = 0;
+        for (int length = piece.length; length == piece.length; sizeBytes += length) {
+            length = input.readNBytes(piece, 0, piece.length);
+            checksum.update(piece, 0, length);
+            progressListener.run();
+        }
+        return new ObjectAttributes(sizeBytes, (int) checksum.getValue());
     }
 
     private <T> T sendRequest(
@@ -124,7 +132,7 @@ final class S3ObjectClient {
         try {
             HttpExecuteResponse response = httpClient
                     .prepareRequest(
-                            request.request(signRequest(unsigned.build())).build())
+                            request.request(signer.signRequest(unsigned)).build())
                     .call();
             try (InputStream input =
                     response.responseBody().map(InputStream.class::cast).orElseGet(InputStream::nullInputStream)) {
@@ -143,25 +151,16 @@ final class S3ObjectClient {
         return bucketUri;
     }
 
-    private SdkHttpRequest signRequest(SdkHttpRequest unsigned) {
-        var credentials = configuration.credentialsProvider().resolveIdentity().join();
-        return signer.sign(request -> request.identity(credentials)
-                        .request(unsigned)
-                        .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
-                        .putProperty(
-                                AwsV4HttpSigner.REGION_NAME,
-                                configuration.region().id())
-                        .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
-                        .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false)
-                        .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false))
-                .request();
-    }
-
-    private static ByteBuffer readBody(SdkHttpResponse response, InputStream input, IntFunction<byte[]> allocator)
+    private ByteBuffer readBody(SdkHttpResponse response, InputStream input, IntFunction<byte[]> allocator)
             throws IOException {
         int length = Math.toIntExact(getContentLength(response));
         byte[] bytes = allocator.apply(length);
-        if (input.readNBytes(bytes, 0, length) != length || input.read() != -1) {
+        int readLength = 0;
+        for (long offset = 0; offset < length && readLength == offset; offset += Transmission.PIECE_BYTES) {
+            readLength += input.readNBytes(bytes, readLength, Math.min(Transmission.PIECE_BYTES, length - readLength));
+            progressListener.run();
+        }
+        if (readLength != length || input.read() != -1) {
             throw new EOFException("Response body differs from Content-Length=" + length);
         }
         return ByteBuffer.wrap(bytes, 0, length);
@@ -202,8 +201,7 @@ final class S3ObjectClient {
     }
 
     /** Writes a heap buffer without copying it, and a direct one in large pieces. */
-    private static final class BodyStream extends ByteBufferBackedInputStream {
-        private static final int MAX_COPY_BYTES = 128 * 1024;
+    private final class BodyStream extends ByteBufferBackedInputStream {
 
         BodyStream(ByteBuffer body) {
             super(body);
@@ -212,13 +210,16 @@ final class S3ObjectClient {
         @Override
         public long transferTo(OutputStream output) throws IOException {
             int length = _b.remaining();
-            if (_b.hasArray()) {
-                output.write(_b.array(), _b.arrayOffset() + _b.position(), length);
-                _b.position(_b.limit());
-            }
-            byte[] piece = new byte[Math.min(_b.remaining(), MAX_COPY_BYTES)];
+            byte[] copy = new byte[_b.hasArray() ? 0 : Math.min(length, Transmission.PIECE_BYTES)];
             while (_b.hasRemaining()) {
-                output.write(piece, 0, read(piece));
+                if (_b.hasArray()) {
+                    int pieceLength = Math.min(_b.remaining(), Transmission.PIECE_BYTES);
+                    output.write(_b.array(), _b.arrayOffset() + _b.position(), pieceLength);
+                    _b.position(_b.position() + pieceLength);
+                } else {
+                    output.write(copy, 0, read(copy));
+                }
+                progressListener.run();
             }
             return length;
         }

@@ -1,57 +1,36 @@
 package io.mergepool.store;
 
-import com.google.common.collect.Lists;
-import io.mergepool.common.ErrorCode;
-import io.mergepool.common.MergepoolException;
 import io.mergepool.common.Secrets;
+import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.common.TlsSettings;
 import io.mergepool.protocol.StoreLocation;
-import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import software.amazon.awssdk.core.exception.SdkClientException;
-import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
-import software.amazon.awssdk.services.s3.model.EncodingType;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
-import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
-import software.amazon.awssdk.services.s3.model.S3Error;
-import software.amazon.awssdk.services.s3.model.S3Exception;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * A bucket on Amazon S3 or on S3-compatible servers, through the AWS SDK.
- *
- * <p>Conditional writes, file transfers and other requests each have their own threads, so a WAL append
- * or a lease renewal never waits for a transfer. Futures complete on those threads.
+ * A bucket on Amazon S3 or on S3-compatible servers. A request is repeated until the retry timeout, unless the store
+ * refuses it, and a slow read is hedged. Futures complete on the client's threads.
  */
 public final class S3ObjectStore implements ObjectStore, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(S3ObjectStore.class);
     private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(10);
-    private static final int THREAD_COUNT_PER_POOL = 64;
-    private static final int WRITE_THREAD_COUNT = 256;
-    private static final int NOT_FOUND = 404;
-    private static final int PRECONDITION_FAILED = 412;
+    private static final Duration STARTUP_RETRY_TIMEOUT = Duration.ofMinutes(2);
 
-    private final String bucket;
-    private final S3Endpoints endpoints;
-    private final S3Retries retries;
-    private final RequestPool conditionalWritePool = new RequestPool("store-write", WRITE_THREAD_COUNT);
-    private final RequestPool transferPool = new RequestPool("store-transfer", THREAD_COUNT_PER_POOL);
-    private final RequestPool generalPool = new RequestPool("store-request", THREAD_COUNT_PER_POOL);
-    private final MeterRegistry registry;
-    private final Map<String, Counter> requestCounters = new ConcurrentHashMap<>();
-    private final Counter writtenBytes;
-    private final Counter readBytes;
+    private final S3Bucket bucket;
+    private final ThreadEventLoop timers =
+            new ThreadEventLoop("store-timer", error -> LOGGER.error("Cannot repeat a store request", error));
+    private final StoreRetries retries;
+    private final HedgingPolicy readHedging = new HedgingPolicy();
 
     /** Uses the SDK's default credentials if {@code secrets} has no S3 access key. Opens no connection. */
     public S3ObjectStore(StoreLocation location, Secrets secrets, TlsSettings tls, MeterRegistry registry) {
@@ -61,62 +40,54 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     /** @param retryTimeout the time after which a request that keeps failing ends with UNAVAILABLE */
     public S3ObjectStore(
             StoreLocation location, Secrets secrets, TlsSettings tls, MeterRegistry registry, Duration retryTimeout) {
-        this.bucket = location.getBucket();
-        this.endpoints = new S3Endpoints(location, secrets, tls, WRITE_THREAD_COUNT + 2 * THREAD_COUNT_PER_POOL);
-        this.retries = new S3Retries(endpoints, retryTimeout, registry);
-        this.registry = registry;
-        this.writtenBytes = registry.counter("mergepool.store.bytes", "direction", "write");
-        this.readBytes = registry.counter("mergepool.store.bytes", "direction", "read");
+        this.bucket = new S3Bucket(location, secrets, tls, registry);
+        this.retries = createRetries(retryTimeout);
+        bucket.getHealth().registerMetrics(registry);
+    }
+
+    private StoreRetries createRetries(Duration timeout) {
+        return new StoreRetries(timers, Runnable::run, new SplittableRandom(), bucket.getHealth(), timeout);
+    }
+
+    /** Fails unless this process can use the bucket and the store enforces the conditions of writes. */
+    public CompletableFuture<Void> checkConditionalWrites() {
+        return new ConditionalWriteCheck(bucket, createRetries(STARTUP_RETRY_TIMEOUT)).runCheck();
+    }
+
+    @Override
+    public ObjectStore withoutRetries() {
+        return bucket;
+    }
+
+    @Override
+    public StoreHealth getHealth() {
+        return bucket.getHealth();
     }
 
     @Override
     public CompletableFuture<Void> put(String key, ByteBuffer body) {
-        return writeObject(transferPool, key, body, Map.of()).thenAccept(_ -> {});
+        return sendWrite(body, content -> bucket.put(key, content));
     }
 
     @Override
     public CompletableFuture<Optional<String>> putIfAbsent(String key, ByteBuffer body) {
-        return writeObject(conditionalWritePool, key, body, Map.of("If-None-Match", "*"));
+        return sendWrite(body, content -> bucket.putIfAbsent(key, content));
     }
 
     @Override
     public CompletableFuture<Optional<String>> putIfMatch(String key, ByteBuffer body, String expectedEtag) {
-        return writeObject(conditionalWritePool, key, body, Map.of("If-Match", expectedEtag));
+        return sendWrite(body, content -> bucket.putIfMatch(key, content, expectedEtag));
     }
 
-    private CompletableFuture<Optional<String>> writeObject(
-            RequestPool pool, String key, ByteBuffer body, Map<String, String> condition) {
+    /** Sends no hedge, because the caller may reuse {@code body} after the first success. */
+    private <T> CompletableFuture<T> sendWrite(ByteBuffer body, Function<ByteBuffer, CompletableFuture<T>> attempt) {
         ByteBuffer content = body.slice();
-        return pool.submit(() -> {
-            Map<String, String> headers = new HashMap<>(condition);
-            headers.put(ObjectChecksums.HEADER_NAME, ObjectChecksums.formatHeader(ObjectChecksums.compute(content)));
-            Function<S3Endpoint, Optional<String>> request = endpoint -> {
-                writtenBytes.increment(content.remaining());
-                try {
-                    return Optional.of(endpoint.getObjectClient().putObject(key, content, headers));
-                } catch (S3Exception error) {
-                    // Amazon S3 answers If-Match on a missing key with 404.
-                    if (error.statusCode() == PRECONDITION_FAILED
-                            || S3Retries.getErrorCode(error).equals("NoSuchKey")) {
-                        return Optional.empty();
-                    }
-                    throw error;
-                }
-            };
-            countRequest("put");
-            return condition.isEmpty()
-                    ? retries.execute("put", key, request)
-                    : retries.executeConditionalWrite(key, request);
-        });
+        return retries.createRequest(() -> attempt.apply(content)).markAsWrite().sendRequest();
     }
 
     @Override
     public CompletableFuture<Optional<StoredObject>> get(String key) {
-        return generalPool.submit(() -> {
-            Optional<StoredObject> object = readObject("get", key, client -> client.getObject(key));
-            object.ifPresent(stored -> readBytes.increment(stored.body().length));
-            return object;
-        });
+        return sendRead(() -> bucket.get(key), 0);
     }
 
     @Override
@@ -126,135 +97,38 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public CompletableFuture<byte[]> getRange(String key, long offset, int length, IntFunction<byte[]> allocator) {
-        if (offset < 0 || length < 0) {
-            return CompletableFuture.failedFuture(createRangeError(key, offset, length));
-        }
-        if (length == 0) {
-            // HTTP has no empty range.
-            return getAttributes(key).thenApply(attributes -> {
-                if (offset
-                        > attributes.orElseThrow(() -> createNotFoundError(key)).sizeBytes()) {
-                    throw createRangeError(key, offset, length);
-                }
-                return new byte[0];
-            });
-        }
-        return transferPool.submit(() -> {
-            ByteBuffer bytes = readObject("get", key, client -> client.getRange(key, offset, length, allocator))
-                    .orElseThrow(() -> createNotFoundError(key));
-            readBytes.increment(bytes.limit());
-            // S3 truncates a range that ends after the object.
-            if (bytes.limit() != length) {
-                throw createRangeError(key, offset, length);
-            }
-            return bytes.array();
-        });
+        return sendRead(() -> bucket.getRange(key, offset, length, allocator), length);
     }
 
     @Override
     public CompletableFuture<Optional<ObjectAttributes>> getAttributes(String key) {
-        return generalPool.submit(() -> readObject("head", key, client -> client.headObject(key)));
+        return sendRead(() -> bucket.getAttributes(key), 0);
     }
 
-    /** Returns an empty result if {@code key} does not exist. */
-    private <T> Optional<T> readObject(String operation, String key, Function<S3ObjectClient, T> request) {
-        return executeOnEndpoint(operation, key, endpoint -> {
-            try {
-                return Optional.of(request.apply(endpoint.getObjectClient()));
-            } catch (S3Exception error) {
-                // The response to HEAD has no body, and therefore no error code.
-                if (error.statusCode() == NOT_FOUND
-                        && (operation.equals("head")
-                                || S3Retries.getErrorCode(error).equals("NoSuchKey"))) {
-                    return Optional.empty();
-                }
-                throw error;
-            }
-        });
+    private <T> CompletableFuture<T> sendRead(Supplier<CompletableFuture<T>> attempt, int expectedBytes) {
+        return retries.createRequest(attempt)
+                .setHedging(readHedging, expectedBytes)
+                .sendRequest();
     }
 
     @Override
     public CompletableFuture<List<ObjectSummary>> list(String prefix) {
-        return generalPool.submit(() -> {
-            List<ObjectSummary> summaries = new ArrayList<>();
-            ListObjectsV2Request.Builder builder =
-                    ListObjectsV2Request.builder().bucket(bucket).prefix(prefix).encodingType(EncodingType.URL);
-            while (true) {
-                ListObjectsV2Response page =
-                        executeRequest("list", prefix, client -> client.listObjectsV2(builder.build()));
-                page.contents().forEach(object -> summaries.add(new ObjectSummary(object.key(), object.size())));
-                // A short or empty page may still be truncated.
-                if (!Boolean.TRUE.equals(page.isTruncated())) {
-                    return summaries;
-                }
-                builder.continuationToken(page.nextContinuationToken());
-            }
-        });
+        return retries.createRequest(() -> bucket.list(prefix)).sendRequest();
     }
 
     @Override
     public CompletableFuture<Void> delete(List<String> keys) {
-        return CompletableFuture.allOf(Lists.partition(List.copyOf(keys), ObjectKeys.MAX_KEYS_PER_REQUEST).stream()
-                .map(batch -> generalPool.submit(() -> deleteBatch(batch)))
-                .toArray(CompletableFuture<?>[]::new));
-    }
-
-    /** DeleteObjects reports failed keys in a 200 response. Each retry repeats only those. */
-    private DeleteObjectsResponse deleteBatch(List<String> keys) {
-        List<String> remainingKeys = new ArrayList<>(keys);
-        return executeRequest("delete", keys.getFirst(), client -> {
-            List<ObjectIdentifier> objects = remainingKeys.stream()
-                    .map(key -> ObjectIdentifier.builder().key(key).build())
-                    .toList();
-            DeleteObjectsResponse response = client.deleteObjects(request -> request.bucket(bucket)
-                    .delete(delete -> delete.objects(objects).quiet(true)));
-            List<S3Error> errors = response.errors().stream()
-                    .filter(error -> !"NoSuchKey".equals(error.code()))
-                    .toList();
-            if (errors.isEmpty()) {
-                return response;
-            }
-            remainingKeys.clear();
-            errors.forEach(error -> remainingKeys.add(error.key()));
-            S3Error firstError = errors.getFirst();
-            String message = "Cannot delete %d keys, including key=%s: %s: %s"
-                    .formatted(errors.size(), firstError.key(), firstError.code(), firstError.message());
-            if ("AccessDenied".equals(firstError.code())) {
-                throw new MergepoolException(ErrorCode.PERMISSION_DENIED, message);
-            }
-            throw SdkClientException.create(message);
-        });
-    }
-
-    private <T> T executeRequest(String operation, String key, Function<S3Client, T> request) {
-        return executeOnEndpoint(operation, key, endpoint -> request.apply(endpoint.getClient()));
-    }
-
-    private <T> T executeOnEndpoint(String operation, String key, Function<S3Endpoint, T> request) {
-        countRequest(operation);
-        return retries.execute(operation, key, request);
-    }
-
-    private void countRequest(String operation) {
-        requestCounters
-                .computeIfAbsent(operation, _ -> registry.counter("mergepool.store.requests", "operation", operation))
-                .increment();
-    }
-
-    private static MergepoolException createNotFoundError(String key) {
-        return new MergepoolException(ErrorCode.NOT_FOUND, "Object does not exist: key=" + key);
-    }
-
-    private static MergepoolException createRangeError(String key, long offset, int length) {
-        return new MergepoolException(
-                ErrorCode.INVALID_ARGUMENT,
-                "Range is outside the object: key=%s, offset=%d, length=%d".formatted(key, offset, length));
+        List<String> deletedKeys = List.copyOf(keys);
+        return retries.createRequest(() -> bucket.delete(deletedKeys))
+                .markAsWrite()
+                .sendRequest();
     }
 
     /** Fails every unfinished request with UNAVAILABLE. */
     @Override
     public void close() {
-        List.of(conditionalWritePool, transferPool, generalPool).forEach(RequestPool::close);
-        endpoints.close();
+        retries.close();
+        bucket.close();
+        timers.close();
     }
 }

@@ -1,31 +1,50 @@
 package io.mergepool.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.common.VirtualEventLoop;
+import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.store.RetryingStore.WriteResult;
+import java.lang.reflect.InvocationHandler;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Hedging of conditional writes, in virtual time. */
+/** Hedging, backoff and health, in virtual time. */
 final class RetryingStoreTest {
+    private static final MergepoolException THROTTLING =
+            new MergepoolException(ErrorCode.UNAVAILABLE, "SlowDown", null, Duration.ofMillis(1));
+
     private final VirtualEventLoop loop = new VirtualEventLoop();
     private final InMemoryObjectStore bucket = new InMemoryObjectStore();
     private Duration latency = Duration.ofMillis(20);
     private int requestsToDropCount;
     private int writeRequestCount;
     private int nextKeyIndex;
+    private @Nullable MergepoolException writeError;
 
     private final RetryingStore store = new RetryingStore(
-            Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
+            Reflection.newProxy(ObjectStore.class, (proxy, method, arguments) -> {
+                if (method.isDefault()) {
+                    return InvocationHandler.invokeDefault(proxy, method, arguments);
+                }
                 writeRequestCount += method.getName().equals("putIfAbsent") ? 1 : 0;
                 CompletableFuture<Object> response = new CompletableFuture<>();
-                if (requestsToDropCount > 0) {
+                if (writeError != null && method.getName().startsWith("put")) {
+                    response.completeExceptionally(writeError);
+                } else if (requestsToDropCount > 0) {
                     requestsToDropCount--;
                 } else {
                     Object value = ((CompletableFuture<?>) method.invoke(bucket, arguments)).join();
@@ -58,6 +77,81 @@ final class RetryingStoreTest {
 
         assertThat(write).isCompletedWithValueMatching(WriteResult::isApplied);
         assertThat(writeRequestCount).isEqualTo(2);
+    }
+
+    @Test
+    void hedgesStalledRead() {
+        requestsToDropCount = 1;
+
+        assertThat(loop.runUntil(store.get("key")::isDone, Duration.ofMillis(500)))
+                .isTrue();
+    }
+
+    @Test
+    void backsOffWhileThrottledAndReportsIt() {
+        writeError = THROTTLING;
+        CompletableFuture<WriteResult> write = startWrite();
+
+        loop.advanceTime(Duration.ofMillis(99));
+        assertThat(writeRequestCount).isEqualTo(1);
+        loop.advanceTime(Duration.ofSeconds(10));
+        assertThat(writeRequestCount).isBetween(6, 10);
+        assertThat(store.isThrottled()).isTrue();
+
+        writeError = null;
+        loop.advanceTime(Duration.ofSeconds(6));
+        assertThat(write).isCompletedWithValueMatching(WriteResult::isApplied);
+        assertThat(store.isThrottled()).isFalse();
+    }
+
+    @Test
+    void reportsRefusalUntilAccessReturnsOrClientCloses() {
+        for (Runnable ending : List.<Runnable>of(() -> writeError = null, store::close)) {
+            writeError = new MergepoolException(ErrorCode.PERMISSION_DENIED, "AccessDenied");
+            CompletableFuture<WriteResult> write = startWrite();
+            loop.advanceTime(Duration.ofMinutes(1));
+            assertThat(store.findRefusal()).contains("AccessDenied");
+
+            ending.run();
+            loop.advanceTime(Duration.ofSeconds(6));
+            assertThat(write).isDone();
+            assertThat(store.findRefusal()).isEmpty();
+        }
+    }
+
+    @Test
+    void delaysTakingLeaseWhileThrottled() {
+        bucket.put("lease", ByteBuffer.wrap(StoredMessages.encodeMessage(LeaseRecord.getDefaultInstance())))
+                .join();
+        LeaseObserver observer = new LeaseObserver(store, loop, "lease", LeaseConfiguration.DEFAULT);
+        writeError = THROTTLING;
+        var _ = startWrite();
+
+        for (int second = 0; second < 70; second++) {
+            CompletableFuture<Optional<LeaseObserver.Observation>> read = observer.readLease();
+            loop.advanceTime(Duration.ofSeconds(1));
+            assertThat(read.join().orElseThrow().isAbandoned())
+                    .as("second=%d", second)
+                    .isEqualTo(second > 65);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"putIfAbsent, If-None-Match", "putIfMatch, If-Match"})
+    void detectsStoreThatIgnoresCondition(String methodName, String expectedHeaderName) {
+        ObjectStore faultyStore = Reflection.newProxy(
+                ObjectStore.class,
+                (_, method, arguments) -> method.getName().equals(methodName)
+                        ? bucket.put((String) arguments[0], (ByteBuffer) arguments[1])
+                                .thenApply(_ -> Optional.of("etag"))
+                        : method.invoke(bucket, arguments));
+        StoreRetries retries =
+                new StoreRetries(loop, Runnable::run, new SplittableRandom(1), new StoreHealth(), Duration.ZERO);
+
+        assertThat(new ConditionalWriteCheck(bucket, retries).runCheck()).isCompleted();
+        assertThat(bucket.list("").join()).isEmpty();
+        assertThatThrownBy(new ConditionalWriteCheck(faultyStore, retries).runCheck()::join)
+                .hasMessageContaining("does not enforce " + expectedHeaderName);
     }
 
     @Test

@@ -19,6 +19,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -29,11 +31,16 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import software.amazon.awssdk.auth.credentials.WebIdentityTokenFileCredentialsProvider;
 
 /** The client against scripted servers that answer as Amazon S3 is documented to in its rare cases. */
 @Timeout(60)
@@ -42,19 +49,25 @@ final class S3ObjectStoreTest {
 
     private static final ByteBuffer BODY = ByteBuffer.wrap("body".getBytes(StandardCharsets.UTF_8));
 
+    private static final String TEMPORARY_CREDENTIALS =
+            "<Credentials><AccessKeyId>temporary-key</AccessKeyId><SecretAccessKey>secret</SecretAccessKey>"
+                    + "<SessionToken>temporary-token</SessionToken><Expiration>2100-01-01T00:00:00Z</Expiration></Credentials>";
+
     private final Queue<HttpHandler> responses = new ConcurrentLinkedQueue<>();
     private final List<ReceivedRequest> requests = new CopyOnWriteArrayList<>();
     private final CountDownLatch testEnded = new CountDownLatch(1);
     private final List<HttpServer> servers = new ArrayList<>();
+    private String scriptedEndpoint;
     private S3ObjectStore store;
 
     @BeforeEach
     void connectToScriptedServer() throws IOException {
-        store = createStore(List.of(startServer(exchange -> {
+        scriptedEndpoint = startServer(exchange -> {
             String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
             requests.add(new ReceivedRequest(exchange.getRequestURI().getQuery(), exchange.getRequestHeaders(), body));
             responses.remove().handle(exchange);
-        })));
+        });
+        store = createStore(List.of(scriptedEndpoint));
     }
 
     @AfterEach
@@ -252,19 +265,97 @@ final class S3ObjectStoreTest {
         }
     }
 
-    @Test
-    void addressesAmazonS3ByVirtualHostOverTls() {
+    @ParameterizedTest
+    @CsvSource({
+        "sales, https://sales.s3.eu-west-1.amazonaws.com/",
+        "sales--euw1-az1--x-s3, https://sales--euw1-az1--x-s3.s3express-euw1-az1.eu-west-1.amazonaws.com/"
+    })
+    void addressesAmazonS3ByVirtualHostOverTls(String bucket, String expectedUri) {
         StoreLocation location = StoreLocation.newBuilder()
                 .setRegion("eu-west-1")
-                .setBucket("sales")
+                .setBucket(bucket)
                 .build();
         // No request is sent.
         try (S3Endpoints endpoints = new S3Endpoints(location, Secrets.generate(), TlsSettings.DISABLED, 1)) {
             assertThat(endpoints
-                            .selectEndpoint("key", 0, false)
+                            .rankEndpoints("key", 0, false)
+                            .getFirst()
                             .getObjectClient()
                             .getBucketUri())
-                    .hasToString("https://sales.s3.eu-west-1.amazonaws.com/");
+                    .hasToString(expectedUri);
+        }
+    }
+
+    @Test
+    void repeatsUploadThatStallsOnSingleEndpoint() throws IOException {
+        AtomicInteger requestCount = new AtomicInteger();
+        String endpoint = startServer(exchange -> {
+            if (requestCount.incrementAndGet() == 1) {
+                Uninterruptibles.awaitUninterruptibly(testEnded);
+            }
+            sendResponse(exchange, 200, "");
+        });
+        try (S3ObjectStore stalledStore = createStore(List.of(endpoint))) {
+            stalledStore.put("file", ByteBuffer.allocate(16 << 20)).join();
+        }
+
+        assertThat(requestCount).hasValue(2);
+    }
+
+    @Test
+    void computesChecksumOfObjectThatHasNone() {
+        responses.add(exchange -> {
+            exchange.getResponseHeaders().set("Content-Length", "4");
+            sendResponse(exchange, 200, "");
+        });
+        addResponse(200, "body");
+
+        assertThat(store.withoutRetries().getAttributes("key").join())
+                .contains(new ObjectStore.ObjectAttributes(4, ObjectChecksums.compute(BODY)));
+    }
+
+    @Test
+    void signsRequestsToDirectoryBucketWithOneSession() {
+        addResponse(200, "<CreateSessionResult>" + TEMPORARY_CREDENTIALS + "</CreateSessionResult>");
+        addResponse(200, "");
+        addResponse(200, "");
+        StoreLocation location = new StoreOptions()
+                .getLocation().toBuilder()
+                        .setBucket("sales--use1-az4--x-s3")
+                        .addEndpoints(scriptedEndpoint)
+                        .build();
+
+        try (S3ObjectStore express =
+                new S3ObjectStore(location, Secrets.generate(), TlsSettings.DISABLED, new SimpleMeterRegistry())) {
+            express.putIfAbsent("first", BODY).join();
+            express.putIfAbsent("second", BODY).join();
+        }
+
+        assertThat(requests).hasSize(3);
+        assertThat(requests.getFirst().query()).isEqualTo("session");
+        assertThat(requests.getLast().headers().getFirst("x-amz-s3session-token"))
+                .isEqualTo("temporary-token");
+        assertThat(requests.getLast().headers().getFirst("Authorization"))
+                .contains("Credential=temporary-key/", "/us-east-1/s3express/", "x-amz-s3session-token");
+    }
+
+    @Test
+    void assumesRoleWithWebIdentity(@TempDir Path directory) throws IOException {
+        addResponse(
+                200,
+                "<AssumeRoleWithWebIdentityResponse><AssumeRoleWithWebIdentityResult>" + TEMPORARY_CREDENTIALS
+                        + "</AssumeRoleWithWebIdentityResult></AssumeRoleWithWebIdentityResponse>");
+        System.setProperty("aws.endpointUrlSts", scriptedEndpoint);
+        System.setProperty("aws.region", "us-east-1");
+        // The member of the default chain that needs the sts module. The whole chain could contact a metadata service.
+        try (WebIdentityTokenFileCredentialsProvider provider = WebIdentityTokenFileCredentialsProvider.builder()
+                .roleArn("arn:aws:iam::123456789012:role/mergepool")
+                .webIdentityTokenFile(Files.writeString(directory.resolve("token"), "identity-token"))
+                .build()) {
+            assertThat(provider.resolveCredentials().accessKeyId()).isEqualTo("temporary-key");
+        } finally {
+            System.clearProperty("aws.endpointUrlSts");
+            System.clearProperty("aws.region");
         }
     }
 

@@ -1,0 +1,39 @@
+package io.mergepool.common;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Raises a returning server's share of requests gradually, because its code is not compiled yet and a full share would
+ * overload it. Thread-safe. See journal/blob-failover.md.
+ */
+public final class SlowStart {
+    private static final Duration RAMP_DURATION = Duration.ofSeconds(Integer.getInteger("x.ramp", 60));
+    /** A server that returns sooner has not restarted. */
+    private static final Duration MIN_OUTAGE = Duration.ofSeconds(1);
+
+    private volatile @Nullable Long failureNanos;
+    private volatile long returnNanos = System.nanoTime() - RAMP_DURATION.toNanos();
+
+    public synchronized void recordFailure() {
+        if (failureNanos == null) {
+            failureNanos = System.nanoTime();
+        }
+    }
+
+    public void recordSuccess() {
+        Long outageStartNanos = failureNanos;
+        if (outageStartNanos != null) {
+            failureNanos = null;
+            if (System.nanoTime() - outageStartNanos > MIN_OUTAGE.toNanos()) {
+                returnNanos = System.nanoTime();
+            }
+        }
+    }
+
+    /** Returns true for a share of all values of {@code hash} that grows with the square of the time since the return. */
+    public boolean acceptsRequest(int hash) {
+        double progress = (double) (System.nanoTime() - returnNanos) / RAMP_DURATION.toNanos();
+        return Integer.toUnsignedLong(hash) * 0x1p-32 < progress * progress;
+    }
+}

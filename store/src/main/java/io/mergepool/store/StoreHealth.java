@@ -1,0 +1,90 @@
+package io.mergepool.store;
+
+import io.mergepool.common.MergepoolException;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What the requests of one process have seen of its store. Times are those of the callers' event loops. Thread-safe. */
+public final class StoreHealth {
+    /** Longer than the backoff of a throttled request, so that continued throttling leaves no gap. */
+    private static final Duration THROTTLING_WINDOW = Duration.ofSeconds(5);
+    /** Longer than a blob server's failover and than two attempts that time out. */
+    private static final Duration MAX_HEALTHY_FAILURE_DURATION = Duration.ofSeconds(10);
+
+    private record Failure(long requestStartNanos, FailureKind kind, String message) {}
+
+    /** The latest failure of each request that is being repeated. */
+    private final Map<Object, Failure> failuresByRequest = new LinkedHashMap<>();
+
+    private final AtomicLong repeatedAttemptCount = new AtomicLong();
+    private volatile @Nullable Long lastThrottlingNanos;
+
+    /** Returns whether the store has recently asked for fewer requests. */
+    public boolean isThrottled(long nowNanos) {
+        Long throttlingNanos = lastThrottlingNanos;
+        return throttlingNanos != null && nowNanos - throttlingNanos < THROTTLING_WINDOW.toNanos();
+    }
+
+    /** Returns the cause while a request waits because the store is full, denies access or lacks the bucket. */
+    public Optional<String> findRefusal() {
+        return findFailure(failure -> failure.kind().isRefusal());
+    }
+
+    /** Returns the cause for which this process is unhealthy. A full store is none, because queries still work. */
+    public Optional<String> findProblem(long nowNanos) {
+        return findFailure(failure -> failure.kind() == FailureKind.PERMANENT
+                || (failure.kind() == FailureKind.TRANSIENT
+                        && nowNanos - failure.requestStartNanos() > MAX_HEALTHY_FAILURE_DURATION.toNanos()));
+    }
+
+    private synchronized Optional<String> findFailure(Predicate<Failure> predicate) {
+        return failuresByRequest.values().stream()
+                .filter(predicate)
+                .map(Failure::message)
+                .findFirst();
+    }
+
+    /** Returns the age of the oldest unfinished request whose latest failure is of {@code kind}, or 0. */
+    private synchronized double getFailingSeconds(FailureKind kind, long nowNanos) {
+        return failuresByRequest.values().stream()
+                .filter(failure -> failure.kind() == kind)
+                .mapToDouble(failure -> (nowNanos - failure.requestStartNanos()) / 1e9)
+                .max()
+                .orElse(0);
+    }
+
+    synchronized void recordFailure(Object request, long requestStartNanos, MergepoolException error, long nowNanos) {
+        FailureKind kind = FailureKind.classifyError(error);
+        failuresByRequest.put(request, new Failure(requestStartNanos, kind, String.valueOf(error.getMessage())));
+        if (kind == FailureKind.THROTTLED) {
+            lastThrottlingNanos = nowNanos;
+        }
+    }
+
+    void recordRepeatedAttempt() {
+        repeatedAttemptCount.incrementAndGet();
+    }
+
+    void registerMetrics(MeterRegistry registry) {
+        FunctionCounter.builder("mergepool.store.retries", repeatedAttemptCount, AtomicLong::doubleValue)
+                .register(registry);
+        for (FailureKind kind : FailureKind.values()) {
+            Gauge.builder("mergepool.store.failing.seconds", () -> getFailingSeconds(kind, System.nanoTime()))
+                    .tag("cause", kind.name().toLowerCase(Locale.ROOT))
+                    .register(registry);
+        }
+    }
+
+    synchronized void removeRequest(Object request) {
+        failuresByRequest.remove(request);
+    }
+}
