@@ -1,5 +1,6 @@
 package io.mergepool.blobserver;
 
+import io.mergepool.store.TransferClass;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -113,7 +114,7 @@ final class PeerHandler extends FrameHandler<PeerRequest> {
     private static boolean isBulk(PeerRequest request) {
         return request.hasWriteChunk()
                 ? !request.getWriteChunk().getIsLatencyCritical()
-                : request.getReadChunk().getBody().getSizeBytes() > BodyStore.MAX_SMALL_BODY_BYTES;
+                : TransferClass.isLarge(request.getReadChunk().getLength());
     }
 
     private void handleDeferredRequests(ChannelHandlerContext context) {
@@ -193,7 +194,7 @@ final class PeerHandler extends FrameHandler<PeerRequest> {
     private CompletableFuture<Void> writeChunk(WriteChunkRequest request, ByteBuf chunk) {
         Body body = request.getBody();
         BodyWriter writer = request.getOffset() == 0
-                ? bodies.createWriter(body.getId(), body.getSizeBytes(), request.getIsLatencyCritical())
+                ? bodies.createWriter(body.getId(), body.getSizeBytes(), TransferClass.classifyUpload(request.getIsReplacement(), request.getIsLatencyCritical(), body.getSizeBytes()))
                 : writers.remove(body.getId());
         if (writer == null) {
             return failedFuture(S3Error.createUnavailable(

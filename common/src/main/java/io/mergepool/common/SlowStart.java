@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * overload it. Thread-safe. See journal/blob-failover.md.
  */
 public final class SlowStart {
-    private static final Duration RAMP_DURATION = Duration.ofSeconds(Integer.getInteger("x.ramp", 60));
+    private static final Duration RAMP_DURATION = Duration.ofSeconds(60);
     /** A server that returns sooner has not restarted. */
     private static final Duration MIN_OUTAGE = Duration.ofSeconds(1);
 

@@ -1,5 +1,7 @@
 package io.mergepool.common;
 
+import java.util.Optional;
+import java.util.function.Supplier;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -29,6 +31,7 @@ public final class StatusServer implements AutoCloseable {
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private volatile BooleanSupplier readinessCheck = () -> false;
+private volatile Supplier<Optional<String>> problemCheck = Optional::empty;
 
     private StatusServer(HttpServer server) {
         this.server = server;
@@ -65,8 +68,8 @@ public final class StatusServer implements AutoCloseable {
         new ProcessorMetrics().bindTo(registry);
         new FileDescriptorMetrics().bindTo(registry);
         addHandler("/health", exchange -> {
-            boolean isReady = readinessCheck.getAsBoolean();
-            sendText(exchange, isReady ? 200 : 503, "text/plain", isReady ? "ready\n" : "not ready\n");
+            Optional<String> problem = problemCheck.get().or(() -> readinessCheck.getAsBoolean() ? Optional.empty() : Optional.of("not ready"));
+sendText(exchange, problem.isEmpty() ? 200 : 503, "text/plain", problem.orElse("ready") + "\n");
         });
         addHandler("/metrics", exchange -> sendText(exchange, 200, "text/plain; version=0.0.4", registry.scrape()));
         server.setExecutor(executor);
@@ -85,7 +88,10 @@ public final class StatusServer implements AutoCloseable {
         readinessCheck = check;
     }
 
-    /** Serves the paths that start with {@code pathPrefix}. {@code handler} runs on a virtual thread. */
+    /** While {@code check} returns a cause, /health answers 503 with it. */
+public void setProblemCheck(Supplier<Optional<String>> check) { problemCheck = check; }
+
+/** Serves the paths that start with {@code pathPrefix}. {@code handler} runs on a virtual thread. */
     public void addHandler(String pathPrefix, HttpHandler handler) {
         server.createContext(pathPrefix, exchange -> {
             try (exchange) {

@@ -1,5 +1,6 @@
 package io.mergepool.poolclient;
 
+import io.mergepool.common.Backoff;
 import io.grpc.stub.StreamObserver;
 import io.mergepool.common.EventLoop;
 import java.time.Duration;
@@ -16,8 +17,8 @@ import org.slf4j.LoggerFactory;
  */
 final class SchedulerLink<U, D> {
     private static final Logger LOGGER = LoggerFactory.getLogger(SchedulerLink.class);
-    private static final long MIN_BACKOFF_MILLIS = 50;
-    private static final long MAX_BACKOFF_MILLIS = 1000;
+    private static final Backoff BACKOFF = Backoff.ofMillis(50, 1000);
+private static final int RETRY_INDEX_OF_WARNING = 4;
     private static final int TIMEOUT_HEARTBEAT_COUNT = 3;
     /** The first answer can wait for a takeover, and then for the registrations of all other peers. */
     private static final int REGISTRATION_TIMEOUT_HEARTBEAT_COUNT = 6;
@@ -46,7 +47,7 @@ final class SchedulerLink<U, D> {
 
     private @Nullable Stream stream;
     private int endpointIndex;
-    private long backoffMillis = MIN_BACKOFF_MILLIS;
+    private int retryIndex;
 
     private boolean isClosed;
 
@@ -130,7 +131,7 @@ final class SchedulerLink<U, D> {
         }
         if (failedStream.hasResponse) {
             LOGGER.info("Lost the stream to the scheduler: endpointIndex={}, cause={}", endpointIndex, cause);
-        } else if (backoffMillis < MAX_BACKOFF_MILLIS && backoffMillis * 2 >= MAX_BACKOFF_MILLIS) {
+        } else if (retryIndex == RETRY_INDEX_OF_WARNING) {
             LOGGER.warn("No active scheduler found; retrying: endpointIndex={}, cause={}", endpointIndex, cause);
         }
         // A broken stream may mean only a lost connection, so its scheduler gets the first retry.
@@ -139,8 +140,7 @@ final class SchedulerLink<U, D> {
             int offset = endpoints.size() > 2 ? random.nextInt(1, endpoints.size()) : 1;
             endpointIndex = (endpointIndex + offset) % endpoints.size();
         }
-        loop.schedule(Duration.ofMillis(random.nextLong(backoffMillis / 2, backoffMillis + 1)), this::connect);
-        backoffMillis = Math.min(MAX_BACKOFF_MILLIS, backoffMillis * 2);
+        loop.schedule(BACKOFF.computeDelay(retryIndex++, random), this::connect);
     }
 
     /** Receives directives on transport threads and moves them to the event loop. */
@@ -158,7 +158,7 @@ final class SchedulerLink<U, D> {
                 unansweredHeartbeatCount = 0;
                 if (!hasResponse) {
                     hasResponse = true;
-                    backoffMillis = MIN_BACKOFF_MILLIS;
+                    retryIndex = 0;
                     peer.handleConnection();
                 }
                 peer.handleDirective(directive);

@@ -134,16 +134,13 @@ final class S3HttpClient implements SdkHttpClient {
                 values.forEach(value -> request.addHeader(name, value));
             }
         });
-        executeRequest
-                .contentStreamProvider()
-                .ifPresent(content -> request.setEntity(new EntityTemplate(
-                        source.firstMatchingHeader(HttpHeaders.CONTENT_LENGTH)
-                                .map(Long::parseLong)
-                                .orElse(-1L),
+        long contentLength = source.firstMatchingHeader(HttpHeaders.CONTENT_LENGTH).map(Long::parseLong).orElse(-1L);
+executeRequest.contentStreamProvider()
+                .ifPresent(content -> request.setEntity(new EntityTemplate(contentLength,
                         null,
                         null,
                         output -> content.newStream().transferTo(output))));
-        CloseableHttpClient client = isFileTransfer(request) ? transferClient : requestClient;
+        CloseableHttpClient client = isBulk(source, contentLength) ? transferClient : requestClient;
         return new ExecutableHttpRequest() {
             @Override
             public HttpExecuteResponse call() throws IOException {
@@ -157,12 +154,9 @@ final class S3HttpClient implements SdkHttpClient {
         };
     }
 
-    private static boolean isFileTransfer(HttpUriRequestBase request) {
-        return request.containsHeader(HttpHeaders.RANGE)
-                || (Method.PUT.isSame(request.getMethod())
-                        && !request.containsHeader(HttpHeaders.IF_MATCH)
-                        && !request.containsHeader(HttpHeaders.IF_NONE_MATCH));
-    }
+    private static boolean isBulk(SdkHttpRequest request, long contentLength) {
+return request.firstMatchingHeader(HttpHeaders.RANGE).map(range -> RangeHeader.parseHeader(range).isBulk())
+.orElseGet(() -> TransferClass.classifyUpload(request.firstMatchingHeader(HttpHeaders.IF_MATCH).isPresent(), request.firstMatchingHeader(HttpHeaders.IF_NONE_MATCH).isPresent(), contentLength) == TransferClass.BULK); }
 
     /** The connection returns to the pool when the body has been read or closed, or at once if there is none. */
     private static HttpExecuteResponse convertResponse(ClassicHttpResponse response, Runnable abort)

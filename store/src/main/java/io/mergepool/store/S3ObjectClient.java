@@ -84,7 +84,7 @@ final class S3ObjectClient {
 
     /** Returns fewer than {@code length} bytes if the object ends within the range. */
     ByteBuffer getRange(String key, long offset, int length, IntFunction<byte[]> allocator) {
-        Map<String, String> range = Map.of("Range", "bytes=" + offset + "-" + (offset + length - 1));
+        Map<String, String> range = Map.of("Range", new RangeHeader(offset, offset + length - 1).toString());
         return sendRequest(
                 SdkHttpMethod.GET, key, range, null, (response, input) -> readBody(response, input, allocator));
     }

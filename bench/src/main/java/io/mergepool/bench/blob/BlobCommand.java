@@ -1,5 +1,7 @@
 package io.mergepool.bench.blob;
 
+import com.google.common.collect.Maps;
+import java.util.Optional;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -50,15 +52,16 @@ public final class BlobCommand implements Callable<Integer> {
         KILL_LEADER,
         KILL_FOLLOWER,
         PAUSE_LEADER,
-        PAUSE_FOLLOWER
-    }
+        PAUSE_FOLLOWER;
+
+boolean isKill() { return this == KILL_LEADER || this == KILL_FOLLOWER; } }
 
     record Latency(long requestCount, double p50Ms, double p99Ms, double maxMs) {}
 
     record Report(
             boolean passed,
             List<String> failures,
-            Map<String, Latency> latency,
+            Map<String, Latency> latency, Map<String, Latency> latencyAfterReturn,
             double serverCores,
             double clientCores) {}
 
@@ -98,7 +101,7 @@ public final class BlobCommand implements Callable<Integer> {
     @Option(names = "--duration-seconds", description = "Timed load.")
     private int durationSeconds = 20;
 
-    @Option(names = "--fault", description = "Injected halfway through the timed load: ${COMPLETION-CANDIDATES}.")
+    @Option(names = "--fault", description = "Injected halfway through the timed load. The server then returns, and the load repeats: ${COMPLETION-CANDIDATES}.")
     private Fault fault = Fault.NONE;
 
     @Override
@@ -136,7 +139,7 @@ public final class BlobCommand implements Callable<Integer> {
         }
     }
 
-    private Report measureService(LocalCluster cluster) throws InterruptedException {
+    private Report measureService(LocalCluster cluster) throws IOException, InterruptedException {
         StoreLocation location = new StoreOptions()
                 .getLocation().toBuilder()
                         .addAllEndpoints(cluster.listStoreEndpoints())
@@ -153,26 +156,29 @@ public final class BlobCommand implements Callable<Integer> {
             long startNanos = System.nanoTime();
             double serverSeconds = sumCpuSeconds(serverPids);
             double clientSeconds = sumCpuSeconds(clientPids);
-            CompletableFuture<Void> injection = CompletableFuture.runAsync(
+            CompletableFuture<Optional<String>> injection = CompletableFuture.supplyAsync(
                     () -> injectFault(cluster),
                     CompletableFuture.delayedExecutor(durationSeconds * 500L, TimeUnit.MILLISECONDS));
-            Map<String, Latency> latency = new TreeMap<>();
-            load.run(Duration.ofSeconds(durationSeconds), 1)
-                    .forEach((name, micros) -> latency.put(name, summarizeLatency(micros)));
-            injection.join();
+            Map<String, Latency> latency = measureLatency(load);
+Map<String, Latency> latencyAfterReturn = Map.of();
+Optional<String> targetName = injection.join();
+if (targetName.isPresent()) {
+if (fault.isKill()) { cluster.startProcess(targetName.get()); } else { cluster.signalProcess(targetName.get(), Signal.CONT); }
+latencyAfterReturn = measureLatency(load);
+}
             double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
             return new Report(
                     load.getFailures().isEmpty(),
-                    load.getFailures(),
-                    latency,
+                    load.getFailures(), latency, latencyAfterReturn,
                     fault == Fault.NONE ? (sumCpuSeconds(serverPids) - serverSeconds) / elapsedSeconds : Double.NaN,
                     (sumCpuSeconds(clientPids) - clientSeconds) / elapsedSeconds);
         }
     }
 
-    private void injectFault(LocalCluster cluster) {
-        if (fault == Fault.NONE) {
-            return;
+    private Map<String, Latency> measureLatency(BlobLoad load) throws InterruptedException { return new TreeMap<>(Maps.transformValues(load.run(Duration.ofSeconds(durationSeconds), 1), BlobCommand::summarizeLatency)); }
+
+/** Returns the name of the affected server. */
+private Optional<String> injectFault(LocalCluster cluster) { if (fault == Fault.NONE) { return Optional.empty();
         }
         boolean targetsLeader = fault == Fault.KILL_LEADER || fault == Fault.PAUSE_LEADER;
         ProcessStatus target = cluster.listProcesses(Role.BLOB_SERVER).stream()
@@ -182,7 +188,8 @@ public final class BlobCommand implements Callable<Integer> {
         try {
             cluster.signalProcess(
                     target.name(),
-                    fault == Fault.KILL_LEADER || fault == Fault.KILL_FOLLOWER ? Signal.KILL : Signal.STOP);
+                    fault.isKill() ? Signal.KILL : Signal.STOP);
+return Optional.of(target.name());
         } catch (IOException | InterruptedException error) {
             throw new CompletionException(error);
         }

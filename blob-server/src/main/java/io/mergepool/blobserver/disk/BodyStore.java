@@ -1,5 +1,6 @@
 package io.mergepool.blobserver.disk;
 
+import io.mergepool.store.TransferClass;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.mergepool.blobserver.S3Error;
@@ -40,8 +41,7 @@ import org.slf4j.LoggerFactory;
  * {@link BulkIoLimiter}. Thread-safe.
  */
 public final class BodyStore implements Closeable {
-    /** Bodies up to this size are always latency-critical. */
-    public static final int MAX_SMALL_BODY_BYTES = 256 * 1024;
+    
 
     private static final Logger LOG = LoggerFactory.getLogger(BodyStore.class);
     private static final int CRITICAL_THREAD_COUNT = 16;
@@ -150,17 +150,17 @@ public final class BodyStore implements Closeable {
         return true;
     }
 
-    public BodyWriter createWriter(BodyId id, long sizeBytes, boolean isLatencyCritical) {
+    public BodyWriter createWriter(BodyId id, long sizeBytes, TransferClass transferClass) {
+boolean isLatencyCritical = transferClass.isLatencyCritical();
         return isLatencyCritical && sizeBytes <= Chunks.MAX_CHUNK_BYTES
-                ? segmentWriter.createWriter(id, sizeBytes)
+                ? segmentWriter.createWriter(id, sizeBytes, transferClass)
                 : new FileBodyWriter(
                         id,
                         sizeBytes,
                         files,
                         isLatencyCritical ? criticalExecutor : bulkWriteExecutor,
                         replicas,
-                        limiter,
-                        isLatencyCritical);
+                        limiter, transferClass);
     }
 
     /** Moves the bodies of the segments that are less than half full and unchanged for {@code minAge} to the open one. */
@@ -187,7 +187,7 @@ public final class BodyStore implements Closeable {
         if (replica == null) {
             return failedFuture(createMissingError(id));
         }
-        boolean isSmall = length <= MAX_SMALL_BODY_BYTES;
+        boolean isSmall = !TransferClass.isLarge(length);
         return CompletableFuture.supplyAsync(
                 () -> readCurrentReplica(id, offset, length), isSmall ? criticalExecutor : bulkReadExecutor);
     }
@@ -218,7 +218,7 @@ public final class BodyStore implements Closeable {
         ByteBuf blocks = Chunks.allocateChunk(blocksLength);
         try {
             limiter.runTask(
-                    length <= MAX_SMALL_BODY_BYTES,
+                    !TransferClass.isLarge(length),
                     () -> files.readPages(
                             replica.getFile(), replica.fileOffset() + BodyHeader.LENGTH + startOffset, blocks));
             if (blocks.readableBytes() < blocksLength

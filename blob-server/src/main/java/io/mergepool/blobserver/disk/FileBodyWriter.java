@@ -1,5 +1,6 @@
 package io.mergepool.blobserver.disk;
 
+import io.mergepool.store.TransferClass;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -22,7 +23,7 @@ final class FileBodyWriter implements BodyWriter {
     private final Executor executor;
     private final ReplicaMap replicas;
     private final BulkIoLimiter limiter;
-    private final boolean isLatencyCritical;
+    private final TransferClass transferClass;
     private final BodyHeader.Builder headerBuilder;
     private CompletableFuture<Void> lastWrite = completedFuture(null);
     private long appendedBytes;
@@ -36,9 +37,9 @@ final class FileBodyWriter implements BodyWriter {
             Executor executor,
             ReplicaMap replicas,
             BulkIoLimiter limiter,
-            boolean isLatencyCritical) {
+            TransferClass transferClass) {
         this.limiter = limiter;
-        this.isLatencyCritical = isLatencyCritical;
+        this.transferClass = transferClass;
         this.sizeBytes = sizeBytes;
         this.files = files;
         this.executor = executor;
@@ -80,10 +81,10 @@ final class FileBodyWriter implements BodyWriter {
         headerBuilder.addChunk(chunk);
         try {
             if (offset == 0) {
-                file = files.allocateFile(BodyHeader.computeRecordBytes(sizeBytes), false);
+                file = files.allocateFile(BodyHeader.computeRecordBytes(sizeBytes), transferClass);
                 channel = files.openForWriting(file);
             }
-            limiter.runTask(isLatencyCritical, () -> {
+            limiter.runTask(transferClass.isLatencyCritical(), () -> {
                 writePages(Chunks.getPages(chunk), BodyHeader.LENGTH + offset);
                 if (offset + chunk.readableBytes() == sizeBytes) {
                     completeFile(expectedChecksum);
@@ -116,7 +117,7 @@ final class FileBodyWriter implements BodyWriter {
 
     private void writePages(ByteBuffer pages, long position) throws IOException {
         int length = pages.remaining();
-        int maxWriteBytes = isLatencyCritical ? Chunks.MAX_CHUNK_BYTES : BulkIoLimiter.MAX_WRITE_BYTES;
+        int maxWriteBytes = transferClass.isLatencyCritical() ? Chunks.MAX_CHUNK_BYTES : BulkIoLimiter.MAX_WRITE_BYTES;
         while (pages.position() < length) {
             pages.limit(Math.min(length, pages.position() + maxWriteBytes));
             requireNonNull(channel).write(pages, position + pages.position());

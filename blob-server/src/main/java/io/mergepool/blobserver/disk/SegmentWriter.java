@@ -1,5 +1,6 @@
 package io.mergepool.blobserver.disk;
 
+import io.mergepool.store.TransferClass;
 import io.mergepool.blobserver.Threads;
 import io.mergepool.blobserver.disk.BodyFiles.BodyFile;
 import io.mergepool.blobserver.disk.ReplicaMap.Replica;
@@ -31,12 +32,14 @@ final class SegmentWriter implements AutoCloseable {
     /** Keeps the open segment from taking much of a small --max-stored-bytes. */
     private static final long MIN_SEGMENTS_PER_LIMIT = 64;
 
-    /** @param source the replica that a compaction moves, or null for a new one */
+    /**
+ * @param source the replica that a compaction moves, or null for a new one
+ * @param transferClass null for a compaction
+ */
     private record Append(
             Supplier<BodyHeader> headerSupplier,
             ByteBuf chunk,
-            @Nullable Replica source,
-            CompletableFuture<Void> result) {
+            @Nullable Replica source, @Nullable TransferClass transferClass, CompletableFuture<Void> result) {
         long getRecordBytes() {
             return BodyHeader.computeRecordBytes(chunk.readableBytes());
         }
@@ -68,7 +71,7 @@ final class SegmentWriter implements AutoCloseable {
     }
 
     /** @param sizeBytes at most {@link Chunks#MAX_CHUNK_BYTES} */
-    BodyWriter createWriter(BodyId id, long sizeBytes) {
+    BodyWriter createWriter(BodyId id, long sizeBytes, TransferClass transferClass) {
         return new BodyWriter() {
             private long appendedBytes;
 
@@ -79,8 +82,7 @@ final class SegmentWriter implements AutoCloseable {
                         () -> new BodyHeader.Builder(id, sizeBytes)
                                 .addChunk(chunk)
                                 .build(expectedChecksum),
-                        chunk,
-                        null);
+                        chunk, null, transferClass);
             }
 
             @Override
@@ -97,12 +99,12 @@ final class SegmentWriter implements AutoCloseable {
 
     /** Writes and releases {@code chunk}, the verified body of {@code source}, and then frees {@code source}. */
     CompletableFuture<Void> moveReplica(Replica source, ByteBuf chunk) {
-        return submitAppend(source::header, chunk, source);
+        return submitAppend(source::header, chunk, source, null);
     }
 
     private CompletableFuture<Void> submitAppend(
-            Supplier<BodyHeader> headerSupplier, ByteBuf chunk, @Nullable Replica source) {
-        Append append = new Append(headerSupplier, chunk, source, new CompletableFuture<>());
+            Supplier<BodyHeader> headerSupplier, ByteBuf chunk, @Nullable Replica source, @Nullable TransferClass transferClass) {
+        Append append = new Append(headerSupplier, chunk, source, transferClass, new CompletableFuture<>());
         queue.add(append);
         executor.execute(this::writeQueuedAppends);
         return append.result();
@@ -130,7 +132,7 @@ final class SegmentWriter implements AutoCloseable {
         sealSegment(false);
         long segmentBytes =
                 Chunks.roundUpToPage(Math.min(MAX_SEGMENT_BYTES, files.getMaxStoredBytes() / MIN_SEGMENTS_PER_LIMIT));
-        BodyFile file = files.allocateFile(Math.max(segmentBytes, append.getRecordBytes()), append.source() != null);
+        BodyFile file = files.allocateFile(Math.max(segmentBytes, append.getRecordBytes()), append.transferClass());
         try {
             segment = new Segment(file, new SharedFile(file), files.openForWriting(file));
         } catch (IOException error) {
@@ -149,15 +151,16 @@ final class SegmentWriter implements AutoCloseable {
                 next = queue.peek()) {
             queue.remove();
             try {
-                group.add(new PlacedAppend(
+                // The segment may have been allocated from the reserve, for a body of another class.
+files.checkSpace(next.transferClass());
+group.add(new PlacedAppend(
                         next,
                         new Replica(
                                 target.sharedFile(),
                                 endOffset,
                                 next.headerSupplier().get())));
                 endOffset += next.getRecordBytes();
-            } catch (RuntimeException error) {
-                next.complete(error);
+            } catch (IOException | RuntimeException error) { next.complete(convertError(error));
             }
         }
         return group;

@@ -1,5 +1,6 @@
 package io.mergepool.blobserver.network;
 
+import io.mergepool.common.SlowStart;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.net.HostAndPort;
@@ -51,7 +52,8 @@ public final class Peer {
     private final AtomicBoolean isHeartbeatInFlight = new AtomicBoolean();
     private final AtomicBoolean isResponsive = new AtomicBoolean();
     private final AtomicLong roundTripNanos = new AtomicLong();
-    private volatile String lastFailure = "not connected yet";
+    private final SlowStart slowStart = new SlowStart();
+private volatile String lastFailure = "not connected yet";
     private volatile @Nullable RaftStatus firstStatus;
     private volatile Runnable failureListener = () -> {};
 
@@ -69,7 +71,9 @@ public final class Peer {
         return isResponsive.get();
     }
 
-    /** Returns the peer's first answer to this process, or null before it. */
+    public SlowStart getSlowStart() { return slowStart; }
+
+/** Returns the peer's first answer to this process, or null before it. */
     @Nullable
     public RaftStatus getFirstStatus() {
         return firstStatus;
@@ -156,7 +160,8 @@ public final class Peer {
         if (firstStatus == null) {
             firstStatus = status;
         }
-        if (!isResponsive.getAndSet(true)) {
+        slowStart.recordSuccess();
+if (!isResponsive.getAndSet(true)) {
             LOG.info("Peer is responsive: server={}", getName());
         }
     }
@@ -164,7 +169,8 @@ public final class Peer {
     private void markUnresponsive(String cause) {
         lastFailure = cause;
         if (isResponsive.getAndSet(false)) {
-            LOG.warn("Peer is unresponsive: {}", cause);
+            slowStart.recordFailure();
+LOG.warn("Peer is unresponsive: {}", cause);
             connections.values().forEach(connection -> connection.close("unresponsive"));
             failureListener.run();
         }

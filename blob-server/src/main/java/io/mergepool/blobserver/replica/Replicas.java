@@ -1,5 +1,7 @@
 package io.mergepool.blobserver.replica;
 
+import io.mergepool.store.TransferClass;
+import java.util.Arrays;
 import io.mergepool.blobserver.BlobServerConfig;
 import io.mergepool.blobserver.disk.BodyStore;
 import io.mergepool.blobserver.disk.BodyWriter;
@@ -28,8 +30,7 @@ import java.util.concurrent.CompletableFuture;
 public final class Replicas {
     static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(10);
     private static final int CRITICAL_CALLS_PER_RANK = 4;
-    /** A peer is slow if its heartbeats take this much more than twice those of the fastest. */
-    private static final long SLOW_PEER_MARGIN_NANOS = 2_000_000;
+    
 
     private final BlobServerConfig config;
     private final BodyStore bodies;
@@ -55,30 +56,21 @@ public final class Replicas {
      * body also avoids a peer with slow heartbeats. Among equals the next server by name is preferred, so that
      * simultaneous bodies share one system call and one sync.
      */
-    public ReplicatedWrite startWrite(BodyId id, long sizeBytes, boolean isLatencyCritical) {
-        TrafficClass trafficClass = selectTrafficClass(isLatencyCritical);
-        int callsPerRank = isLatencyCritical ? CRITICAL_CALLS_PER_RANK : 1;
-        Map<Peer, Integer> ranks = new IdentityHashMap<>(successors.size());
-        long minRoundTripNanos = successors.stream()
-                .filter(Peer::isResponsive)
-                .mapToLong(Peer::getRoundTripNanos)
-                .min()
-                .orElse(0);
-        for (Peer peer : successors) {
-            boolean isSlow =
-                    isLatencyCritical && peer.getRoundTripNanos() > 2 * minRoundTripNanos + SLOW_PEER_MARGIN_NANOS;
-            int rank = isSlow ? Integer.MAX_VALUE - 1 : peer.getCallCount(trafficClass) / callsPerRank;
-            ranks.put(peer, peer.isResponsive() ? rank : Integer.MAX_VALUE);
-        }
-        List<Peer> ranked = new ArrayList<>(successors);
-        ranked.sort(Comparator.comparing(ranks::get));
-        return new ReplicatedWrite(
-                config,
-                Body.newBuilder().setId(id).setSizeBytes(sizeBytes).build(),
-                isLatencyCritical,
-                bodies.createWriter(id, sizeBytes, isLatencyCritical),
-                ranked);
-    }
+    public ReplicatedWrite startWrite(BodyId id, long sizeBytes, TransferClass transferClass) {
+// Each entry is a peer's rank times the peer count, plus its index.
+long[] entries = new long[successors.size()];
+Arrays.setAll(entries, index -> (long) rankPeer(successors.get(index), id, transferClass.isLatencyCritical()) * entries.length + index);
+Arrays.sort(entries);
+List<Peer> ranked = new ArrayList<>(entries.length);
+for (long entry : entries) { ranked.add(successors.get((int) (entry % entries.length))); }
+return new ReplicatedWrite(config, Body.newBuilder().setId(id).setSizeBytes(sizeBytes).build(), transferClass, bodies.createWriter(id, sizeBytes, transferClass), ranked);
+}
+
+private int rankPeer(Peer peer, BodyId id, boolean isLatencyCritical) {
+if (!peer.isResponsive()) { return Integer.MAX_VALUE; }
+if (!peer.getSlowStart().acceptsRequest((int) id.getNonce()) || (isLatencyCritical && peers.isSlow(peer))) { return Integer.MAX_VALUE - 1; }
+return peer.getCallCount(selectTrafficClass(isLatencyCritical)) / (isLatencyCritical ? CRITICAL_CALLS_PER_RANK : 1);
+}
 
     /**
      * Frees the replicas of a body that will never be committed. A peer that misses the message frees its replica after
@@ -112,7 +104,7 @@ public final class Replicas {
         ReadChunkRequest.Builder read =
                 ReadChunkRequest.newBuilder().setBody(body).setOffset(offset).setLength(length);
         return peer.call(
-                        selectTrafficClass(body.getSizeBytes() <= BodyStore.MAX_SMALL_BODY_BYTES),
+                        selectTrafficClass(!TransferClass.isLarge(length)),
                         PeerRequest.newBuilder().setReadChunk(read),
                         Unpooled.EMPTY_BUFFER,
                         CHUNK_TIMEOUT)
@@ -122,7 +114,7 @@ public final class Replicas {
     /** Writes a new replica from whichever holder has each chunk intact. Completes once the local replica is durable. */
     public CompletableFuture<Void> fetchBody(Body body) {
         BodyWriter writer = bodies.createWriter(
-                body.getId(), body.getSizeBytes(), body.getSizeBytes() <= BodyStore.MAX_SMALL_BODY_BYTES);
+                body.getId(), body.getSizeBytes(), TransferClass.classifyUpload(false, false, body.getSizeBytes()));
         CompletableFuture<Void> result = new CompletableFuture<>();
         fetchRemainingChunks(body, writer, result);
         return result;

@@ -1,5 +1,6 @@
 package io.mergepool.blobserver.replica;
 
+import io.mergepool.store.TransferClass;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -31,7 +32,7 @@ public final class ReplicatedWrite {
 
     private final BlobServerConfig config;
     private final Body body;
-    private final boolean isLatencyCritical;
+    private final TransferClass transferClass;
     private final BodyWriter localWriter;
     private final List<Peer> peers;
     private final List<Peer> streamedPeers;
@@ -39,10 +40,10 @@ public final class ReplicatedWrite {
 
     /** @param peers all peers, in order of preference */
     ReplicatedWrite(
-            BlobServerConfig config, Body body, boolean isLatencyCritical, BodyWriter localWriter, List<Peer> peers) {
+            BlobServerConfig config, Body body, TransferClass transferClass, BodyWriter localWriter, List<Peer> peers) {
         this.config = config;
         this.body = body;
-        this.isLatencyCritical = isLatencyCritical;
+        this.transferClass = transferClass;
         this.localWriter = localWriter;
         this.peers = peers;
         this.streamedPeers = peers.subList(0, BlobServerConfig.computeMajority(config.replicaCount()) - 1);
@@ -74,7 +75,7 @@ public final class ReplicatedWrite {
 
     private void abortRemoteWrite(Peer peer) {
         var _ = peer.call(
-                Replicas.selectTrafficClass(isLatencyCritical),
+                Replicas.selectTrafficClass(transferClass.isLatencyCritical()),
                 PeerRequest.newBuilder().setAbortWrite(body.getId()),
                 Replicas.CHUNK_TIMEOUT);
     }
@@ -83,14 +84,14 @@ public final class ReplicatedWrite {
         WriteChunkRequest request = WriteChunkRequest.newBuilder()
                 .setBody(descriptor)
                 .setOffset(localWriter.getAppendedBytes())
-                .setIsLatencyCritical(isLatencyCritical)
+                .setIsReplacement(transferClass == TransferClass.REPLACEMENT).setIsLatencyCritical(transferClass.isLatencyCritical())
                 .build();
         List<CompletableFuture<?>> writes = new ArrayList<>();
         writes.add(localWriter.appendChunk(chunk.retain(), descriptor.getChecksum()));
         for (Peer peer : streamedPeers) {
             if (!failedPeers.contains(peer)) {
                 writes.add(peer.call(
-                                Replicas.selectTrafficClass(isLatencyCritical),
+                                Replicas.selectTrafficClass(transferClass.isLatencyCritical()),
                                 PeerRequest.newBuilder().setWriteChunk(request),
                                 chunk.retainedSlice(),
                                 Replicas.CHUNK_TIMEOUT)
@@ -121,7 +122,7 @@ public final class ReplicatedWrite {
         }
         return candidate
                 .call(
-                        Replicas.selectTrafficClass(isLatencyCritical),
+                        Replicas.selectTrafficClass(transferClass.isLatencyCritical()),
                         PeerRequest.newBuilder()
                                 .setFetchBody(completeBody.toBuilder().addHolders(config.name())),
                         Replicas.CHUNK_TIMEOUT.plusSeconds(body.getSizeBytes() / MIN_FETCH_BYTES_PER_SECOND))

@@ -1,5 +1,7 @@
 package io.mergepool.blobserver.s3;
 
+import io.mergepool.store.TransferClass;
+import io.mergepool.store.RangeHeader;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -31,12 +33,13 @@ import java.util.regex.Pattern;
 final class GetOperation implements S3Operation {
     private record ByteRange(long startOffset, long endOffset, boolean isPartial) {}
 
-    private static final Pattern RANGE = Pattern.compile("bytes=([0-9]{0,18})-([0-9]{0,18})");
+    
     /** A body can be overwritten and freed between the lookup and the read. */
     private static final int MAX_ATTEMPT_COUNT = 5;
 
     private final S3Request request;
-    private final S3Exchange exchange;
+    private final RangeHeader rangeHeader;
+private final S3Exchange exchange;
     private final MetadataService metadata;
     private final Replicas replicas;
     private final TransferBudget budget;
@@ -48,20 +51,14 @@ final class GetOperation implements S3Operation {
             Replicas replicas,
             TransferBudget budget) {
         this.request = request;
+this.rangeHeader = RangeHeader.parseHeader(request.headers().get(HttpHeaderNames.RANGE, ""));
         this.exchange = exchange;
         this.metadata = metadata;
         this.replicas = replicas;
         this.budget = budget;
     }
 
-    /** The size of a whole object is not known before its lookup. Files are read in ranges, and WAL objects whole. */
-    @Override
-    public boolean isBulk() {
-        Matcher matcher = RANGE.matcher(request.headers().get(HttpHeaderNames.RANGE, ""));
-        return matcher.matches()
-                && Longs.tryParse(matcher.group(1)) instanceof Long first
-                && Longs.tryParse(matcher.group(2)) instanceof Long last
-                && last - first >= BodyStore.MAX_SMALL_BODY_BYTES;
+    @Override public boolean isBulk() { return rangeHeader.isBulk();
     }
 
     @Override
@@ -91,7 +88,7 @@ final class GetOperation implements S3Operation {
                 .equals(etag)) {
             throw new S3Error(412, "PreconditionFailed", "If-Match does not hold: key=" + request.key());
         }
-        ByteRange range = parseRange(body.getSizeBytes());
+        ByteRange range = resolveRange(body.getSizeBytes());
         long length = range.endOffset() - range.startOffset();
         HttpResponse response = S3Exchange.createResponse(
                 range.isPartial() ? HttpResponseStatus.PARTIAL_CONTENT : HttpResponseStatus.OK, length);
@@ -110,7 +107,7 @@ final class GetOperation implements S3Operation {
         if (length == 0 || request.method().equals(HttpMethod.HEAD)) {
             return exchange.sendEmptyResponse(response);
         }
-        Runnable reservation = budget.reserveMemory(length, body.getSizeBytes() <= BodyStore.MAX_SMALL_BODY_BYTES);
+        Runnable reservation = budget.reserveMemory(length, !TransferClass.isLarge(length));
         CompletableFuture<Void> result = new CompletableFuture<>();
         sendChunks(response, body, range.startOffset(), range.endOffset(), completedFuture(null), result);
         return result.whenComplete((_, _) -> reservation.run());
@@ -149,17 +146,11 @@ final class GetOperation implements S3Operation {
                 });
     }
 
-    /** As in HTTP, a Range header that cannot be parsed selects the whole object. */
-    private ByteRange parseRange(long sizeBytes) {
-        String header = request.headers().get(HttpHeaderNames.RANGE, "");
-        Matcher matcher = RANGE.matcher(header);
-        ByteRange wholeObject = new ByteRange(0, sizeBytes, false);
-        if (!matcher.matches()) {
-            return wholeObject;
-        }
-        Long first = Longs.tryParse(matcher.group(1));
-        Long last = Longs.tryParse(matcher.group(2));
-        ByteRange range;
+    private ByteRange resolveRange(long sizeBytes) {
+ByteRange wholeObject = new ByteRange(0, sizeBytes, false);
+Long first = rangeHeader.first();
+Long last = rangeHeader.last();
+ByteRange range;
         if (first != null && (last == null || last >= first)) {
             range = new ByteRange(first, last == null ? sizeBytes : Math.min(sizeBytes, last + 1), true);
         } else if (first == null && last != null) {
@@ -171,7 +162,7 @@ final class GetOperation implements S3Operation {
             throw new S3Error(
                     416,
                     "InvalidRange",
-                    "Range is outside the object: range=%s, sizeBytes=%d".formatted(header, sizeBytes));
+                    "Range is outside the object: range=%s, sizeBytes=%d".formatted(rangeHeader, sizeBytes));
         }
         return range;
     }

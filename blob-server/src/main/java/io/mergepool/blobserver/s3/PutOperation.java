@@ -1,5 +1,6 @@
 package io.mergepool.blobserver.s3;
 
+import io.mergepool.store.TransferClass;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.mergepool.blobserver.S3Error;
@@ -41,7 +42,7 @@ final class PutOperation implements S3Operation {
     private final PutCommand.Builder command = PutCommand.newBuilder();
     private final BodyId bodyId;
     private final long sizeBytes;
-    private final boolean isLatencyCritical;
+    private final TransferClass transferClass;
     private final Runnable reservation;
     private final ReplicatedWrite write;
     private @Nullable ByteBuf chunk;
@@ -74,14 +75,13 @@ final class PutOperation implements S3Operation {
                     "Expected at most %d bytes: sizeBytes=%d".formatted(MAX_OBJECT_BYTES, sizeBytes));
         }
         parseCondition(request.headers());
-        this.isLatencyCritical =
-                command.hasIfAbsent() || command.hasIfMatchEtag() || sizeBytes <= BodyStore.MAX_SMALL_BODY_BYTES;
+        this.transferClass = TransferClass.classifyUpload(command.hasIfMatchEtag(), command.hasIfAbsent(), sizeBytes);
         this.bodyId = BodyId.newBuilder()
                 .setStartClockMillis(clockMillis)
                 .setNonce(RANDOM.nextLong())
                 .build();
-        this.write = replicas.startWrite(bodyId, sizeBytes, isLatencyCritical);
-        this.reservation = budget.reserveMemory(sizeBytes, isLatencyCritical);
+        this.write = replicas.startWrite(bodyId, sizeBytes, transferClass);
+        this.reservation = budget.reserveMemory(sizeBytes, transferClass.isLatencyCritical());
     }
 
     private void parseCondition(HttpHeaders headers) {
@@ -104,7 +104,7 @@ final class PutOperation implements S3Operation {
 
     @Override
     public boolean isBulk() {
-        return !isLatencyCritical;
+        return transferClass == TransferClass.BULK;
     }
 
     @Override

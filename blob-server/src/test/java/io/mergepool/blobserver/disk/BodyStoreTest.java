@@ -1,5 +1,6 @@
 package io.mergepool.blobserver.disk;
 
+import io.mergepool.store.TransferClass;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -62,7 +63,7 @@ public final class BodyStoreTest {
     private static CompletableFuture<Void> startWrite(
             BodyStore store, int sizeBytes, int writtenBytes, boolean isLatencyCritical) {
         byte[] bytes = ObjectStoreContract.createBytes(sizeBytes);
-        BodyWriter writer = store.createWriter(createId(sizeBytes), sizeBytes, isLatencyCritical);
+        BodyWriter writer = store.createWriter(createId(sizeBytes), sizeBytes, isLatencyCritical ? TransferClass.CRITICAL : TransferClass.BULK);
         CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
         for (int offset = 0; offset < writtenBytes; offset += Chunks.MAX_CHUNK_BYTES) {
             int length = Chunks.computeChunkLength(offset, sizeBytes);
@@ -174,7 +175,7 @@ public final class BodyStoreTest {
             List<CompletableFuture<Void>> writes = sizes.stream()
                     .map(sizeBytes -> startWrite(store, sizeBytes, sizeBytes, true))
                     .toList();
-            CompletableFuture<Void> damagedWrite = store.createWriter(createId(4), 4, true)
+            CompletableFuture<Void> damagedWrite = store.createWriter(createId(4), 4, TransferClass.CRITICAL)
                     .appendChunk(Chunks.allocateChunk(4).writeInt(0), 0);
             boolean isAcknowledgedBeforeSync = firstWrite.isDone();
 

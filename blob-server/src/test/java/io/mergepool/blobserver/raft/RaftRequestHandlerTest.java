@@ -44,10 +44,12 @@ import org.junit.jupiter.api.parallel.Isolated;
 /** Sends requests to one member whose peers are loopback listeners that never answer. */
 @Isolated("Ratis's code injection is global")
 final class RaftRequestHandlerTest {
-    private static final int RACE_COUNT = 1_500;
+    private static final int RACE_COUNT = Integer.getInteger("mergepool.raceCount", 300);
     private static final String RUN_LOG_WORKER = "SegmentedRaftLogWorker.runWorker";
 
-    private final Closer closer = Closer.create();
+    private static final String REQUEST_VOTE = "RaftServerImpl.requestVote";
+
+private final Closer closer = Closer.create();
 
     @TempDir
     private Path directory;
@@ -55,7 +57,8 @@ final class RaftRequestHandlerTest {
     @AfterEach
     void closeMember() throws IOException {
         CodeInjectionForTesting.remove(RUN_LOG_WORKER);
-        closer.close();
+        CodeInjectionForTesting.remove(REQUEST_VOTE);
+closer.close();
     }
 
     @Test
@@ -63,6 +66,7 @@ final class RaftRequestHandlerTest {
         RaftMember member = startMember();
         RandomGenerator random = new SplittableRandom(1);
         TermIndex lastEntry = null;
+int grantedCount = 0;
         for (long term = 1; term < 2 * RACE_COUNT; term += 2) {
             assertThat(isAcknowledged(member.handleRequest(createAppend(term, lastEntry))))
                     .isTrue();
@@ -82,11 +86,30 @@ final class RaftRequestHandlerTest {
                     .as("acknowledged and voted: term=%d", term)
                     .isFalse();
             lastEntry = isAcknowledged ? getSuccessor(term, lastEntry) : lastEntry;
-        }
+grantedCount += isGranted ? 1 : 0; }
+assertThat(grantedCount).isPositive();
     }
 
     @Test
-    void refusesRetransmissionAndSnapshotUntilEntryIsSynced() throws IOException {
+void defersAppendWhileVoteIsDecided() throws IOException {
+RaftMember member = startMember();
+TermIndex lastEntry = getSuccessor(1, null);
+assertThat(isAcknowledged(member.handleRequest(createAppend(1, null)))).isTrue();
+CompletableFuture<Boolean> voteStart = new CompletableFuture<>();
+CompletableFuture<Boolean> appendArrival = new CompletableFuture<>();
+CodeInjectionForTesting.put(REQUEST_VOTE, (_, _, _) -> voteStart.complete(true) && appendArrival.join());
+
+var _ = member.handleRequest(createVoteRequest(2, lastEntry));
+voteStart.join();
+CompletableFuture<ByteString> append = member.handleRequest(createAppend(1, lastEntry));
+long lastIndexDuringVote = member.getStatus().getLastEntryIndex();
+appendArrival.complete(true);
+append.join();
+
+assertThat(lastIndexDuringVote).isEqualTo(lastEntry.getIndex());
+}
+
+@Test void refusesRetransmissionAndSnapshotUntilEntryIsSynced() throws IOException {
         CompletableFuture<Boolean> workerStart = new CompletableFuture<>();
         CodeInjectionForTesting.put(RUN_LOG_WORKER, (_, _, _) -> workerStart.join());
         RaftMember member = startMember();

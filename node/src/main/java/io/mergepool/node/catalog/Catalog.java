@@ -171,6 +171,6 @@ public final class Catalog implements AutoCloseable {
 
     @Override
     public void close() {
-        loop.execute(store::close);
+        store.close();
     }
 }
