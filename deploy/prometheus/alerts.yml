@@ -72,3 +72,32 @@ groups:
           severity: critical
         annotations:
           summary: '{{ $labels.instance }} has a quarantined job. "mergepool job list" shows the cause.'
+
+      - alert: MergepoolStoreFailing
+        expr: mergepool_store_failing_seconds{cause=~"transient|permanent"} > 10
+        labels:
+          severity: critical
+        annotations:
+          summary: '{{ $labels.instance }} cannot complete a store request. Its /health names the cause.'
+
+      - alert: MergepoolStoreFull
+        expr: mergepool_store_failing_seconds{cause="full"} > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: '{{ $labels.instance }} cannot write because the store is full. Add space or drop a table.'
+
+      - alert: MergepoolStoreThrottling
+        expr: max_over_time(mergepool_store_failing_seconds{cause="throttled"}[2m]) > 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: '{{ $labels.instance }} is throttled by the store, which slows its writes.'
+
+      - alert: MergepoolSecretRejected
+        expr: increase(mergepool_rejected_secrets_total[2m]) > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: '{{ $labels.instance }} refuses a caller that has another cluster secret.'

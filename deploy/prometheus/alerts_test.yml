@@ -103,3 +103,47 @@ tests:
           - exp_labels: {severity: warning, instance: node-1}
             exp_annotations:
               summary: 'The key indexes of node-1 do not fit its disk cache.'
+  - interval: 30s
+    input_series:
+      - {series: 'mergepool_store_failing_seconds{instance="a", cause="transient"}', values: 0x9 30+30x20}
+    alert_rule_test:
+      - {alertname: MergepoolStoreFailing, eval_time: 4m}
+      - alertname: MergepoolStoreFailing
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a, cause: transient}
+            exp_annotations:
+              summary: a cannot complete a store request. Its /health names the cause.
+  - interval: 30s
+    input_series:
+      - {series: 'mergepool_store_failing_seconds{instance="a", cause="full"}', values: 0x9 30+30x20}
+    alert_rule_test:
+      - {alertname: MergepoolStoreFull, eval_time: 4m}
+      - alertname: MergepoolStoreFull
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a, cause: full}
+            exp_annotations:
+              summary: a cannot write because the store is full. Add space or drop a table.
+  - interval: 30s
+    input_series:
+      - {series: 'mergepool_store_failing_seconds{instance="a", cause="throttled"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: MergepoolStoreThrottling, eval_time: 4m}
+      - alertname: MergepoolStoreThrottling
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, cause: throttled}
+            exp_annotations:
+              summary: a is throttled by the store, which slows its writes.
+  - interval: 30s
+    input_series:
+      - {series: 'mergepool_rejected_secrets_total{instance="a"}', values: 0x9 1+1x20}
+    alert_rule_test:
+      - {alertname: MergepoolSecretRejected, eval_time: 4m}
+      - alertname: MergepoolSecretRejected
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations:
+              summary: a refuses a caller that has another cluster secret.

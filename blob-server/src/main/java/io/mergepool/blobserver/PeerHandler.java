@@ -1,6 +1,5 @@
 package io.mergepool.blobserver;
 
-import io.mergepool.store.TransferClass;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -21,6 +20,7 @@ import io.mergepool.protocol.blob.PeerRequest;
 import io.mergepool.protocol.blob.PeerResponse;
 import io.mergepool.protocol.blob.ReadChunkRequest;
 import io.mergepool.protocol.blob.WriteChunkRequest;
+import io.mergepool.store.TransferClass;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -194,7 +194,11 @@ final class PeerHandler extends FrameHandler<PeerRequest> {
     private CompletableFuture<Void> writeChunk(WriteChunkRequest request, ByteBuf chunk) {
         Body body = request.getBody();
         BodyWriter writer = request.getOffset() == 0
-                ? bodies.createWriter(body.getId(), body.getSizeBytes(), TransferClass.classifyUpload(request.getIsReplacement(), request.getIsLatencyCritical(), body.getSizeBytes()))
+                ? bodies.createWriter(
+                        body.getId(),
+                        body.getSizeBytes(),
+                        TransferClass.classifyUpload(
+                                request.getIsReplacement(), request.getIsLatencyCritical(), body.getSizeBytes()))
                 : writers.remove(body.getId());
         if (writer == null) {
             return failedFuture(S3Error.createUnavailable(

@@ -233,25 +233,30 @@ final class ReplicaTest {
     }
 
     @Test
-void acceptsLeaseWritesWhenFull() throws IOException {
-cluster.spaceLimits = new BlobServerConfig.SpaceLimits(1_000_000, 0);
-ObjectStore store = cluster.startAll().createClient();
-ByteBuffer lease = ByteBuffer.allocate(100);
+    void acceptsLeaseWritesWhenFull() throws IOException {
+        cluster.spaceLimits = new BlobServerConfig.SpaceLimits(1_000_000, 0);
+        ObjectStore store = cluster.startAll().createClient();
+        ByteBuffer lease = ByteBuffer.allocate(100);
 
-fillService(store, 20_000);
-String etag = store.putIfAbsent("lease", lease).join().orElseThrow();
-fillService(store, 100);
+        fillService(store, 20_000);
+        String etag = store.putIfAbsent("lease", lease).join().orElseThrow();
+        fillService(store, 100);
 
-assertThat(store.putIfMatch("lease", lease, etag).join()).isPresent();
-}
+        assertThat(store.putIfMatch("lease", lease, etag).join()).isPresent();
+    }
 
-private static void fillService(ObjectStore store, int sizeBytes) {
-assertThatThrownBy(() -> {
-for (int index = 0; index < 1_000; index++) { store.putIfAbsent(sizeBytes + "/" + index, ByteBuffer.allocate(sizeBytes)).join(); }
-}).hasMessageContaining("The server is full");
-}
+    private static void fillService(ObjectStore store, int sizeBytes) {
+        assertThatThrownBy(() -> {
+                    for (int index = 0; index < 1_000; index++) {
+                        store.putIfAbsent(sizeBytes + "/" + index, ByteBuffer.allocate(sizeBytes))
+                                .join();
+                    }
+                })
+                .hasMessageContaining("The server is full");
+    }
 
-@Test void refusesWritesWhenFullAndRecoversAfterDelete() throws IOException {
+    @Test
+    void refusesWritesWhenFullAndRecoversAfterDelete() throws IOException {
         cluster.spaceLimits = new BlobServerConfig.SpaceLimits(3_000_000, 0);
         ObjectStore store = cluster.startAll().createClient();
         store.put("first", BODY).join();

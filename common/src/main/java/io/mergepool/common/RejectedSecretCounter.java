@@ -1,14 +1,14 @@
 package io.mergepool.common;
 
-import io.grpc.Status;
-import java.util.Set;
+import io.grpc.ForwardingServerCall;
+import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
-import io.micrometer.core.instrument.MeterRegistry;
 import io.grpc.ServerInterceptor;
+import io.grpc.Status;
 import io.micrometer.core.instrument.Counter;
-import io.grpc.Metadata;
-import io.grpc.ForwardingServerCall;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Set;
 
 /** Counts the calls between roles that were refused because the caller has another cluster secret. */
 public final class RejectedSecretCounter implements ServerInterceptor {
@@ -22,18 +22,21 @@ public final class RejectedSecretCounter implements ServerInterceptor {
     }
 
     @Override
-    public <Q, R> ServerCall.Listener<Q> interceptCall(ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    public <Q, R> ServerCall.Listener<Q> interceptCall(
+            ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
         if (!serviceNames.contains(call.getMethodDescriptor().getServiceName())) {
             return next.startCall(call, headers);
         }
-        return next.startCall(new ForwardingServerCall.SimpleForwardingServerCall<>(call) {
-            @Override
-            public void close(Status status, Metadata trailers) {
-                if (status.getCode() == Status.Code.UNAUTHENTICATED) {
-                    counter.increment();
-                }
-                super.close(status, trailers);
-            }
-        }, headers);
+        return next.startCall(
+                new ForwardingServerCall.SimpleForwardingServerCall<>(call) {
+                    @Override
+                    public void close(Status status, Metadata trailers) {
+                        if (status.getCode() == Status.Code.UNAUTHENTICATED) {
+                            counter.increment();
+                        }
+                        super.close(status, trailers);
+                    }
+                },
+                headers);
     }
 }

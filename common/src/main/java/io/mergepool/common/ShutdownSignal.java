@@ -1,6 +1,7 @@
 package io.mergepool.common;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 
 /**
@@ -8,7 +9,7 @@ import java.util.concurrent.CountDownLatch;
  * a try-with-resources statement, so that it closes last.
  */
 public final class ShutdownSignal implements AutoCloseable {
-    private final CountDownLatch requested = new CountDownLatch(1);
+    private final CompletableFuture<Void> request = new CompletableFuture<>();
     private final CountDownLatch completed = new CountDownLatch(1);
 
     private ShutdownSignal() {}
@@ -21,15 +22,20 @@ public final class ShutdownSignal implements AutoCloseable {
 
     /** Blocks until a signal arrives or {@link #requestShutdown} is called. */
     public void awaitRequest() {
-        Uninterruptibles.awaitUninterruptibly(requested);
+        request.join();
+    }
+
+    /** Completes when {@link #awaitRequest} would return. */
+    public CompletableFuture<Void> getRequest() {
+        return request.copy();
     }
 
     public void requestShutdown() {
-        requested.countDown();
+        request.complete(null);
     }
 
     public boolean isRequested() {
-        return requested.getCount() == 0;
+        return request.isDone();
     }
 
     private void requestAndAwaitCompletion() {

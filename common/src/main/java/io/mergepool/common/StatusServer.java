@@ -1,7 +1,5 @@
 package io.mergepool.common;
 
-import java.util.Optional;
-import java.util.function.Supplier;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -18,9 +16,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** A role's HTTP(S) listener on --status-port. /health answers 503 until the readiness check is set and passes. */
 public final class StatusServer implements AutoCloseable {
@@ -31,7 +31,7 @@ public final class StatusServer implements AutoCloseable {
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private volatile BooleanSupplier readinessCheck = () -> false;
-private volatile Supplier<Optional<String>> problemCheck = Optional::empty;
+    private volatile Supplier<Optional<String>> problemCheck = Optional::empty;
 
     private StatusServer(HttpServer server) {
         this.server = server;
@@ -68,8 +68,10 @@ private volatile Supplier<Optional<String>> problemCheck = Optional::empty;
         new ProcessorMetrics().bindTo(registry);
         new FileDescriptorMetrics().bindTo(registry);
         addHandler("/health", exchange -> {
-            Optional<String> problem = problemCheck.get().or(() -> readinessCheck.getAsBoolean() ? Optional.empty() : Optional.of("not ready"));
-sendText(exchange, problem.isEmpty() ? 200 : 503, "text/plain", problem.orElse("ready") + "\n");
+            Optional<String> problem = problemCheck
+                    .get()
+                    .or(() -> readinessCheck.getAsBoolean() ? Optional.empty() : Optional.of("not ready"));
+            sendText(exchange, problem.isEmpty() ? 200 : 503, "text/plain", problem.orElse("ready") + "\n");
         });
         addHandler("/metrics", exchange -> sendText(exchange, 200, "text/plain; version=0.0.4", registry.scrape()));
         server.setExecutor(executor);
@@ -89,9 +91,11 @@ sendText(exchange, problem.isEmpty() ? 200 : 503, "text/plain", problem.orElse("
     }
 
     /** While {@code check} returns a cause, /health answers 503 with it. */
-public void setProblemCheck(Supplier<Optional<String>> check) { problemCheck = check; }
+    public void setProblemCheck(Supplier<Optional<String>> check) {
+        problemCheck = check;
+    }
 
-/** Serves the paths that start with {@code pathPrefix}. {@code handler} runs on a virtual thread. */
+    /** Serves the paths that start with {@code pathPrefix}. {@code handler} runs on a virtual thread. */
     public void addHandler(String pathPrefix, HttpHandler handler) {
         server.createContext(pathPrefix, exchange -> {
             try (exchange) {

@@ -143,8 +143,8 @@ public final class StorageNodeCommand implements Callable<Integer> {
             MemoryMetrics.registerMeters(memory, status.getRegistry());
             fileCache.registerMetrics(status.getRegistry());
             fileCache.registerMemory(memory);
-            CompletableFuture<Void> shutdownRequest = CompletableFuture.runAsync(
-                    signal::awaitRequest, task -> Thread.ofPlatform().daemon().start(task));
+            store.checkAndMonitor(status, signal);
+            CompletableFuture<Void> shutdownRequest = signal.getRequest();
             while (!shutdownRequest.isDone()) {
                 runIncarnation(settings, store, fileCache, memory, status, shutdownRequest);
             }

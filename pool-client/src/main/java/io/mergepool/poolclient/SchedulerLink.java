@@ -1,7 +1,7 @@
 package io.mergepool.poolclient;
 
-import io.mergepool.common.Backoff;
 import io.grpc.stub.StreamObserver;
+import io.mergepool.common.Backoff;
 import io.mergepool.common.EventLoop;
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 final class SchedulerLink<U, D> {
     private static final Logger LOGGER = LoggerFactory.getLogger(SchedulerLink.class);
     private static final Backoff BACKOFF = Backoff.ofMillis(50, 1000);
-private static final int RETRY_INDEX_OF_WARNING = 4;
+    private static final int RETRY_INDEX_OF_WARNING = 4;
     private static final int TIMEOUT_HEARTBEAT_COUNT = 3;
     /** The first answer can wait for a takeover, and then for the registrations of all other peers. */
     private static final int REGISTRATION_TIMEOUT_HEARTBEAT_COUNT = 6;

@@ -5,12 +5,14 @@ import io.mergepool.common.EventLoop;
 import io.mergepool.common.GrpcServers;
 import io.mergepool.common.ListenerOptions;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.RejectedSecretCounter;
 import io.mergepool.common.Secrets;
 import io.mergepool.common.SecurityOptions;
 import io.mergepool.common.ShutdownSignal;
 import io.mergepool.common.StatusServer;
 import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.common.TlsSettings;
+import io.mergepool.protocol.PoolServiceGrpc;
 import io.mergepool.scheduler.autoscale.CpuWaitMonitor;
 import io.mergepool.scheduler.autoscale.ExecutorProvider;
 import io.mergepool.scheduler.autoscale.KubernetesProvider;
@@ -23,6 +25,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -132,9 +135,13 @@ public final class SchedulerCommand implements Callable<Integer> {
                         loop,
                         config,
                         provider,
-                        GrpcServers.createBuilder(listener, tls).withOption(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG),
+                        GrpcServers.createBuilder(listener, tls)
+                                .withOption(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+                                .intercept(new RejectedSecretCounter(
+                                        statusServer.getRegistry(), Set.of(PoolServiceGrpc.SERVICE_NAME))),
                         tls,
                         secrets)) {
+            store.checkAndMonitor(statusServer, shutdown);
             String address = listener.getAdvertisedAddress(server.getPort());
             LeaderElection election = new LeaderElection(
                     new RetryingStore(store, leaseLoop, new SplittableRandom()),

@@ -25,11 +25,6 @@ public interface ObjectStore {
      */
     record ObjectAttributes(long sizeBytes, int checksum) {}
 
-    /** Returns a view that sends each request once, for a caller that repeats requests itself. */
-    default ObjectStore withoutRetries() {
-        return this;
-    }
-
     /** Returns the record of failures, which a production store shares among all of its callers. */
     default StoreHealth getHealth() {
         return new StoreHealth();

@@ -37,7 +37,7 @@ public final class RetryingStore implements AutoCloseable {
     private final HedgingPolicy writeHedging = new HedgingPolicy();
 
     public RetryingStore(ObjectStore store, EventLoop loop, RandomGenerator random) {
-        this.store = store.withoutRetries();
+        this.store = store instanceof S3ObjectStore s3Store ? s3Store.withoutRetries() : store;
         this.loop = loop;
         this.health = store.getHealth();
         this.retries = new StoreRetries(loop, loop, random, health, null);

@@ -31,7 +31,6 @@ import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpEntity;
 import org.apache.hc.core5.http.HttpHeaders;
-import org.apache.hc.core5.http.Method;
 import org.apache.hc.core5.http.io.SocketConfig;
 import org.apache.hc.core5.http.io.entity.EntityTemplate;
 import org.apache.hc.core5.io.CloseMode;
@@ -134,12 +133,13 @@ final class S3HttpClient implements SdkHttpClient {
                 values.forEach(value -> request.addHeader(name, value));
             }
         });
-        long contentLength = source.firstMatchingHeader(HttpHeaders.CONTENT_LENGTH).map(Long::parseLong).orElse(-1L);
-executeRequest.contentStreamProvider()
-                .ifPresent(content -> request.setEntity(new EntityTemplate(contentLength,
-                        null,
-                        null,
-                        output -> content.newStream().transferTo(output))));
+        long contentLength = source.firstMatchingHeader(HttpHeaders.CONTENT_LENGTH)
+                .map(Long::parseLong)
+                .orElse(-1L);
+        executeRequest
+                .contentStreamProvider()
+                .ifPresent(content -> request.setEntity(new EntityTemplate(
+                        contentLength, null, null, output -> content.newStream().transferTo(output))));
         CloseableHttpClient client = isBulk(source, contentLength) ? transferClient : requestClient;
         return new ExecutableHttpRequest() {
             @Override
@@ -155,8 +155,16 @@ executeRequest.contentStreamProvider()
     }
 
     private static boolean isBulk(SdkHttpRequest request, long contentLength) {
-return request.firstMatchingHeader(HttpHeaders.RANGE).map(range -> RangeHeader.parseHeader(range).isBulk())
-.orElseGet(() -> TransferClass.classifyUpload(request.firstMatchingHeader(HttpHeaders.IF_MATCH).isPresent(), request.firstMatchingHeader(HttpHeaders.IF_NONE_MATCH).isPresent(), contentLength) == TransferClass.BULK); }
+        return request.firstMatchingHeader(HttpHeaders.RANGE)
+                .map(range -> RangeHeader.parseHeader(range).isBulk())
+                .orElseGet(() -> TransferClass.classifyUpload(
+                                request.firstMatchingHeader(HttpHeaders.IF_MATCH)
+                                        .isPresent(),
+                                request.firstMatchingHeader(HttpHeaders.IF_NONE_MATCH)
+                                        .isPresent(),
+                                contentLength)
+                        == TransferClass.BULK);
+    }
 
     /** The connection returns to the pool when the body has been read or closed, or at once if there is none. */
     private static HttpExecuteResponse convertResponse(ClassicHttpResponse response, Runnable abort)

@@ -1,6 +1,9 @@
 package io.mergepool.store;
 
+import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.Secrets;
+import io.mergepool.common.ShutdownSignal;
+import io.mergepool.common.StatusServer;
 import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.common.TlsSettings;
 import io.mergepool.protocol.StoreLocation;
@@ -11,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -49,13 +53,22 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         return new StoreRetries(timers, Runnable::run, new SplittableRandom(), bucket.getHealth(), timeout);
     }
 
-    /** Fails unless this process can use the bucket and the store enforces the conditions of writes. */
-    public CompletableFuture<Void> checkConditionalWrites() {
-        return new ConditionalWriteCheck(bucket, createRetries(STARTUP_RETRY_TIMEOUT)).runCheck();
+    /**
+     * Starts a role's use of the bucket: reports the store's failures in /health, and blocks until the store is known to
+     * enforce the conditions of writes or {@code shutdown} is requested. Throws if it does not, or refuses this process.
+     */
+    public void checkAndMonitor(StatusServer status, ShutdownSignal shutdown) {
+        status.setProblemCheck(() -> getHealth().findProblem(System.nanoTime()));
+        try (StoreRetries startupRetries = createRetries(STARTUP_RETRY_TIMEOUT)) {
+            CompletableFuture<Void> check = new ConditionalWriteCheck(bucket, startupRetries).runCheck();
+            CompletableFuture.anyOf(check, shutdown.getRequest()).join();
+        } catch (CompletionException error) {
+            throw GrpcErrors.toMergepoolException(error);
+        }
     }
 
-    @Override
-    public ObjectStore withoutRetries() {
+    /** Returns a view that sends each request once, for a caller that repeats requests itself. */
+    ObjectStore withoutRetries() {
         return bucket;
     }
 

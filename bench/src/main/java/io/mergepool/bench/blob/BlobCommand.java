@@ -1,8 +1,7 @@
 package io.mergepool.bench.blob;
 
-import com.google.common.collect.Maps;
-import java.util.Optional;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.mergepool.bench.ReportOptions;
@@ -30,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -54,14 +54,18 @@ public final class BlobCommand implements Callable<Integer> {
         PAUSE_LEADER,
         PAUSE_FOLLOWER;
 
-boolean isKill() { return this == KILL_LEADER || this == KILL_FOLLOWER; } }
+        boolean isKill() {
+            return this == KILL_LEADER || this == KILL_FOLLOWER;
+        }
+    }
 
     record Latency(long requestCount, double p50Ms, double p99Ms, double maxMs) {}
 
     record Report(
             boolean passed,
             List<String> failures,
-            Map<String, Latency> latency, Map<String, Latency> latencyAfterReturn,
+            Map<String, Latency> latency,
+            Map<String, Latency> latencyAfterReturn,
             double serverCores,
             double clientCores) {}
 
@@ -101,7 +105,10 @@ boolean isKill() { return this == KILL_LEADER || this == KILL_FOLLOWER; } }
     @Option(names = "--duration-seconds", description = "Timed load.")
     private int durationSeconds = 20;
 
-    @Option(names = "--fault", description = "Injected halfway through the timed load. The server then returns, and the load repeats: ${COMPLETION-CANDIDATES}.")
+    @Option(
+            names = "--fault",
+            description =
+                    "Injected halfway through the timed load. The server then returns, and the load repeats: ${COMPLETION-CANDIDATES}.")
     private Fault fault = Fault.NONE;
 
     @Override
@@ -160,25 +167,36 @@ boolean isKill() { return this == KILL_LEADER || this == KILL_FOLLOWER; } }
                     () -> injectFault(cluster),
                     CompletableFuture.delayedExecutor(durationSeconds * 500L, TimeUnit.MILLISECONDS));
             Map<String, Latency> latency = measureLatency(load);
-Map<String, Latency> latencyAfterReturn = Map.of();
-Optional<String> targetName = injection.join();
-if (targetName.isPresent()) {
-if (fault.isKill()) { cluster.startProcess(targetName.get()); } else { cluster.signalProcess(targetName.get(), Signal.CONT); }
-latencyAfterReturn = measureLatency(load);
-}
+            Map<String, Latency> latencyAfterReturn = Map.of();
+            Optional<String> targetName = injection.join();
+            if (targetName.isPresent()) {
+                if (fault.isKill()) {
+                    cluster.startProcess(targetName.get());
+                } else {
+                    cluster.signalProcess(targetName.get(), Signal.CONT);
+                }
+                latencyAfterReturn = measureLatency(load);
+            }
             double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
             return new Report(
                     load.getFailures().isEmpty(),
-                    load.getFailures(), latency, latencyAfterReturn,
+                    load.getFailures(),
+                    latency,
+                    latencyAfterReturn,
                     fault == Fault.NONE ? (sumCpuSeconds(serverPids) - serverSeconds) / elapsedSeconds : Double.NaN,
                     (sumCpuSeconds(clientPids) - clientSeconds) / elapsedSeconds);
         }
     }
 
-    private Map<String, Latency> measureLatency(BlobLoad load) throws InterruptedException { return new TreeMap<>(Maps.transformValues(load.run(Duration.ofSeconds(durationSeconds), 1), BlobCommand::summarizeLatency)); }
+    private Map<String, Latency> measureLatency(BlobLoad load) throws InterruptedException {
+        return new TreeMap<>(
+                Maps.transformValues(load.run(Duration.ofSeconds(durationSeconds), 1), BlobCommand::summarizeLatency));
+    }
 
-/** Returns the name of the affected server. */
-private Optional<String> injectFault(LocalCluster cluster) { if (fault == Fault.NONE) { return Optional.empty();
+    /** Returns the name of the affected server. */
+    private Optional<String> injectFault(LocalCluster cluster) {
+        if (fault == Fault.NONE) {
+            return Optional.empty();
         }
         boolean targetsLeader = fault == Fault.KILL_LEADER || fault == Fault.PAUSE_LEADER;
         ProcessStatus target = cluster.listProcesses(Role.BLOB_SERVER).stream()
@@ -186,10 +204,8 @@ private Optional<String> injectFault(LocalCluster cluster) { if (fault == Fault.
                 .findFirst()
                 .orElseThrow();
         try {
-            cluster.signalProcess(
-                    target.name(),
-                    fault.isKill() ? Signal.KILL : Signal.STOP);
-return Optional.of(target.name());
+            cluster.signalProcess(target.name(), fault.isKill() ? Signal.KILL : Signal.STOP);
+            return Optional.of(target.name());
         } catch (IOException | InterruptedException error) {
             throw new CompletionException(error);
         }

@@ -1,10 +1,10 @@
 package io.mergepool.blobserver.disk;
 
-import io.mergepool.store.TransferClass;
 import static java.util.Objects.requireNonNull;
 
 import io.mergepool.blobserver.BlobServerConfig;
 import io.mergepool.blobserver.S3Error;
+import io.mergepool.store.TransferClass;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -49,7 +49,7 @@ public final class BodyFiles {
     private static final Logger LOG = LoggerFactory.getLogger(BodyFiles.class);
     private static final long MAX_RELEASED_BYTES = 1L << 30;
     private static final long MAX_RESERVE_BYTES = 128L << 20;
-private static final long MAX_UNUSED_BYTES_PER_FILE = 1L << 20;
+    private static final long MAX_UNUSED_BYTES_PER_FILE = 1L << 20;
     private static final Duration REUSE_TIMEOUT = Duration.ofSeconds(30);
     private static final Pattern FILE_NAME = Pattern.compile("[0-9]{1,18}");
     private static final OpenOption DIRECT_IO = loadDirectIoOption();
@@ -137,48 +137,65 @@ private static final long MAX_UNUSED_BYTES_PER_FILE = 1L << 20;
         }
         BodyFile file = new BodyFile(
                 reused.map(BodyFile::number).orElseGet(this::takeFileNumber), lengthBytes, reused.isPresent());
-        try { checkDiskSpace(lengthBytes, transferClass); } catch (S3Error error) { deleteFile(file); throw error; }
-return file;
-}
+        try {
+            checkDiskSpace(lengthBytes, transferClass);
+        } catch (S3Error error) {
+            deleteFile(file);
+            throw error;
+        }
+        return file;
+    }
 
-/** Throws a 507 S3Error if more of the reserve is in use than {@code transferClass} may take. */
-void checkSpace(@Nullable TransferClass transferClass) throws IOException {
-checkStoredBytes(0, transferClass);
-checkDiskSpace(0, transferClass);
-}
+    /** Throws a 507 S3Error if more of the reserve is in use than {@code transferClass} may take. */
+    void checkSpace(@Nullable TransferClass transferClass) throws IOException {
+        checkStoredBytes(0, transferClass);
+        checkDiskSpace(0, transferClass);
+    }
 
-private synchronized void checkStoredBytes(long requiredBytes, @Nullable TransferClass transferClass) {
-long reserveBytes = Math.min(MAX_RESERVE_BYTES, limits.maxStoredBytes() / 4);
-if (transferClass != null && usedBytes + requiredBytes - computeUsableReserve(reserveBytes, transferClass) > limits.maxStoredBytes()) {
-throw S3Error.createStorageFull("The server is full: storedBytes=%d, --max-stored-bytes=%d, requiredBytes=%d".formatted(usedBytes, limits.maxStoredBytes(), requiredBytes));
-}
-}
+    private synchronized void checkStoredBytes(long requiredBytes, @Nullable TransferClass transferClass) {
+        long reserveBytes = Math.min(MAX_RESERVE_BYTES, limits.maxStoredBytes() / 4);
+        if (transferClass != null
+                && usedBytes + requiredBytes - computeUsableReserve(reserveBytes, transferClass)
+                        > limits.maxStoredBytes()) {
+            throw S3Error.createStorageFull(
+                    "The server is full: storedBytes=%d, --max-stored-bytes=%d, requiredBytes=%d"
+                            .formatted(usedBytes, limits.maxStoredBytes(), requiredBytes));
+        }
+    }
 
-private void checkDiskSpace(long requiredBytes, @Nullable TransferClass transferClass) throws IOException {
-if (transferClass == null) { return; }
-// The other half of --min-free-bytes is for the Raft log.
-long minFreeBytes = limits.minFreeBytes() - computeUsableReserve(limits.minFreeBytes() / 2, transferClass);
-if (fileStore.getUsableSpace() - requiredBytes < minFreeBytes) {
-deleteReleasedFiles(Duration.ZERO);
-long freeBytes = fileStore.getUsableSpace();
-if (freeBytes - requiredBytes < minFreeBytes) {
-throw S3Error.createStorageFull("The disk is full: directory=%s, freeBytes=%d, --min-free-bytes=%d, requiredBytes=%d".formatted(directory, freeBytes, limits.minFreeBytes(), requiredBytes));
-}
-}
-}
+    private void checkDiskSpace(long requiredBytes, @Nullable TransferClass transferClass) throws IOException {
+        if (transferClass == null) {
+            return;
+        }
+        // The other half of --min-free-bytes is for the Raft log.
+        long minFreeBytes = limits.minFreeBytes() - computeUsableReserve(limits.minFreeBytes() / 2, transferClass);
+        if (fileStore.getUsableSpace() - requiredBytes < minFreeBytes) {
+            deleteReleasedFiles(Duration.ZERO);
+            long freeBytes = fileStore.getUsableSpace();
+            if (freeBytes - requiredBytes < minFreeBytes) {
+                throw S3Error.createStorageFull(
+                        "The disk is full: directory=%s, freeBytes=%d, --min-free-bytes=%d, requiredBytes=%d"
+                                .formatted(directory, freeBytes, limits.minFreeBytes(), requiredBytes));
+            }
+        }
+    }
 
-/**
- * A full server has a reserve for leases, manifests and the catalog, without which queries and DROP TABLE would stop.
- * New objects get only half, so that they cannot take the space of renewals.
- */
-private static long computeUsableReserve(long reserveBytes, TransferClass transferClass) {
-return switch (transferClass) { case BULK, CRITICAL -> 0; case CONTROL -> reserveBytes / 2; case REPLACEMENT -> reserveBytes; };
-}
+    /**
+     * A full server has a reserve for leases, manifests and the catalog, without which queries and DROP TABLE would stop.
+     * New objects get only half, so that they cannot take the space of renewals.
+     */
+    private static long computeUsableReserve(long reserveBytes, TransferClass transferClass) {
+        return switch (transferClass) {
+            case BULK, CRITICAL -> 0;
+            case CONTROL -> reserveBytes / 2;
+            case REPLACEMENT -> reserveBytes;
+        };
+    }
 
     /** Counts a file as used, and returns the released file to overwrite if one has a similar length. */
     private synchronized Optional<BodyFile> reserveSpace(long lengthBytes, @Nullable TransferClass transferClass) {
         checkStoredBytes(lengthBytes, transferClass);
-BodyFile searchKey = new BodyFile(-1, lengthBytes, true);
+        BodyFile searchKey = new BodyFile(-1, lengthBytes, true);
         BodyFile file = releasedByLength.ceiling(searchKey);
         if (file == null || file.lengthBytes() - lengthBytes > Math.min(lengthBytes, MAX_UNUSED_BYTES_PER_FILE)) {
             file = releasedByLength.floor(searchKey);

@@ -1,6 +1,5 @@
 package io.mergepool.blobserver.disk;
 
-import io.mergepool.store.TransferClass;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.mergepool.blobserver.S3Error;
@@ -11,6 +10,7 @@ import io.mergepool.blobserver.disk.ReplicaMap.SharedFile;
 import io.mergepool.blobserver.raft.ObjectIndex;
 import io.mergepool.protocol.blob.BodyId;
 import io.mergepool.store.LifoExecutor;
+import io.mergepool.store.TransferClass;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -41,7 +41,6 @@ import org.slf4j.LoggerFactory;
  * {@link BulkIoLimiter}. Thread-safe.
  */
 public final class BodyStore implements Closeable {
-    
 
     private static final Logger LOG = LoggerFactory.getLogger(BodyStore.class);
     private static final int CRITICAL_THREAD_COUNT = 16;
@@ -151,7 +150,7 @@ public final class BodyStore implements Closeable {
     }
 
     public BodyWriter createWriter(BodyId id, long sizeBytes, TransferClass transferClass) {
-boolean isLatencyCritical = transferClass.isLatencyCritical();
+        boolean isLatencyCritical = transferClass.isLatencyCritical();
         return isLatencyCritical && sizeBytes <= Chunks.MAX_CHUNK_BYTES
                 ? segmentWriter.createWriter(id, sizeBytes, transferClass)
                 : new FileBodyWriter(
@@ -160,7 +159,8 @@ boolean isLatencyCritical = transferClass.isLatencyCritical();
                         files,
                         isLatencyCritical ? criticalExecutor : bulkWriteExecutor,
                         replicas,
-                        limiter, transferClass);
+                        limiter,
+                        transferClass);
     }
 
     /** Moves the bodies of the segments that are less than half full and unchanged for {@code minAge} to the open one. */

@@ -1,12 +1,12 @@
 package io.mergepool.blobserver.disk;
 
-import io.mergepool.store.TransferClass;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.mergepool.blobserver.S3Error;
 import io.mergepool.blobserver.disk.BodyFiles.BodyFile;
 import io.mergepool.protocol.blob.BodyId;
+import io.mergepool.store.TransferClass;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,11 +1,11 @@
 package io.mergepool.blobserver.disk;
 
-import io.mergepool.store.TransferClass;
 import io.mergepool.blobserver.Threads;
 import io.mergepool.blobserver.disk.BodyFiles.BodyFile;
 import io.mergepool.blobserver.disk.ReplicaMap.Replica;
 import io.mergepool.blobserver.disk.ReplicaMap.SharedFile;
 import io.mergepool.protocol.blob.BodyId;
+import io.mergepool.store.TransferClass;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -33,13 +33,15 @@ final class SegmentWriter implements AutoCloseable {
     private static final long MIN_SEGMENTS_PER_LIMIT = 64;
 
     /**
- * @param source the replica that a compaction moves, or null for a new one
- * @param transferClass null for a compaction
- */
+     * @param source the replica that a compaction moves, or null for a new one
+     * @param transferClass null for a compaction
+     */
     private record Append(
             Supplier<BodyHeader> headerSupplier,
             ByteBuf chunk,
-            @Nullable Replica source, @Nullable TransferClass transferClass, CompletableFuture<Void> result) {
+            @Nullable Replica source,
+            @Nullable TransferClass transferClass,
+            CompletableFuture<Void> result) {
         long getRecordBytes() {
             return BodyHeader.computeRecordBytes(chunk.readableBytes());
         }
@@ -82,7 +84,9 @@ final class SegmentWriter implements AutoCloseable {
                         () -> new BodyHeader.Builder(id, sizeBytes)
                                 .addChunk(chunk)
                                 .build(expectedChecksum),
-                        chunk, null, transferClass);
+                        chunk,
+                        null,
+                        transferClass);
             }
 
             @Override
@@ -103,7 +107,10 @@ final class SegmentWriter implements AutoCloseable {
     }
 
     private CompletableFuture<Void> submitAppend(
-            Supplier<BodyHeader> headerSupplier, ByteBuf chunk, @Nullable Replica source, @Nullable TransferClass transferClass) {
+            Supplier<BodyHeader> headerSupplier,
+            ByteBuf chunk,
+            @Nullable Replica source,
+            @Nullable TransferClass transferClass) {
         Append append = new Append(headerSupplier, chunk, source, transferClass, new CompletableFuture<>());
         queue.add(append);
         executor.execute(this::writeQueuedAppends);
@@ -152,15 +159,16 @@ final class SegmentWriter implements AutoCloseable {
             queue.remove();
             try {
                 // The segment may have been allocated from the reserve, for a body of another class.
-files.checkSpace(next.transferClass());
-group.add(new PlacedAppend(
+                files.checkSpace(next.transferClass());
+                group.add(new PlacedAppend(
                         next,
                         new Replica(
                                 target.sharedFile(),
                                 endOffset,
                                 next.headerSupplier().get())));
                 endOffset += next.getRecordBytes();
-            } catch (IOException | RuntimeException error) { next.complete(convertError(error));
+            } catch (IOException | RuntimeException error) {
+                next.complete(convertError(error));
             }
         }
         return group;

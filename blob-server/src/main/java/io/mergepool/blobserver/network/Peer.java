@@ -1,11 +1,11 @@
 package io.mergepool.blobserver.network;
 
-import io.mergepool.common.SlowStart;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.net.HostAndPort;
 import io.mergepool.blobserver.S3Error;
 import io.mergepool.blobserver.network.PeerConnection.Reply;
+import io.mergepool.common.SlowStart;
 import io.mergepool.protocol.blob.PeerHandshake;
 import io.mergepool.protocol.blob.PeerRequest;
 import io.mergepool.protocol.blob.PeerResponse;
@@ -53,7 +53,7 @@ public final class Peer {
     private final AtomicBoolean isResponsive = new AtomicBoolean();
     private final AtomicLong roundTripNanos = new AtomicLong();
     private final SlowStart slowStart = new SlowStart();
-private volatile String lastFailure = "not connected yet";
+    private volatile String lastFailure = "not connected yet";
     private volatile @Nullable RaftStatus firstStatus;
     private volatile Runnable failureListener = () -> {};
 
@@ -71,9 +71,11 @@ private volatile String lastFailure = "not connected yet";
         return isResponsive.get();
     }
 
-    public SlowStart getSlowStart() { return slowStart; }
+    public SlowStart getSlowStart() {
+        return slowStart;
+    }
 
-/** Returns the peer's first answer to this process, or null before it. */
+    /** Returns the peer's first answer to this process, or null before it. */
     @Nullable
     public RaftStatus getFirstStatus() {
         return firstStatus;
@@ -161,7 +163,7 @@ private volatile String lastFailure = "not connected yet";
             firstStatus = status;
         }
         slowStart.recordSuccess();
-if (!isResponsive.getAndSet(true)) {
+        if (!isResponsive.getAndSet(true)) {
             LOG.info("Peer is responsive: server={}", getName());
         }
     }
@@ -170,7 +172,7 @@ if (!isResponsive.getAndSet(true)) {
         lastFailure = cause;
         if (isResponsive.getAndSet(false)) {
             slowStart.recordFailure();
-LOG.warn("Peer is unresponsive: {}", cause);
+            LOG.warn("Peer is unresponsive: {}", cause);
             connections.values().forEach(connection -> connection.close("unresponsive"));
             failureListener.run();
         }

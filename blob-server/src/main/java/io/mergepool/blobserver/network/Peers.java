@@ -15,25 +15,33 @@ import java.util.concurrent.ScheduledExecutorService;
 public final class Peers implements Closeable {
     private static final long SLOW_MARGIN_NANOS = 2_000_000;
 
-private final Map<String, Peer> peersByName = new TreeMap<>();
+    private final Map<String, Peer> peersByName = new TreeMap<>();
     private final ScheduledExecutorService scheduler = Threads.createScheduler("blob-heartbeat");
-private volatile long minRoundTripNanos;
+    private volatile long minRoundTripNanos;
 
     public Peers(BlobServerConfig config, String clusterSecret, Network network) {
         config.peerAddresses().forEach((name, address) -> {
             if (!name.equals(config.name())) {
                 Peer peer = new Peer(network, address, createHandshake(config, clusterSecret, name));
                 peersByName.put(name, peer);
-                } });
-Threads.scheduleRepeatedly(scheduler, Peer.HEARTBEAT_INTERVAL, this::sendHeartbeats); }
+            }
+        });
+        Threads.scheduleRepeatedly(scheduler, Peer.HEARTBEAT_INTERVAL, this::sendHeartbeats);
+    }
 
-private void sendHeartbeats() {
-getPeers().forEach(Peer::sendHeartbeat);
-minRoundTripNanos = getPeers().stream().filter(Peer::isResponsive).mapToLong(Peer::getRoundTripNanos).min().orElse(0);
-}
+    private void sendHeartbeats() {
+        getPeers().forEach(Peer::sendHeartbeat);
+        minRoundTripNanos = getPeers().stream()
+                .filter(Peer::isResponsive)
+                .mapToLong(Peer::getRoundTripNanos)
+                .min()
+                .orElse(0);
+    }
 
-/** Returns whether the heartbeats of {@code peer} take over twice as long as those of the fastest, plus a margin. */
-public boolean isSlow(Peer peer) { return peer.getRoundTripNanos() > 2 * minRoundTripNanos + SLOW_MARGIN_NANOS; }
+    /** Returns whether the heartbeats of {@code peer} take over twice as long as those of the fastest, plus a margin. */
+    public boolean isSlow(Peer peer) {
+        return peer.getRoundTripNanos() > 2 * minRoundTripNanos + SLOW_MARGIN_NANOS;
+    }
 
     public static PeerHandshake createHandshake(BlobServerConfig config, String clusterSecret, String targetName) {
         return PeerHandshake.newBuilder()

@@ -1,7 +1,5 @@
 package io.mergepool.blobserver.replica;
 
-import io.mergepool.store.TransferClass;
-import java.util.Arrays;
 import io.mergepool.blobserver.BlobServerConfig;
 import io.mergepool.blobserver.disk.BodyStore;
 import io.mergepool.blobserver.disk.BodyWriter;
@@ -15,22 +13,20 @@ import io.mergepool.protocol.blob.Body;
 import io.mergepool.protocol.blob.BodyId;
 import io.mergepool.protocol.blob.PeerRequest;
 import io.mergepool.protocol.blob.ReadChunkRequest;
+import io.mergepool.store.TransferClass;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads, writes and copies bodies across servers. Thread-safe. */
 public final class Replicas {
     static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(10);
     private static final int CRITICAL_CALLS_PER_RANK = 4;
-    
 
     private final BlobServerConfig config;
     private final BodyStore bodies;
@@ -57,20 +53,35 @@ public final class Replicas {
      * simultaneous bodies share one system call and one sync.
      */
     public ReplicatedWrite startWrite(BodyId id, long sizeBytes, TransferClass transferClass) {
-// Each entry is a peer's rank times the peer count, plus its index.
-long[] entries = new long[successors.size()];
-Arrays.setAll(entries, index -> (long) rankPeer(successors.get(index), id, transferClass.isLatencyCritical()) * entries.length + index);
-Arrays.sort(entries);
-List<Peer> ranked = new ArrayList<>(entries.length);
-for (long entry : entries) { ranked.add(successors.get((int) (entry % entries.length))); }
-return new ReplicatedWrite(config, Body.newBuilder().setId(id).setSizeBytes(sizeBytes).build(), transferClass, bodies.createWriter(id, sizeBytes, transferClass), ranked);
-}
+        // Each entry is a peer's rank times the peer count, plus its index.
+        long[] entries = new long[successors.size()];
+        Arrays.setAll(
+                entries,
+                index -> (long) rankPeer(successors.get(index), id, transferClass.isLatencyCritical()) * entries.length
+                        + index);
+        Arrays.sort(entries);
+        List<Peer> ranked = new ArrayList<>(entries.length);
+        for (long entry : entries) {
+            ranked.add(successors.get((int) (entry % entries.length)));
+        }
+        return new ReplicatedWrite(
+                config,
+                Body.newBuilder().setId(id).setSizeBytes(sizeBytes).build(),
+                transferClass,
+                bodies.createWriter(id, sizeBytes, transferClass),
+                ranked);
+    }
 
-private int rankPeer(Peer peer, BodyId id, boolean isLatencyCritical) {
-if (!peer.isResponsive()) { return Integer.MAX_VALUE; }
-if (!peer.getSlowStart().acceptsRequest((int) id.getNonce()) || (isLatencyCritical && peers.isSlow(peer))) { return Integer.MAX_VALUE - 1; }
-return peer.getCallCount(selectTrafficClass(isLatencyCritical)) / (isLatencyCritical ? CRITICAL_CALLS_PER_RANK : 1);
-}
+    private int rankPeer(Peer peer, BodyId id, boolean isLatencyCritical) {
+        if (!peer.isResponsive()) {
+            return Integer.MAX_VALUE;
+        }
+        if (!peer.getSlowStart().acceptsRequest((int) id.getNonce()) || (isLatencyCritical && peers.isSlow(peer))) {
+            return Integer.MAX_VALUE - 1;
+        }
+        return peer.getCallCount(selectTrafficClass(isLatencyCritical))
+                / (isLatencyCritical ? CRITICAL_CALLS_PER_RANK : 1);
+    }
 
     /**
      * Frees the replicas of a body that will never be committed. A peer that misses the message frees its replica after

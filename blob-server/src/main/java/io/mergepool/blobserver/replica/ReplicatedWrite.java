@@ -1,6 +1,5 @@
 package io.mergepool.blobserver.replica;
 
-import io.mergepool.store.TransferClass;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -13,6 +12,7 @@ import io.mergepool.blobserver.network.Peer;
 import io.mergepool.protocol.blob.Body;
 import io.mergepool.protocol.blob.PeerRequest;
 import io.mergepool.protocol.blob.WriteChunkRequest;
+import io.mergepool.store.TransferClass;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -84,7 +84,8 @@ public final class ReplicatedWrite {
         WriteChunkRequest request = WriteChunkRequest.newBuilder()
                 .setBody(descriptor)
                 .setOffset(localWriter.getAppendedBytes())
-                .setIsReplacement(transferClass == TransferClass.REPLACEMENT).setIsLatencyCritical(transferClass.isLatencyCritical())
+                .setIsReplacement(transferClass == TransferClass.REPLACEMENT)
+                .setIsLatencyCritical(transferClass.isLatencyCritical())
                 .build();
         List<CompletableFuture<?>> writes = new ArrayList<>();
         writes.add(localWriter.appendChunk(chunk.retain(), descriptor.getChecksum()));

@@ -1,13 +1,9 @@
 package io.mergepool.blobserver.s3;
 
-import io.mergepool.store.TransferClass;
-import io.mergepool.store.RangeHeader;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import com.google.common.primitives.Longs;
 import io.mergepool.blobserver.S3Error;
-import io.mergepool.blobserver.disk.BodyStore;
 import io.mergepool.blobserver.disk.Chunks;
 import io.mergepool.blobserver.network.TransferBudget;
 import io.mergepool.blobserver.raft.MetadataService;
@@ -18,6 +14,8 @@ import io.mergepool.protocol.blob.MetadataRequest;
 import io.mergepool.protocol.blob.MetadataResponse.Outcome;
 import io.mergepool.protocol.blob.ObjectRecord;
 import io.mergepool.store.ObjectChecksums;
+import io.mergepool.store.RangeHeader;
+import io.mergepool.store.TransferClass;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -26,20 +24,17 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.ReferenceCountUtil;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** GetObject and HeadObject. Every byte is verified before it is sent. */
 final class GetOperation implements S3Operation {
     private record ByteRange(long startOffset, long endOffset, boolean isPartial) {}
 
-    
     /** A body can be overwritten and freed between the lookup and the read. */
     private static final int MAX_ATTEMPT_COUNT = 5;
 
     private final S3Request request;
     private final RangeHeader rangeHeader;
-private final S3Exchange exchange;
+    private final S3Exchange exchange;
     private final MetadataService metadata;
     private final Replicas replicas;
     private final TransferBudget budget;
@@ -51,14 +46,16 @@ private final S3Exchange exchange;
             Replicas replicas,
             TransferBudget budget) {
         this.request = request;
-this.rangeHeader = RangeHeader.parseHeader(request.headers().get(HttpHeaderNames.RANGE, ""));
+        this.rangeHeader = RangeHeader.parseHeader(request.headers().get(HttpHeaderNames.RANGE, ""));
         this.exchange = exchange;
         this.metadata = metadata;
         this.replicas = replicas;
         this.budget = budget;
     }
 
-    @Override public boolean isBulk() { return rangeHeader.isBulk();
+    @Override
+    public boolean isBulk() {
+        return rangeHeader.isBulk();
     }
 
     @Override
@@ -147,10 +144,10 @@ this.rangeHeader = RangeHeader.parseHeader(request.headers().get(HttpHeaderNames
     }
 
     private ByteRange resolveRange(long sizeBytes) {
-ByteRange wholeObject = new ByteRange(0, sizeBytes, false);
-Long first = rangeHeader.first();
-Long last = rangeHeader.last();
-ByteRange range;
+        ByteRange wholeObject = new ByteRange(0, sizeBytes, false);
+        Long first = rangeHeader.first();
+        Long last = rangeHeader.last();
+        ByteRange range;
         if (first != null && (last == null || last >= first)) {
             range = new ByteRange(first, last == null ? sizeBytes : Math.min(sizeBytes, last + 1), true);
         } else if (first == null && last != null) {

@@ -1,10 +1,8 @@
 package io.mergepool.blobserver.s3;
 
-import io.mergepool.store.TransferClass;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.mergepool.blobserver.S3Error;
-import io.mergepool.blobserver.disk.BodyStore;
 import io.mergepool.blobserver.disk.Chunks;
 import io.mergepool.blobserver.network.TransferBudget;
 import io.mergepool.blobserver.raft.MetadataService;
@@ -18,6 +16,7 @@ import io.mergepool.protocol.blob.MetadataResponse.Outcome;
 import io.mergepool.protocol.blob.ObjectRecord;
 import io.mergepool.protocol.blob.PutCommand;
 import io.mergepool.store.ObjectChecksums;
+import io.mergepool.store.TransferClass;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;

@@ -1,6 +1,5 @@
 package io.mergepool.blobserver.disk;
 
-import io.mergepool.store.TransferClass;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import io.mergepool.blobserver.ObjectStoreContract;
 import io.mergepool.blobserver.S3Error;
 import io.mergepool.protocol.blob.BodyId;
 import io.mergepool.store.ObjectChecksums;
+import io.mergepool.store.TransferClass;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -63,7 +63,8 @@ public final class BodyStoreTest {
     private static CompletableFuture<Void> startWrite(
             BodyStore store, int sizeBytes, int writtenBytes, boolean isLatencyCritical) {
         byte[] bytes = ObjectStoreContract.createBytes(sizeBytes);
-        BodyWriter writer = store.createWriter(createId(sizeBytes), sizeBytes, isLatencyCritical ? TransferClass.CRITICAL : TransferClass.BULK);
+        BodyWriter writer = store.createWriter(
+                createId(sizeBytes), sizeBytes, isLatencyCritical ? TransferClass.CRITICAL : TransferClass.BULK);
         CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
         for (int offset = 0; offset < writtenBytes; offset += Chunks.MAX_CHUNK_BYTES) {
             int length = Chunks.computeChunkLength(offset, sizeBytes);

@@ -49,7 +49,7 @@ final class RaftRequestHandlerTest {
 
     private static final String REQUEST_VOTE = "RaftServerImpl.requestVote";
 
-private final Closer closer = Closer.create();
+    private final Closer closer = Closer.create();
 
     @TempDir
     private Path directory;
@@ -58,7 +58,7 @@ private final Closer closer = Closer.create();
     void closeMember() throws IOException {
         CodeInjectionForTesting.remove(RUN_LOG_WORKER);
         CodeInjectionForTesting.remove(REQUEST_VOTE);
-closer.close();
+        closer.close();
     }
 
     @Test
@@ -66,7 +66,7 @@ closer.close();
         RaftMember member = startMember();
         RandomGenerator random = new SplittableRandom(1);
         TermIndex lastEntry = null;
-int grantedCount = 0;
+        int grantedCount = 0;
         for (long term = 1; term < 2 * RACE_COUNT; term += 2) {
             assertThat(isAcknowledged(member.handleRequest(createAppend(term, lastEntry))))
                     .isTrue();
@@ -86,30 +86,32 @@ int grantedCount = 0;
                     .as("acknowledged and voted: term=%d", term)
                     .isFalse();
             lastEntry = isAcknowledged ? getSuccessor(term, lastEntry) : lastEntry;
-grantedCount += isGranted ? 1 : 0; }
-assertThat(grantedCount).isPositive();
+            grantedCount += isGranted ? 1 : 0;
+        }
+        assertThat(grantedCount).isPositive();
     }
 
     @Test
-void defersAppendWhileVoteIsDecided() throws IOException {
-RaftMember member = startMember();
-TermIndex lastEntry = getSuccessor(1, null);
-assertThat(isAcknowledged(member.handleRequest(createAppend(1, null)))).isTrue();
-CompletableFuture<Boolean> voteStart = new CompletableFuture<>();
-CompletableFuture<Boolean> appendArrival = new CompletableFuture<>();
-CodeInjectionForTesting.put(REQUEST_VOTE, (_, _, _) -> voteStart.complete(true) && appendArrival.join());
+    void defersAppendWhileVoteIsDecided() throws IOException {
+        RaftMember member = startMember();
+        TermIndex lastEntry = getSuccessor(1, null);
+        assertThat(isAcknowledged(member.handleRequest(createAppend(1, null)))).isTrue();
+        CompletableFuture<Boolean> voteStart = new CompletableFuture<>();
+        CompletableFuture<Boolean> appendArrival = new CompletableFuture<>();
+        CodeInjectionForTesting.put(REQUEST_VOTE, (_, _, _) -> voteStart.complete(true) && appendArrival.join());
 
-var _ = member.handleRequest(createVoteRequest(2, lastEntry));
-voteStart.join();
-CompletableFuture<ByteString> append = member.handleRequest(createAppend(1, lastEntry));
-long lastIndexDuringVote = member.getStatus().getLastEntryIndex();
-appendArrival.complete(true);
-append.join();
+        var _ = member.handleRequest(createVoteRequest(2, lastEntry));
+        voteStart.join();
+        CompletableFuture<ByteString> append = member.handleRequest(createAppend(1, lastEntry));
+        long lastIndexDuringVote = member.getStatus().getLastEntryIndex();
+        appendArrival.complete(true);
+        append.join();
 
-assertThat(lastIndexDuringVote).isEqualTo(lastEntry.getIndex());
-}
+        assertThat(lastIndexDuringVote).isEqualTo(lastEntry.getIndex());
+    }
 
-@Test void refusesRetransmissionAndSnapshotUntilEntryIsSynced() throws IOException {
+    @Test
+    void refusesRetransmissionAndSnapshotUntilEntryIsSynced() throws IOException {
         CompletableFuture<Boolean> workerStart = new CompletableFuture<>();
         CodeInjectionForTesting.put(RUN_LOG_WORKER, (_, _, _) -> workerStart.join());
         RaftMember member = startMember();

@@ -1,6 +1,7 @@
 package io.mergepool.scheduler.share;
 
 import com.google.common.collect.Sets;
+import io.mergepool.common.Backoff;
 import io.mergepool.common.EventLoop;
 import io.mergepool.protocol.AssignmentEnd;
 import io.mergepool.protocol.DeferredDemand;
@@ -34,8 +35,7 @@ public final class JobRegistry {
     /** Lets an executor whose stream broke reconnect before its jobs are assigned again, which would fence them. */
     private static final Duration RECONNECTION_HOLD = Duration.ofMillis(300);
 
-    private static final Duration MIN_UNREACHABLE_BACKOFF = Duration.ofMillis(250);
-    private static final int MAX_BACKOFF_DOUBLINGS = 4;
+    private static final Backoff UNREACHABLE_BACKOFF = Backoff.ofMillis(250, 4_000);
 
     private final EventLoop loop;
     private final int defaultMaxQueuedJobCount;
@@ -191,10 +191,7 @@ public final class JobRegistry {
                 failureCause = assignment.executor.name + ": " + end.getFailureCause();
                 job.avoidedExecutorNames = Sets.union(job.avoidedExecutorNames, Set.of(assignment.executor.name))
                         .immutableCopy();
-                holdJob(
-                        job,
-                        MIN_UNREACHABLE_BACKOFF.multipliedBy(
-                                1L << Math.min(job.unreachableCount++, MAX_BACKOFF_DOUBLINGS)));
+                holdJob(job, UNREACHABLE_BACKOFF.computeLimit(job.unreachableCount++));
             }
         }
     }
