@@ -15,6 +15,10 @@
       <artifactId>mergepool-sql</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.mergepool</groupId>
+      <artifactId>mergepool-store</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.arrow</groupId>
       <artifactId>flight-sql</artifactId>
     </dependency>

@@ -7,8 +7,11 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -23,6 +26,17 @@ final class SqlCommand implements Callable<Integer> {
 
     @Option(names = "--tenant", paramLabel = "NAME", description = "The tenant, in a local cluster.")
     private @Nullable String tenantName;
+
+    @Option(
+            names = "--producer-id",
+            paramLabel = "ID",
+            showDefaultValue = CommandLine.Help.Visibility.NEVER,
+            description =
+                    "With the same ID, a second run within 24 hours only completes the first. Default: a new one.")
+    private String producerId = UUID.randomUUID().toString();
+
+    @Option(names = "--batch-number", paramLabel = "N", description = "The number of the first statement.")
+    private long batchNumber = 1;
 
     @Mixin
     private ConnectionOptions connection;
@@ -42,7 +56,7 @@ final class SqlCommand implements Callable<Integer> {
         PrintWriter errors = spec.commandLine().getErr();
         try (MergepoolClient client =
                 connection.connectAsTenant(tenantName).withRetryListener(new RetryReporter(errors::println))) {
-            StatementRunner runner = new StatementRunner(client, output);
+            StatementRunner runner = new StatementRunner(client, output, producerId, new AtomicLong(batchNumber));
             if (script != null) {
                 runner.runScript(Splitter.on('\n').split(script).iterator(), format.getFormat());
             } else if (ProgressBar.isInteractive()) {

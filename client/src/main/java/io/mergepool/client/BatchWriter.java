@@ -89,7 +89,7 @@ public final class BatchWriter implements AutoCloseable {
         try {
             client.ingest(tableName, batch, requestId.getProducerId(), requestId.getBatchNumber());
         } catch (MergepoolException error) {
-            if (!Retries.isRetriable(error.getCode())) {
+            if (!error.getCode().isRetriable()) {
                 startNextBatch();
             }
             throw error;

@@ -1,5 +1,6 @@
 package io.mergepool.client;
 
+import com.google.common.base.CharMatcher;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.mergepool.common.BearerTokens;
@@ -9,12 +10,14 @@ import io.mergepool.common.TlsSettings;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.CompactRequest;
 import io.mergepool.protocol.CompactionProgress;
+import io.mergepool.protocol.ProducerReference;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.TableReference;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.flight.impl.FlightServiceGrpc;
@@ -107,16 +110,29 @@ public final class MergepoolClient implements AutoCloseable {
      * @param parameters one value per "?", of the types in {@link JavaValues}
      */
     public QueryResult query(String sql, @Nullable Object... parameters) {
+        return producers.runWithRequestId(
+                requestId -> queryWithId(requestId.getProducerId(), requestId.getBatchNumber(), sql, parameters));
+    }
+
+    /**
+     * Runs a statement under the caller's request id, so that the caller can repeat it too: after the retry timeout or its own
+     * restart. The repeat completes what remains of the first evaluation, and returns the same row count.
+     */
+    public QueryResult queryWithId(String producerId, long batchNumber, String sql, @Nullable Object... parameters) {
+        if (!CharMatcher.inRange('!', '~').matchesAllOf(producerId)) {
+            throw new MergepoolException(
+                    ErrorCode.INVALID_ARGUMENT, "Expected visible ASCII characters: producerId=" + producerId);
+        }
         Flight.Ticket ticket = FlightMessages.createTicket(sql, Arrays.asList(parameters));
-        return producers.runWithRequestId(requestId -> retries.runRequest(connection -> {
+        return retries.runRequest(connection -> {
             Metadata headers = BearerTokens.createHeaders(token);
-            headers.put(PRODUCER_ID_HEADER, requestId.getProducerId());
-            headers.put(BATCH_NUMBER_HEADER, Long.toString(requestId.getBatchNumber()));
+            headers.put(PRODUCER_ID_HEADER, producerId);
+            headers.put(BATCH_NUMBER_HEADER, Long.toString(batchNumber));
             return new QueryResult(
                     BlockingCall.start(
                             connection, FlightServiceGrpc.getDoGetMethod(), headers, List.of(ticket), responseTimeout),
                     getAllocator());
-        }));
+        });
     }
 
     /** Runs a query and returns its whole result. */
@@ -128,7 +144,43 @@ public final class MergepoolClient implements AutoCloseable {
 
     /** Runs DDL or DML and returns the number of changed rows. */
     public long execute(String sql, @Nullable Object... parameters) {
-        try (QueryResult result = query(sql, parameters)) {
+        return readRowCount(query(sql, parameters));
+    }
+
+    /** Like {@link #execute}, under the caller's request id; see {@link #queryWithId}. */
+    public long executeWithId(String producerId, long batchNumber, String sql, @Nullable Object... parameters) {
+        return readRowCount(queryWithId(producerId, batchNumber, sql, parameters));
+    }
+
+    /**
+     * Returns the highest batch number of {@code producerId} in any of the tenant's tables. Unless that batch was acknowledged, it
+     * may be applied on only some shards, so repeat it.
+     */
+    public OptionalLong findLastBatchNumber(String producerId) {
+        return findLastBatchNumber(producerId, "");
+    }
+
+    /** Like {@link #findLastBatchNumber(String)}, for one table. */
+    public OptionalLong findLastBatchNumber(String producerId, String tableName) {
+        Flight.Action action = Flight.Action.newBuilder()
+                .setType("GetLastBatchNumber")
+                .setBody(ProducerReference.newBuilder()
+                        .setProducerId(producerId)
+                        .setTableName(tableName)
+                        .build()
+                        .toByteString())
+                .build();
+        return retries.runRequest(connection -> {
+            Flight.Result result = startCall(connection, FlightServiceGrpc.getDoActionMethod(), List.of(action))
+                    .readLastResponse();
+            return result == null
+                    ? OptionalLong.empty()
+                    : OptionalLong.of(Long.parseLong(result.getBody().toStringUtf8()));
+        });
+    }
+
+    private static long readRowCount(QueryResult result) {
+        try (result) {
             if (result.getRoot().getVector("row_count") != null
                     && result.loadNextBatch()
                     && result.getRow(0).getFirst() instanceof Long rowCount) {
@@ -161,7 +213,7 @@ public final class MergepoolClient implements AutoCloseable {
     /**
      * Ingests under the caller's request id, so that the caller can repeat the batch too.
      *
-     * @param batchNumber rises from 1; a producer has one batch outstanding
+     * @param batchNumber should rise. A batch is a repeat only if its number and its rows are the same
      */
     public void ingest(String tableName, VectorSchemaRoot rows, String producerId, long batchNumber) {
         sendRows(

@@ -13,11 +13,13 @@ import java.util.function.Function;
 final class ProducerPool {
     private final Deque<Producer> idleProducers = new ConcurrentLinkedDeque<>();
 
-    /** Runs {@code request} with an unused id. The producer of a failed request is discarded. */
+    /** Runs {@code request} with an unused id. */
     <T> T runWithRequestId(Function<RequestId, T> request) {
         Producer producer = Objects.requireNonNullElseGet(idleProducers.pollFirst(), Producer::new);
-        T result = request.apply(producer.createRequestId());
-        idleProducers.addFirst(producer);
-        return result;
+        try {
+            return request.apply(producer.createRequestId());
+        } finally {
+            idleProducers.addFirst(producer);
+        }
     }
 }

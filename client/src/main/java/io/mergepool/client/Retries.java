@@ -1,5 +1,6 @@
 package io.mergepool.client;
 
+import io.mergepool.common.Backoff;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import java.time.Duration;
@@ -8,10 +9,12 @@ import java.util.function.Function;
 
 /** Repeats an idempotent request on the next server until it succeeds, fails permanently or passes the timeout. */
 record Retries(NodeConnections connections, Duration timeout, RetryListener listener) {
-    private static final Duration MIN_BACKOFF = Duration.ofMillis(10);
-    private static final Duration MAX_BACKOFF = Duration.ofMillis(400);
+    private static final Backoff BACKOFF = Backoff.ofMillis(10, 400);
     /** Keeps the requests that pile up during an outage from overloading the servers that are starting again. */
     private static final Duration BACKOFF_PER_WAITING_REQUEST = Duration.ofMillis(4);
+
+    /** The timeout starts again after a first or a refused attempt of this length, which may have applied parts of a large statement. */
+    private static final Duration LONG_ATTEMPT_DURATION = Duration.ofSeconds(20);
 
     private static final int MAX_COUNTED_REQUEST_COUNT = 1_000;
 
@@ -21,14 +24,19 @@ record Retries(NodeConnections connections, Duration timeout, RetryListener list
         MergepoolException unknownOutcomeError = null;
         for (int failureCount = 0; ; failureCount++) {
             connection = connections.selectConnection(connection);
+            long attemptStartNanos = System.nanoTime();
             try {
                 return attempt.apply(connection);
             } catch (MergepoolException error) {
-                if (!isRetriable(error.getCode()) || connection.getChannel().isShutdown()) {
+                if (!error.getCode().isRetriable() || connection.getChannel().isShutdown()) {
                     throw error;
                 }
                 if (error.getCode() == ErrorCode.UNAVAILABLE) {
                     unknownOutcomeError = error;
+                }
+                if (System.nanoTime() - attemptStartNanos > LONG_ATTEMPT_DURATION.toNanos()
+                        && (failureCount == 0 || error.getCode() == ErrorCode.RETRY_LATER)) {
+                    startNanos = System.nanoTime();
                 }
                 Duration delay = computeDelay(error, failureCount);
                 if (Thread.currentThread().isInterrupted()
@@ -47,20 +55,16 @@ record Retries(NodeConnections connections, Duration timeout, RetryListener list
         }
     }
 
-    static boolean isRetriable(ErrorCode code) {
-        return code == ErrorCode.RETRY_LATER || code == ErrorCode.UNAVAILABLE || code == ErrorCode.NOT_OWNER;
-    }
-
     /** Fails over at once the first time, and otherwise backs off with jitter, never below the retry-after. */
     private Duration computeDelay(MergepoolException error, int failureCount) {
         if (failureCount == 0 && error.getCode() != ErrorCode.RETRY_LATER && connections.getCount() > 1) {
             return error.getRetryAfter();
         }
-        long backoffNanos = Math.min(MAX_BACKOFF.toNanos(), MIN_BACKOFF.toNanos() << Math.min(failureCount, 10));
-        if (error.getCode() != ErrorCode.RETRY_LATER) {
-            int waitingCount = Math.min(MAX_COUNTED_REQUEST_COUNT, connections.getWaitingRequestCount());
-            backoffNanos = Math.max(backoffNanos, waitingCount * BACKOFF_PER_WAITING_REQUEST.toNanos());
-        }
-        return error.getRetryAfter().plusNanos(ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos));
+        int waitingCount = error.getCode() == ErrorCode.RETRY_LATER
+                ? 0
+                : Math.min(MAX_COUNTED_REQUEST_COUNT, connections.getWaitingRequestCount());
+        return error.getRetryAfter()
+                .plus(BACKOFF.withMinLimit(BACKOFF_PER_WAITING_REQUEST.multipliedBy(waitingCount))
+                        .computeDelay(failureCount, ThreadLocalRandom.current()));
     }
 }

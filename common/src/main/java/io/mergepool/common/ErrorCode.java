@@ -20,5 +20,10 @@ public enum ErrorCode {
     QUERY_LIMIT_EXCEEDED,
     /** Stored bytes failed validation. */
     CORRUPT_DATA,
-    INTERNAL
+    INTERNAL;
+
+    /** Returns whether a repeat of the request may succeed. */
+    public boolean isRetriable() {
+        return this == RETRY_LATER || this == UNAVAILABLE || this == NOT_OWNER;
+    }
 }

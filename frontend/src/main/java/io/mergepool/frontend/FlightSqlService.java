@@ -8,6 +8,9 @@ import io.mergepool.frontend.flight.CallAuthenticator;
 import io.mergepool.frontend.flight.FlightRequestHandler;
 import io.mergepool.frontend.flight.IdleStreamMonitor;
 import io.mergepool.frontend.flight.StatementCache;
+import io.mergepool.frontend.statement.ProducerPool;
+import io.mergepool.frontend.statement.StatementStore;
+import io.mergepool.frontend.statement.UpdateServices;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.TableDefinition;
@@ -23,13 +26,16 @@ import java.util.function.BooleanSupplier;
 public final class FlightSqlService implements BindableService, AutoCloseable {
     private final Warehouse warehouse;
     private final SqlLimits limits;
+    private final UpdateServices updateServices;
     private final MemoryManager memory;
     private final StatementCache statements = new StatementCache();
     private final IdleStreamMonitor idleMonitor;
 
-    public FlightSqlService(Warehouse warehouse, SqlLimits limits, MemoryManager memory) {
+    public FlightSqlService(
+            Warehouse warehouse, StatementStore statementStore, SqlLimits limits, MemoryManager memory) {
         this.warehouse = warehouse;
         this.limits = limits;
+        this.updateServices = new UpdateServices(statementStore, new ProducerPool());
         this.memory = memory;
         this.idleMonitor = new IdleStreamMonitor(limits.idleTimeout());
     }
@@ -37,7 +43,7 @@ public final class FlightSqlService implements BindableService, AutoCloseable {
     @Override
     public ServerServiceDefinition bindService() {
         return ServerInterceptors.intercept(
-                new FlightRequestHandler(this::createSession, statements, idleMonitor),
+                new FlightRequestHandler(this::createSession, statements, updateServices, idleMonitor),
                 new CallAuthenticator(warehouse));
     }
 
@@ -46,7 +52,7 @@ public final class FlightSqlService implements BindableService, AutoCloseable {
         WarmUp.runStatements(createSession("", () -> false));
     }
 
-    /** Rebuilds the mutation that a node passed to {@link Warehouse#mutate}. May block on the catalog. */
+    /** Rebuilds the mutation that a node passed to {@link Warehouse#mutateShards}. May block on the catalog. */
     public RowMutation decodeMutation(TableDefinition table, byte[] encodedMutation) {
         return statements.decodeMutation(createSession(table.tenantName(), () -> false), table, encodedMutation);
     }

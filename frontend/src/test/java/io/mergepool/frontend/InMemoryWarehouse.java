@@ -22,6 +22,7 @@ import io.mergepool.protocol.ColumnFilter;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.protocol.TypeKind;
+import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.TableSnapshot;
 import io.mergepool.query.Warehouse;
@@ -33,6 +34,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
@@ -41,6 +43,8 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -71,8 +75,7 @@ final class InMemoryWarehouse implements Warehouse {
 
     private final Map<List<String>, TableDefinition> tables = new HashMap<>();
     private final Map<Long, NavigableMap<byte[], Object[]>> rowsByTableId = new HashMap<>();
-    private final Map<String, Long> lastBatchNumbers = new HashMap<>();
-    private long nextTableId = 1;
+    private final Set<RequestId> appliedRequestIds = new HashSet<>();
 
     @Override
     public String authenticateTenant(String token) {
@@ -83,23 +86,26 @@ final class InMemoryWarehouse implements Warehouse {
     }
 
     @Override
-    public synchronized TableDefinition createTable(
-            String tenantName, String tableName, TableSchema schema, OptionalInt shardCount) {
-        TableDefinition table = new TableDefinition(tenantName, tableName, nextTableId++, schema, shardCount.orElse(1));
+    public synchronized OptionalLong readTableId(String tenantName, String tableName) {
+        return Stream.ofNullable(tables.get(createKey(tenantName, tableName)))
+                .mapToLong(TableDefinition::tableId)
+                .findAny();
+    }
+
+    @Override
+    public synchronized void createTable(
+            String tenantName, String tableName, long tableId, TableSchema schema, OptionalInt shardCount) {
+        TableDefinition table = new TableDefinition(tenantName, tableName, tableId, schema, shardCount.orElse(1));
         if (tables.putIfAbsent(createKey(tenantName, tableName), table) != null) {
             throw new MergepoolException(ErrorCode.ALREADY_EXISTS, "Table " + tableName + " already exists");
         }
         rowsByTableId.put(table.tableId(), new TreeMap<>(Arrays::compareUnsigned));
-        return table;
     }
 
     @Override
-    public synchronized void dropTable(String tenantName, String tableName) {
-        TableDefinition table = tables.remove(createKey(tenantName, tableName));
-        if (table == null) {
-            throw SqlErrors.createTableNotFound(tableName);
-        }
-        rowsByTableId.remove(table.tableId());
+    public synchronized void dropTable(long tableId) {
+        tables.values().removeIf(table -> table.tableId() == tableId);
+        rowsByTableId.remove(tableId);
     }
 
     @Override
@@ -127,13 +133,7 @@ final class InMemoryWarehouse implements Warehouse {
     }
 
     private boolean isDuplicate(RequestId requestId) {
-        if (requestId == null) {
-            return false;
-        }
-        boolean isDuplicate =
-                lastBatchNumbers.getOrDefault(requestId.getProducerId(), -1L) >= requestId.getBatchNumber();
-        lastBatchNumbers.merge(requestId.getProducerId(), requestId.getBatchNumber(), Math::max);
-        return isDuplicate;
+        return requestId != null && !appliedRequestIds.add(requestId);
     }
 
     @Override
@@ -162,21 +162,47 @@ final class InMemoryWarehouse implements Warehouse {
     }
 
     @Override
-    public synchronized CompletableFuture<Long> mutate(
-            TableDefinition table, byte[] encodedMutation, RequestId requestId) {
-        RowMutation mutation = mutationDecoder.apply(table, encodedMutation);
+    public List<Integer> selectMutationShards(TableDefinition table, ByteString encodedMutation) {
+        return List.of(0);
+    }
+
+    @Override
+    public CompletableFuture<OptionalLong> findLastBatchNumber(TableDefinition table, String producerId) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public synchronized CompletableFuture<Void> checkShards(
+            TableDefinition table, List<Integer> shardIndexes, ByteString encodedMutation) {
+        if (!encodedMutation.isEmpty()) {
+            computeChanges(table, encodedMutation);
+        }
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public synchronized CompletableFuture<Map<Integer, ShardOutcome>> mutateShards(
+            TableDefinition table,
+            List<Integer> shardIndexes,
+            ByteString encodedMutation,
+            boolean isChecked,
+            RequestId requestId) {
+        List<RowBatch> changes = isDuplicate(requestId) ? List.of() : computeChanges(table, encodedMutation);
+        changes.forEach(batch -> write(table, batch, null).join());
+        return CompletableFuture.completedFuture(Map.of(
+                0,
+                new ShardOutcome(changes.stream().mapToLong(RowBatch::rowCount).sum(), true, null)));
+    }
+
+    private List<RowBatch> computeChanges(TableDefinition table, ByteString encodedMutation) {
+        RowMutation mutation = mutationDecoder.apply(table, encodedMutation.toByteArray());
         List<RowBatch> changes = new ArrayList<>();
         try (BatchIterator candidates = scan(table, mutation.getScanRequest())) {
             for (RowBatch batch = candidates.readBatch(); batch != null; batch = candidates.readBatch()) {
                 changes.add(mutation.computeChanges(batch));
             }
         }
-        if (isDuplicate(requestId)) {
-            changes.clear();
-        }
-        changes.forEach(batch -> write(table, batch, null).join());
-        return CompletableFuture.completedFuture(
-                changes.stream().mapToLong(RowBatch::rowCount).sum());
+        return changes;
     }
 
     @Override

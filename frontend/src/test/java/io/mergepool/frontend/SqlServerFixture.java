@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.Any;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
+import io.mergepool.frontend.statement.StatementStore;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.StatementHandle;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.value.SqlValues;
+import io.mergepool.store.InMemoryObjectStore;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -61,7 +63,8 @@ final class SqlServerFixture implements AutoCloseable {
             throws IOException, SQLException {
         this.memory = memory;
         this.warehouse = warehouse;
-        service = new FlightSqlService(warehouse, limits, memory);
+        service = new FlightSqlService(
+                warehouse, new StatementStore(new InMemoryObjectStore(), "statements/"), limits, memory);
         warehouse.mutationDecoder = service::decodeMutation;
         server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                 .maxInboundMessageSize(SqlLimits.MAX_WRITE_BYTES)

@@ -9,6 +9,7 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.format.batch.RowMutation;
 import io.mergepool.frontend.FlightSqlService;
+import io.mergepool.frontend.statement.StatementStore;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.node.admin.AdminAuthorization;
 import io.mergepool.node.admin.AdminGrpcService;
@@ -30,6 +31,7 @@ import io.mergepool.node.rpc.NetworkThreads;
 import io.mergepool.poolclient.PoolJobQueue;
 import io.mergepool.protocol.GroupMember;
 import io.mergepool.query.TableDefinition;
+import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.ShardHost;
 import io.mergepool.shard.ShardHostConfiguration;
 import io.mergepool.shard.ShardHostEnvironment;
@@ -145,8 +147,11 @@ final class StorageNode implements AutoCloseable {
         Tables tables = new Tables(catalog, peers, host);
         ShardOwner localOwner = new LocalShardOwner(host, catalog, this::decodeMutation, requestThreads);
         ShardRouter router = new ShardRouter(catalog, peers, host.getNodeId(), localOwner, requestThreads);
+        StatementStore statements = new StatementStore(store, BucketLayout.getStatementPrefix(settings.groupName()));
+        new StatementSweeper(statements, host, controlLoop, backgroundThreads).scheduleSweep();
         sql = new FlightSqlService(
                 new GroupWarehouse(catalog, tenants, tables, router, this::decodeMutation),
+                statements,
                 settings.sqlLimits(),
                 memory);
         AdminGrpcService admin = new AdminGrpcService(

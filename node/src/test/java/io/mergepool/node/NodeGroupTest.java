@@ -1,38 +1,25 @@
 package io.mergepool.node;
 
+import static io.mergepool.node.TestGroup.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ListenerOptions;
-import io.mergepool.common.MergepoolException;
-import io.mergepool.common.Secrets;
-import io.mergepool.common.TlsSettings;
-import io.mergepool.memory.MemoryManager;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.JobDelay;
 import io.mergepool.protocol.ManifestSummary;
-import io.mergepool.protocol.NodeReference;
-import io.mergepool.protocol.StoreLocation;
 import io.mergepool.protocol.TableReference;
 import io.mergepool.protocol.TenantReference;
 import io.mergepool.protocol.TenantUpdate;
-import io.mergepool.query.SqlLimits;
-import io.mergepool.shard.write.BacklogBound;
-import io.mergepool.storage.cache.BlockCache;
-import io.mergepool.store.InMemoryObjectStore;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,14 +37,10 @@ class NodeGroupTest {
             .setTableName("items")
             .build();
 
-    private final InMemoryObjectStore store = new InMemoryObjectStore();
-    private final Secrets secrets = Secrets.generate();
-    private final List<AutoCloseable> resources = new ArrayList<>();
-    private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
-
     @TempDir
     private Path directory;
 
+    private TestGroup group;
     private StorageNode firstNode;
     private StorageNode secondNode;
     private MergepoolClient admin;
@@ -66,20 +49,18 @@ class NodeGroupTest {
 
     @BeforeEach
     void startGroup() throws IOException {
-        firstNode = startNode("a");
-        secondNode = startNode("b");
-        admin = connect(firstNode, secrets.adminToken());
-        token = createTenant("shop");
-        client = connect(firstNode, token);
+        group = new TestGroup(directory);
+        firstNode = group.startNode("a");
+        secondNode = group.startNode("b");
+        admin = group.getAdmin();
+        token = group.createTenant("shop");
+        client = group.connect(firstNode, token);
         client.execute(CREATE_TABLE);
     }
 
     @AfterEach
     void stopGroup() throws Exception {
-        for (AutoCloseable resource : resources.reversed()) {
-            resource.close();
-        }
-        assertThat(fatalErrors).isEmpty();
+        group.close();
     }
 
     @Test
@@ -98,8 +79,8 @@ class NodeGroupTest {
             return count;
         });
 
-        startNode("c");
-        drainNode("a");
+        group.startNode("c");
+        group.drainNode("a");
         assertThat(listOwners()).doesNotContain("a");
         secondNode.stopGracefully();
         isRunning.set(false);
@@ -107,7 +88,7 @@ class NodeGroupTest {
         assertThat(updateCount.get()).isPositive();
         assertThat(client.queryRows("SELECT count(*) FROM items")).containsExactly(List.of(24L));
         assertThat(listOwners()).containsOnly("c");
-        assertFails(ErrorCode.INVALID_ARGUMENT, () -> drainNode("c"));
+        assertFails(ErrorCode.INVALID_ARGUMENT, () -> group.drainNode("c"));
     }
 
     @Test
@@ -133,7 +114,7 @@ class NodeGroupTest {
 
         updates.get();
         // A drain ends only when the node's shards have no pins.
-        drainNode("b");
+        group.drainNode("b");
         assertThat(listOwners()).containsOnly("a");
     }
 
@@ -141,8 +122,8 @@ class NodeGroupTest {
     void movesShardsOffANodeThatHoldsItsLeaseButIsUnreachable() throws IOException {
         insertRows(24);
         // The node listens on 127.0.0.1 only.
-        StorageNode isolatedNode =
-                startNode("c", CommandLine.populateCommand(new ListenerOptions(), "--advertised-host=127.0.0.2"));
+        StorageNode isolatedNode = group.startNode(
+                "c", CommandLine.populateCommand(new ListenerOptions(), "--advertised-host=127.0.0.2"), 1_000_000);
 
         assertThat(client.execute("UPDATE items SET amount = 1")).isEqualTo(24);
 
@@ -180,7 +161,7 @@ class NodeGroupTest {
     @Test
     void recreatedTableIsEmptyOnEveryNode() {
         insertRows(12);
-        MergepoolClient otherClient = connect(secondNode, token);
+        MergepoolClient otherClient = group.connect(secondNode, token);
 
         otherClient.execute("DROP TABLE items");
         assertThatThrownBy(() -> client.queryRows("SELECT * FROM items")).hasMessageContaining("items");
@@ -199,14 +180,16 @@ class NodeGroupTest {
                 .getToken();
 
         for (StorageNode node : List.of(firstNode, secondNode)) {
-            assertFails(ErrorCode.UNAUTHENTICATED, () -> connect(node, token).queryRows("SELECT * FROM items"));
-            assertThat(connect(node, newToken).queryRows("SELECT * FROM items")).isEmpty();
+            assertFails(
+                    ErrorCode.UNAUTHENTICATED, () -> group.connect(node, token).queryRows("SELECT * FROM items"));
+            assertThat(group.connect(node, newToken).queryRows("SELECT * FROM items"))
+                    .isEmpty();
         }
     }
 
     @Test
     void tenantTokenReachesOnlyItsOwnTables() {
-        MergepoolClient otherTenant = client.withToken(createTenant("other"));
+        MergepoolClient otherTenant = client.withToken(group.createTenant("other"));
 
         assertThat(client.callAdmin(AdminServiceGrpc.getGetManifestsMethod(), ITEMS)
                         .getManifestsCount())
@@ -221,9 +204,9 @@ class NodeGroupTest {
 
     @Test
     void refusesInvalidAdminRequests() {
-        assertFails(ErrorCode.ALREADY_EXISTS, () -> createTenant("shop"));
-        assertFails(ErrorCode.INVALID_ARGUMENT, () -> createTenant("../shop"));
-        assertFails(ErrorCode.NOT_FOUND, () -> drainNode("missing"));
+        assertFails(ErrorCode.ALREADY_EXISTS, () -> group.createTenant("shop"));
+        assertFails(ErrorCode.INVALID_ARGUMENT, () -> group.createTenant("../shop"));
+        assertFails(ErrorCode.NOT_FOUND, () -> group.drainNode("missing"));
         assertFails(
                 ErrorCode.INVALID_ARGUMENT,
                 () -> admin.callAdmin(
@@ -240,7 +223,7 @@ class NodeGroupTest {
     @Test
     void verificationNamesAMissingFile() {
         insertRows(24);
-        drainNode("b");
+        group.drainNode("b");
         assertThat(admin.callAdmin(AdminServiceGrpc.getVerifyTableMethod(), ITEMS)
                         .getProblemsList())
                 .isEmpty();
@@ -250,64 +233,13 @@ class NodeGroupTest {
                 .orElseThrow()
                 .getName();
 
-        store.delete(List.of(fileName)).join();
+        group.store.delete(List.of(fileName)).join();
 
         assertThat(admin.callAdmin(AdminServiceGrpc.getVerifyTableMethod(), ITEMS)
                         .getProblemsList())
                 .singleElement()
                 .asString()
                 .contains(fileName, "is missing");
-    }
-
-    private StorageNode startNode(String name) throws IOException {
-        return startNode(name, new ListenerOptions());
-    }
-
-    private StorageNode startNode(String name, ListenerOptions listener) throws IOException {
-        NodeSettings settings = new NodeSettings(
-                "default",
-                name,
-                listener,
-                TlsSettings.DISABLED,
-                secrets,
-                StoreLocation.getDefaultInstance(),
-                List.of(),
-                new BacklogBound(1_000_000, 1 << 28, 10_000),
-                Duration.ofHours(1),
-                Duration.ZERO,
-                SqlLimits.createDefault());
-        BlockCache fileCache = new BlockCache(store, directory.resolve(name), 1 << 28, 1 << 30);
-        resources.add(fileCache);
-        StorageNode node = new StorageNode(
-                settings,
-                store,
-                fileCache,
-                MemoryManager.createUnlimited(),
-                new SimpleMeterRegistry(),
-                fatalErrors::add);
-        resources.add(node);
-        node.start();
-        return node;
-    }
-
-    private MergepoolClient connect(StorageNode node, String bearerToken) {
-        MergepoolClient connection =
-                MergepoolClient.connect(List.of(node.getAddress()), bearerToken, TlsSettings.DISABLED);
-        resources.add(connection);
-        return connection.withRetryTimeout(Duration.ZERO);
-    }
-
-    private String createTenant(String name) {
-        return admin.callAdmin(
-                        AdminServiceGrpc.getCreateTenantMethod(),
-                        TenantUpdate.newBuilder().setTenantName(name).build())
-                .getToken();
-    }
-
-    private void drainNode(String name) {
-        admin.callAdmin(
-                AdminServiceGrpc.getDrainNodeMethod(),
-                NodeReference.newBuilder().setNodeName(name).build());
     }
 
     private void insertRows(int rowCount) {
@@ -322,12 +254,5 @@ class NodeGroupTest {
 
     private List<String> listOwners() {
         return listManifests().stream().map(ManifestSummary::getOwnerName).toList();
-    }
-
-    private static void assertFails(ErrorCode expectedCode, ThrowingCallable call) {
-        assertThatThrownBy(call)
-                .isInstanceOfSatisfying(
-                        MergepoolException.class,
-                        error -> assertThat(error.getCode()).isEqualTo(expectedCode));
     }
 }

@@ -4,6 +4,8 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.EventLoop;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.ShardId;
+import io.mergepool.shard.ledger.LedgerBlockCache;
+import io.mergepool.shard.write.TenantPermits;
 import io.mergepool.store.RetryingStore;
 import java.time.Duration;
 import java.util.Collection;
@@ -15,12 +17,18 @@ import java.util.function.Supplier;
 
 /** What all state machines of one host share. Unless stated otherwise, they and this class run on the event loop. */
 public final class HostContext {
+    private static final int MUTATION_SCANS_PER_TENANT = 16;
+    private static final int MUTATION_PARTS_PER_TENANT = 2;
+
     public final ShardHostConfiguration configuration;
     public final ShardHostEnvironment environment;
     public final EventLoop loop;
     public final RetryingStore store;
     public final HostMetrics metrics;
     public final String nodeId;
+    public final LedgerBlockCache ledgerBlocks;
+    public final TenantPermits mutationScanPermits = new TenantPermits(this, MUTATION_SCANS_PER_TENANT);
+    public final TenantPermits mutationPartPermits = new TenantPermits(this, MUTATION_PARTS_PER_TENANT);
     /** Completes with true if another node has fenced this one. No callback or timer runs afterwards. */
     public final CompletableFuture<Boolean> termination = new CompletableFuture<>();
 
@@ -32,6 +40,7 @@ public final class HostContext {
         this.loop = environment.loop();
         this.store = new RetryingStore(environment.store(), loop, environment.random());
         this.metrics = new HostMetrics(environment.meterRegistry());
+        this.ledgerBlocks = new LedgerBlockCache(environment.store(), environment.memory());
         this.nodeId = configuration.nodeName() + "-"
                 + HexFormat.of().toHexDigits(environment.random().nextLong());
     }

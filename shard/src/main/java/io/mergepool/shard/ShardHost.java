@@ -15,6 +15,7 @@ import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.SyntheticJobs;
 import io.mergepool.shard.compaction.ShardCompaction;
+import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.shard.ownership.NodeMember;
 import io.mergepool.storage.ShardSnapshot;
 import java.util.List;
@@ -95,8 +96,22 @@ public interface ShardHost {
      */
     CompletableFuture<Void> write(ShardId shard, byte[] encodedRows, @Nullable RequestId requestId);
 
-    /** Applies an UPDATE or DELETE atomically and returns the number of changed rows. */
-    CompletableFuture<Long> mutate(ShardId shard, RowMutation mutation, @Nullable RequestId requestId);
+    /**
+     * Applies the next part of an UPDATE or DELETE atomically. The caller repeats the request until the outcome is complete.
+     *
+     * @param isChecked whether {@link #checkMutation} has succeeded. If not, the first part fails if any row is invalid
+     */
+    CompletableFuture<RequestOutcome> mutate(
+            ShardId shard, RowMutation mutation, boolean isChecked, @Nullable RequestId requestId);
+
+    /**
+     * Changes nothing. Fails with RETRY_LATER if the shard would now refuse a write, and with the statement's error if
+     * {@code mutation} is invalid for a row.
+     */
+    CompletableFuture<Void> checkMutation(ShardId shard, @Nullable RowMutation mutation);
+
+    /** Returns the highest batch number of {@code producerId} that the shard has applied, or -1 if there is none. */
+    CompletableFuture<Long> findLastBatchNumber(ShardId shard, String producerId);
 
     /** Returns a snapshot that the caller must close. Throws NOT_OWNER, or UNAVAILABLE while the lease is invalid. */
     ShardSnapshot acquireSnapshot(ShardId shard);

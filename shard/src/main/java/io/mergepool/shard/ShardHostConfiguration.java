@@ -6,6 +6,7 @@ import io.mergepool.common.Names;
 import io.mergepool.protocol.StoreLocation;
 import io.mergepool.shard.compaction.JobConfiguration;
 import io.mergepool.shard.compaction.MergePolicyConfiguration;
+import io.mergepool.shard.ledger.RequestConfiguration;
 import io.mergepool.shard.wal.LogConfiguration;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.store.LeaseConfiguration;
@@ -29,6 +30,7 @@ public record ShardHostConfiguration(
         LogConfiguration log,
         JobConfiguration jobs,
         MergePolicyConfiguration mergePolicy,
+        RequestConfiguration requests,
         Duration tickInterval,
         Duration sweepInterval) {
     public static final Duration DEFAULT_SWEEP_INTERVAL = Duration.ofHours(1);
@@ -58,6 +60,7 @@ public record ShardHostConfiguration(
                 LogConfiguration.DEFAULT,
                 JobConfiguration.DEFAULT,
                 MergePolicyConfiguration.DEFAULT,
+                RequestConfiguration.DEFAULT,
                 Duration.ofMillis(250),
                 DEFAULT_SWEEP_INTERVAL);
     }
@@ -73,6 +76,7 @@ public record ShardHostConfiguration(
                 newLog,
                 jobs,
                 mergePolicy,
+                requests,
                 tickInterval,
                 sweepInterval);
     }
@@ -88,6 +92,7 @@ public record ShardHostConfiguration(
                 log,
                 jobs,
                 mergePolicy,
+                requests,
                 tickInterval,
                 newSweepInterval);
     }

@@ -19,11 +19,12 @@ import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.SyntheticJobs;
 import io.mergepool.shard.compaction.ShardCompaction;
+import io.mergepool.shard.ledger.LedgerStates;
+import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.shard.ownership.NodeMember;
 import io.mergepool.shard.ownership.OwnedShard;
 import io.mergepool.shard.ownership.ShardSet;
 import io.mergepool.shard.ownership.StoredManifest;
-import io.mergepool.shard.write.ProducerTable;
 import io.mergepool.shard.write.ShardWriter;
 import io.mergepool.shard.write.WriteQueue;
 import io.mergepool.storage.ShardSnapshot;
@@ -240,8 +241,8 @@ public final class StorageShardHost implements ShardHost {
     @Override
     public CompletableFuture<Void> write(ShardId shard, byte[] encodedRows, @Nullable RequestId requestId) {
         EncodedBatch batch = new EncodedBatch(encodedRows, 0, encodedRows.length);
-        ProducerState producer = ProducerTable.createState(requestId);
-        CompletableFuture<Long> completion = new CompletableFuture<>();
+        ProducerState producer = requestId == null ? null : LedgerStates.createRequest(requestId);
+        CompletableFuture<RequestOutcome> completion = new CompletableFuture<>();
         writeQueue.addWrite(
                 shard,
                 new ShardWriter.Write(
@@ -250,10 +251,30 @@ public final class StorageShardHost implements ShardHost {
     }
 
     @Override
-    public CompletableFuture<Long> mutate(ShardId shard, RowMutation mutation, @Nullable RequestId requestId) {
-        ProducerState producer = ProducerTable.createState(requestId);
-        return submitTask(result ->
-                shards.getServingShard(shard).getConditionalWrites().submitMutation(mutation, producer, result));
+    public CompletableFuture<RequestOutcome> mutate(
+            ShardId shard, RowMutation mutation, boolean isChecked, @Nullable RequestId requestId) {
+        ProducerState request = requestId == null ? null : LedgerStates.createRequest(requestId);
+        return submitTask(result -> shards.getServingShard(shard)
+                .getMutationSequencer()
+                .submitMutation(mutation, isChecked, request, result));
+    }
+
+    @Override
+    public CompletableFuture<Void> checkMutation(ShardId shard, @Nullable RowMutation mutation) {
+        return callAsync(() -> shards.getServingShard(shard)
+                .getMutationSequencer()
+                .checkMutation(mutation, () -> acquireSnapshot(shard)));
+    }
+
+    @Override
+    public CompletableFuture<Long> findLastBatchNumber(ShardId shard, String producerId) {
+        return callAsync(() -> {
+            shards.lease.checkValid();
+            OwnedShard owned = shards.getServingShard(shard);
+            return owned.getLedger()
+                    .findLastBatchNumber(LedgerStates.hashProducerId(producerId))
+                    .thenCompose(owned.getWriter()::completeAfterWrites);
+        });
     }
 
     @Override

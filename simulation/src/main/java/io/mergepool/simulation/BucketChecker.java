@@ -8,6 +8,7 @@ import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.simulation.InvariantViolation.Invariant;
 import io.mergepool.storage.ShardTable;
 import io.mergepool.store.ObjectStore.ObjectSummary;
@@ -79,6 +80,14 @@ final class BucketChecker implements SimulatedBucket.Listener {
         List<FileMetadata> added = new ArrayList<>(manifest.getFilesList());
         added.removeAll(history.manifest.getFilesList());
         long flushedSequence = history.manifest.getFlushedSequence();
+        LedgerStates.listRunNames(history.manifest.getLedger()).forEach(liveNames::remove);
+        for (String name : LedgerStates.listRunNames(manifest.getLedger())) {
+            liveNames.add(name);
+            simulator.checkInvariant(
+                    bucket.readObject(name).isPresent(),
+                    Invariant.NO_LIVE_FILE_DELETED,
+                    () -> name + " is live but missing");
+        }
         history.manifest = manifest;
         for (FileMetadata file : removed) {
             liveNames.remove(file.getName());

@@ -11,6 +11,7 @@ import io.mergepool.shard.ShardHostConfiguration;
 import io.mergepool.shard.compaction.JobConfiguration;
 import io.mergepool.shard.compaction.MergePolicyConfiguration;
 import io.mergepool.shard.compaction.ShardCompaction;
+import io.mergepool.shard.ledger.RequestConfiguration;
 import io.mergepool.shard.wal.LogConfiguration;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.InvariantViolation.Invariant;
@@ -77,6 +78,12 @@ final class RandomScenario {
                 targetFileBytes,
                 simulator.drawMillis(0, 5000),
                 Duration.ofSeconds(8));
+        RequestConfiguration requests = new RequestConfiguration(
+                Duration.ofDays(365),
+                simulator.random.nextInt(2, 40),
+                simulator.random.nextInt(1, 6),
+                4,
+                SimulatedClient.MUTATION_PART_BYTES);
         return name -> new ShardHostConfiguration(
                 SimulatedCluster.GROUP_NAME,
                 name,
@@ -87,6 +94,7 @@ final class RandomScenario {
                 log,
                 jobs,
                 policy,
+                requests,
                 Duration.ofMillis(400),
                 SWEEP_INTERVAL);
     }

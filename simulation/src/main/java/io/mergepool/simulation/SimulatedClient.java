@@ -8,7 +8,9 @@ import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowMutation;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.shard.ShardHost;
+import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.simulation.InvariantViolation.Invariant;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,9 @@ import java.util.stream.Stream;
 
 /** One producer on one shard. It sends a request at a time and repeats it, with the same id, until it is answered. */
 final class SimulatedClient {
+    /** About 9 rows, so that a DELETE has one part, as the reference requires, and a wide UPDATE has several. */
+    static final long MUTATION_PART_BYTES = 800;
+
     private static final int ID_COUNT = 48;
     private static final Set<ErrorCode> RETRIABLE_CODES =
             EnumSet.of(ErrorCode.NOT_OWNER, ErrorCode.UNAVAILABLE, ErrorCode.RETRY_LATER);
@@ -32,7 +37,9 @@ final class SimulatedClient {
     private final int writerIndex;
     private final long maxIdleMillis;
     private final SimulatedProcess process;
+    private final List<Function<ShardHost, CompletableFuture<Void>>> answeredRequests = new ArrayList<>();
     private long batchNumber;
+    private long requestCount;
     private boolean isStopping;
     private boolean isBusy;
 
@@ -64,12 +71,19 @@ final class SimulatedClient {
             return;
         }
         isBusy = true;
+        if (simulator.drawBoolean(0.05)) {
+            // The producer restarts and uses its numbers again, for other content.
+            batchNumber = 0;
+        }
         RequestId requestId = RequestId.newBuilder()
                 .setProducerId("producer-" + writerIndex)
                 .setBatchNumber(++batchNumber)
+                .setFingerprint(++requestCount)
                 .build();
         double choice = simulator.random.nextDouble();
-        if (choice < 0.7) {
+        if (choice < 0.08 && !answeredRequests.isEmpty()) {
+            sendRequest(simulator.drawElement(answeredRequests), _ -> {});
+        } else if (choice < 0.7) {
             sendBatch(requestId);
         } else if (choice < 0.8) {
             sendDelete(requestId);
@@ -107,7 +121,8 @@ final class SimulatedClient {
                         .map(id -> Map.entry(id, Optional.<TestTable.Row>empty()))
                         .toList());
         RowMutation mutation = cluster.table.createMutation(idFilter, _ -> Optional.empty());
-        sendRequest(host -> host.mutate(reference.id, mutation, requestId), changedRowCount -> {
+        sendRequest(host -> host.mutate(reference.id, mutation, false, requestId), outcome -> {
+            long changedRowCount = outcome.changedRowCount();
             simulator.checkInvariant(
                     changedRowCount == ids.size(),
                     Invariant.ANSWERS_EQUAL_REFERENCE,
@@ -118,12 +133,13 @@ final class SimulatedClient {
 
     /** Also rewrites other writers' rows with their own values: a lost update would revert or revive them. */
     private void sendIncrement(RequestId requestId) {
-        int remainder = simulator.random.nextInt(8);
+        int divisor = simulator.drawBoolean(0.3) ? 1 : 8;
+        int remainder = simulator.random.nextInt(divisor);
         RowMutation mutation = cluster.table.createMutation(
-                id -> id == ReferenceShard.COUNTER_ID || id % 8 == remainder,
+                id -> id == ReferenceShard.COUNTER_ID || id % divisor == remainder,
                 row -> Optional.of(new TestTable.Row(row.value(), row.counter() + 1)));
         reference.beginIncrement();
-        sendRequest(host -> host.mutate(reference.id, mutation, requestId), _ -> reference.confirmIncrement());
+        sendRequest(host -> host.mutate(reference.id, mutation, false, requestId), _ -> reference.confirmIncrement());
     }
 
     private <T> void sendRequest(Function<ShardHost, CompletableFuture<T>> request, Consumer<T> answerHandler) {
@@ -142,7 +158,13 @@ final class SimulatedClient {
         var _ = cluster.network
                 .callServer(process, node.process, () -> request.apply(node.host))
                 .whenComplete((answer, error) -> {
+                    if (answer instanceof RequestOutcome outcome && !outcome.isComplete()) {
+                        simulator.recordEvent("statement part applied", node.process.getName());
+                        process.execute(() -> sendRequest(request, answerHandler));
+                        return;
+                    }
                     if (error == null) {
+                        answeredRequests.add(host -> request.apply(host).thenRun(() -> {}));
                         simulator.recordEvent("write acknowledged", node.process.getName());
                         answerHandler.accept(answer);
                         process.execute(this::scheduleRequest);

@@ -112,6 +112,12 @@ record TestTable(TableSchema schema) {
                 return FULL_SCAN;
             }
 
+            /** The value makes the shard evaluate two rows at a time, so that a part can end within a batch. */
+            @Override
+            public long getMaxAssignedBytes() {
+                return 8 << 20;
+            }
+
             @Override
             public RowBatch computeChanges(RowBatch candidates) {
                 return createBatch(listChanges(candidates).stream()

@@ -20,6 +20,7 @@ import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.ShardHostConfiguration;
 import io.mergepool.shard.compaction.JobConfiguration;
 import io.mergepool.shard.compaction.MergePolicyConfiguration;
+import io.mergepool.shard.ledger.RequestConfiguration;
 import io.mergepool.shard.wal.LogConfiguration;
 import io.mergepool.shard.write.BacklogBound;
 import java.nio.ByteBuffer;
@@ -161,6 +162,7 @@ final class ScriptedCluster {
                 new LogConfiguration(Duration.ofMillis(5), 4, 1000, 1L << 30, Duration.ofSeconds(3)),
                 JobConfiguration.DEFAULT,
                 new MergePolicyConfiguration(6, 12, 100, 1L << 30, 1L << 20, Duration.ZERO, Duration.ofDays(1)),
+                RequestConfiguration.DEFAULT,
                 Duration.ofMillis(250),
                 Duration.ofSeconds(10));
     }

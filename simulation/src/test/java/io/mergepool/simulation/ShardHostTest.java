@@ -16,6 +16,7 @@ import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.SyntheticJobs;
 import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
@@ -101,8 +102,9 @@ class ShardHostTest {
     @Test
     void repeatsAnswerOfStatementThatChangedNothingAfterTakeover() {
         RowMutation delete = script.cluster.table.createMutation(id -> id == 1, _ -> Optional.empty());
-        Supplier<Long> statement =
-                () -> simulator.waitForResult(script.owner.host.mutate(SHARD, delete, createRequestId("producer", 1)));
+        Supplier<Long> statement = () -> simulator
+                .waitForResult(script.owner.host.mutate(SHARD, delete, false, createRequestId("producer", 1)))
+                .changedRowCount();
         assertThat(statement.get()).isZero();
         script.upsertRows(1, 1);
         script.restartOwner();
@@ -116,7 +118,7 @@ class ShardHostTest {
         script.upsertRows(1, 1);
         RowMutation increment = script.cluster.table.createMutation(
                 _ -> true, row -> Optional.of(new TestTable.Row(row.value(), row.counter() + 1)));
-        Stream.generate(() -> script.owner.host.mutate(SHARD, increment, null))
+        Stream.generate(() -> script.owner.host.mutate(SHARD, increment, false, null))
                 .limit(50)
                 .toList()
                 .forEach(simulator::waitForResult);
@@ -127,8 +129,10 @@ class ShardHostTest {
     @Test
     void finishesStatementUnderConstantConflictingWrites() {
         script.upsertRows(1, 1);
-        CompletableFuture<Long> statement =
-                script.owner.host.mutate(SHARD, script.cluster.table.createMutation(_ -> true, Optional::of), null);
+        CompletableFuture<Long> statement = script.owner
+                .host
+                .mutate(SHARD, script.cluster.table.createMutation(_ -> true, Optional::of), false, null)
+                .thenApply(RequestOutcome::changedRowCount);
         for (int index = 0; index < 900 && !statement.isDone(); index++) {
             var _ = script.owner.host.write(SHARD, BatchCodec.encode(script.createUpserts(index, 1)), null);
             simulator.advanceTime(Duration.ofMillis(5));

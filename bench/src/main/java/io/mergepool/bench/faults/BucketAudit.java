@@ -1,5 +1,6 @@
 package io.mergepool.bench.faults;
 
+import com.google.common.collect.Streams;
 import io.mergepool.bench.run.Failures;
 import io.mergepool.bench.run.RunContext;
 import io.mergepool.client.MergepoolClient;
@@ -69,8 +70,9 @@ public final class BucketAudit {
         Set<String> liveNames = context.generator().listTables().stream()
                 .flatMap(table ->
                         client.callAdmin(AdminServiceGrpc.getGetManifestsMethod(), table).getManifestsList().stream())
-                .flatMap(manifest -> manifest.getFilesList().stream())
-                .map(FileMetadata::getName)
+                .flatMap(manifest -> Streams.concat(
+                        manifest.getFilesList().stream().map(FileMetadata::getName),
+                        manifest.getLedgerRunNamesList().stream()))
                 .collect(Collectors.toSet());
         return store.list("").join().stream()
                 .filter(object -> object.key().contains("/wal/")

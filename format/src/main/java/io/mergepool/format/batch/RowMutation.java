@@ -9,4 +9,7 @@ public interface RowMutation {
 
     /** Returns the upserts or tombstones for those of {@code candidates} that match. Key columns are unchanged. */
     RowBatch computeChanges(RowBatch candidates);
+
+    /** Returns an upper bound on the size of the values that the statement assigns to one row. */
+    long getMaxAssignedBytes();
 }

@@ -12,9 +12,13 @@ import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.ColumnType;
 import io.mergepool.frontend.arrow.ArrowSchemas;
+import io.mergepool.frontend.statement.UpdateServices;
+import io.mergepool.protocol.ProducerReference;
 import io.mergepool.protocol.SqlValue;
 import io.mergepool.protocol.StatementHandle;
+import io.mergepool.query.TableDefinition;
 import io.mergepool.query.operator.Session;
+import io.mergepool.query.value.SqlErrors;
 import io.mergepool.query.value.SqlValues;
 import io.mergepool.sql.statement.SqlStatement;
 import java.util.Collections;
@@ -23,6 +27,7 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.flight.impl.FlightServiceGrpc;
@@ -42,19 +47,25 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
     private static final Logger LOGGER = LoggerFactory.getLogger(FlightRequestHandler.class);
     private static final String CREATE_ACTION = "CreatePreparedStatement";
     private static final String CLOSE_ACTION = "ClosePreparedStatement";
+    private static final String LAST_BATCH_NUMBER_ACTION = "GetLastBatchNumber";
+    private static final Pattern UPDATE_KEYWORD =
+            Pattern.compile("\\b(INSERT|UPDATE|DELETE)\\b", Pattern.CASE_INSENSITIVE);
     private static final String ROW_COUNT_SQL = "SELECT CAST(? AS BIGINT) AS row_count";
 
     private final BiFunction<String, BooleanSupplier, Session> sessionFactory;
     private final StatementCache statements;
+    private final UpdateServices updateServices;
     private final IdleStreamMonitor idleMonitor;
 
     /** @param sessionFactory takes the tenant's name and the check for cancellation */
     public FlightRequestHandler(
             BiFunction<String, BooleanSupplier, Session> sessionFactory,
             StatementCache statements,
+            UpdateServices updateServices,
             IdleStreamMonitor idleMonitor) {
         this.sessionFactory = sessionFactory;
         this.statements = statements;
+        this.updateServices = updateServices;
         this.idleMonitor = idleMonitor;
     }
 
@@ -94,10 +105,13 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
                 info.setSchema(MetadataQueries.getEncodedSchema(command));
             } else {
                 Session session = createSession();
-                StatementCache.CachedStatement statement = statements.getStatement(session, handle.getSql());
-                info.setSchema(statement.encoder().getSchemaMessage());
                 // An update runs now: a client that needs no result may never use the ticket.
-                command = Any.pack(executeIfUpdate(session, statement, handle));
+                StatementHandle query = executeIfUpdate(session, handle);
+                info.setSchema(statements
+                        .getStatement(session, query.getSql())
+                        .encoder()
+                        .getSchemaMessage());
+                command = Any.pack(query);
             }
             info.addEndpointBuilder().getTicketBuilder().setTicket(command.toByteString());
             return List.of(info.build());
@@ -105,13 +119,13 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
     }
 
     /** Returns the handle of the query whose rows are the result of {@code handle}. */
-    private StatementHandle executeIfUpdate(
-            Session session, StatementCache.CachedStatement statement, StatementHandle handle) {
-        if (statement.plan().statement() instanceof SqlStatement.Query) {
+    private StatementHandle executeIfUpdate(Session session, StatementHandle handle) {
+        if (isQuery(session, handle.getSql())) {
             return handle;
         }
         long rowCount = statements.executeUpdate(
                 session,
+                updateServices,
                 handle.getSql(),
                 Collections.singletonList(SqlValues.fromMessages(handle.getParametersList())),
                 CallAuthenticator.getCaller().findRequestId(Map.of()));
@@ -119,6 +133,18 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
                 .setSql(ROW_COUNT_SQL)
                 .addParameters(SqlValue.newBuilder().setIntegerValue(rowCount))
                 .build();
+    }
+
+    private boolean isQuery(Session session, String sql) {
+        try {
+            return statements.getStatement(session, sql).plan().statement() instanceof SqlStatement.Query;
+        } catch (MergepoolException error) {
+            if (!UPDATE_KEYWORD.matcher(sql).find()) {
+                throw error;
+            }
+            // An earlier attempt may have committed the statement before one of its tables was dropped.
+            return false;
+        }
     }
 
     @Override
@@ -164,7 +190,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
                 sendResponses(responses, () -> MetadataQueries.runQuery(command, session));
                 return;
             }
-            StatementHandle query = executeIfUpdate(session, statements.getStatement(session, handle.getSql()), handle);
+            StatementHandle query = executeIfUpdate(session, handle);
             ServerCallStreamObserver<Flight.FlightData> stream =
                     (ServerCallStreamObserver<Flight.FlightData>) responses;
             statements
@@ -181,7 +207,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
     @Override
     public StreamObserver<Flight.FlightData> doPut(StreamObserver<Flight.PutResult> responses) {
         return new PutStream(
-                new PutCommands(createSession(), CallAuthenticator.getCaller(), statements),
+                new PutCommands(createSession(), CallAuthenticator.getCaller(), statements, updateServices),
                 (ServerCallStreamObserver<Flight.PutResult>) responses,
                 idleMonitor);
     }
@@ -193,6 +219,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
                 () -> Stream.of(
                                 CREATE_ACTION,
                                 CLOSE_ACTION,
+                                LAST_BATCH_NUMBER_ACTION,
                                 SessionActions.SET_OPTIONS_ACTION,
                                 SessionActions.CLOSE_ACTION)
                         .map(type ->
@@ -206,10 +233,32 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
             case CREATE_ACTION ->
                 List.of(prepareStatement(FlightMessages.parseMessage(Any.parser(), action.getBody())));
             case CLOSE_ACTION -> List.<Flight.Result>of();
+            case LAST_BATCH_NUMBER_ACTION ->
+                findLastBatchNumber(FlightMessages.parseMessage(ProducerReference.parser(), action.getBody()));
             case SessionActions.SET_OPTIONS_ACTION -> List.of(SessionActions.setOptions(action.getBody()));
             case SessionActions.CLOSE_ACTION -> List.of(SessionActions.closeSession());
             default -> throw FlightMessages.createUnimplemented(action.getType());
         });
+    }
+
+    /** Returns the number as decimal text, or no result if the producer has none. */
+    private List<Flight.Result> findLastBatchNumber(ProducerReference producer) {
+        Session session = createSession();
+        String tableName = producer.getTableName();
+        List<TableDefinition> tables = tableName.isEmpty()
+                ? session.warehouse().listTables(session.tenantName())
+                : List.of(session.warehouse()
+                        .findTable(session.tenantName(), tableName)
+                        .orElseThrow(() -> SqlErrors.createTableNotFound(tableName)));
+        return tables.stream()
+                .flatMapToLong(table ->
+                        session.warehouse().findLastBatchNumber(table, producer.getProducerId()).join().stream())
+                .max()
+                .stream()
+                .mapToObj(batchNumber -> Flight.Result.newBuilder()
+                        .setBody(ByteString.copyFromUtf8(Long.toString(batchNumber)))
+                        .build())
+                .toList();
     }
 
     private Flight.Result prepareStatement(Any body) {

@@ -13,6 +13,8 @@ import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.frontend.arrow.ArrowStreamDecoder;
+import io.mergepool.frontend.statement.IngestWriter;
+import io.mergepool.frontend.statement.ProducerPool;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.TableDefinition;
@@ -23,7 +25,6 @@ import io.mergepool.query.value.ColumnNames;
 import io.mergepool.query.value.SqlErrors;
 import io.mergepool.query.value.SqlValues;
 import io.mergepool.sql.plan.TenantSchema;
-import io.mergepool.sql.statement.TableWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,16 +38,19 @@ import org.jspecify.annotations.Nullable;
 final class IngestHandler implements PutHandler {
     private final Session session;
     private final TableDefinition table;
-    private final TableWriter writer;
+    private final ProducerPool producers;
+    private final IngestWriter writer;
     private final CommandStatementIngest command;
     private final @Nullable RequestId requestId;
 
     /** The batches as received, for another attempt if the table turns out to have been dropped and created again. */
     private final List<ArrowStreamDecoder.DecodedBatch> receivedBatches = new ArrayList<>();
 
-    IngestHandler(Session session, CommandStatementIngest command, @Nullable RequestId requestId) {
+    IngestHandler(
+            Session session, ProducerPool producers, CommandStatementIngest command, @Nullable RequestId requestId) {
         checkCommand(command);
         this.session = session;
+        this.producers = producers;
         this.command = command;
         this.requestId = requestId;
         this.table = session.warehouse()
@@ -63,7 +67,7 @@ final class IngestHandler implements PutHandler {
         if (ifExists == TableExistsOption.TABLE_EXISTS_OPTION_REPLACE) {
             throw createUnsupported("Ingest in replace mode");
         }
-        this.writer = new TableWriter(session, table, requestId);
+        this.writer = new IngestWriter(session, producers, table, requestId);
     }
 
     private static void checkCommand(CommandStatementIngest command) {
@@ -204,7 +208,7 @@ final class IngestHandler implements PutHandler {
     }
 
     private CompletableFuture<DoPutUpdateResult> retryOnNewTable(Throwable error) {
-        try (IngestHandler retry = new IngestHandler(session, command, requestId)) {
+        try (IngestHandler retry = new IngestHandler(session, producers, command, requestId)) {
             if (retry.table.tableId() == table.tableId()) {
                 return CompletableFuture.failedFuture(error);
             }

@@ -6,6 +6,7 @@ import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.mergepool.frontend.arrow.ArrowStreamDecoder;
+import io.mergepool.frontend.statement.UpdateServices;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.StatementHandle;
@@ -28,13 +29,15 @@ import org.apache.arrow.flight.sql.impl.FlightSql.DoPutUpdateResult;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the handler for the command of one DoPut. */
-record PutCommands(Session session, CallAuthenticator.Caller caller, StatementCache statements) {
+record PutCommands(
+        Session session, CallAuthenticator.Caller caller, StatementCache statements, UpdateServices services) {
     PutHandler createHandler(Any command) {
         ByteString body = command.getValue();
         return switch (FlightMessages.getTypeName(command)) {
             case "CommandStatementIngest" -> {
                 CommandStatementIngest ingest = FlightMessages.parseMessage(CommandStatementIngest.parser(), body);
-                yield new IngestHandler(session, ingest, caller.findRequestId(ingest.getOptionsMap()));
+                yield new IngestHandler(
+                        session, services.producers(), ingest, caller.findRequestId(ingest.getOptionsMap()));
             }
             case "CommandStatementUpdate" -> {
                 CommandStatementUpdate update = FlightMessages.parseMessage(CommandStatementUpdate.parser(), body);
@@ -58,7 +61,7 @@ record PutCommands(Session session, CallAuthenticator.Caller caller, StatementCa
     }
 
     private DoPutUpdateResult executeUpdate(String sql, List<@Nullable Object[]> parameterRows) {
-        long rowCount = statements.executeUpdate(session, sql, parameterRows, caller.findRequestId(Map.of()));
+        long rowCount = statements.executeUpdate(session, services, sql, parameterRows, caller.findRequestId(Map.of()));
         return DoPutUpdateResult.newBuilder().setRecordCount(rowCount).build();
     }
 

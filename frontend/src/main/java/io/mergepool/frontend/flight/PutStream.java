@@ -11,7 +11,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.apache.arrow.flight.impl.Flight;
 import org.jspecify.annotations.Nullable;
 
-/** One DoPut call. Nothing is written, short of {@link TableWriter}'s limit, unless the client completes its stream. */
+/** One DoPut call. Nothing is written, short of {@link IngestWriter}'s limit, unless the client completes its stream. */
 final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMonitor.IdleStream {
     private final ReentrantLock lock = new ReentrantLock();
     private final ArrowStreamDecoder decoder = new ArrowStreamDecoder();

@@ -11,8 +11,13 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
+import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.RowMutation;
 import io.mergepool.frontend.arrow.ArrowResultEncoder;
+import io.mergepool.frontend.statement.Fingerprints;
+import io.mergepool.frontend.statement.PlannedUpdate;
+import io.mergepool.frontend.statement.UpdateExecution;
+import io.mergepool.frontend.statement.UpdateServices;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.MutationMessage;
@@ -21,12 +26,18 @@ import io.mergepool.query.TableDefinition;
 import io.mergepool.query.operator.Session;
 import io.mergepool.sql.plan.StatementPlanner;
 import io.mergepool.sql.statement.BoundMutation;
+import io.mergepool.sql.statement.CreateTableStatement;
+import io.mergepool.sql.statement.DropTableStatement;
+import io.mergepool.sql.statement.InsertStatement;
 import io.mergepool.sql.statement.MutationStatement;
 import io.mergepool.sql.statement.PreparedPlan;
 import io.mergepool.sql.statement.SqlStatement;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -122,29 +133,69 @@ public final class StatementCache {
         }
     }
 
+    /** Runs a statement that changes a table once for each of {@code parameterRows}, and blocks until that is durable. */
     long executeUpdate(
-            Session session, String sql, List<@Nullable Object[]> parameterRows, @Nullable RequestId requestId) {
-        return runStatement(session, sql, statement -> {
-            if (!(statement.plan().statement() instanceof SqlStatement.Update update)) {
-                throw createInvalidArgument("The statement returns rows; run it as a query, not as an update");
-            }
-            return update.executeUpdate(
-                    session,
-                    parameterRows.stream().map(statement.plan()::bindParameters).toList(),
-                    requestId);
-        });
+            Session session,
+            UpdateServices services,
+            String sql,
+            List<@Nullable Object[]> parameterRows,
+            @Nullable RequestId requestId) {
+        if (parameterRows.isEmpty()) {
+            return 0;
+        }
+        try (UpdateExecution execution = new UpdateExecution(
+                session,
+                services,
+                requestId == null ? null : Fingerprints.identifyStatement(requestId, sql, parameterRows))) {
+            return execution.executeUpdate(
+                    () -> bindUpdate(session, getStatement(session, sql).plan(), parameterRows));
+        }
+    }
+
+    private static PlannedUpdate bindUpdate(
+            Session session, PreparedPlan plan, List<@Nullable Object[]> parameterRows) {
+        List<@Nullable Object[]> rows =
+                parameterRows.stream().map(plan::bindParameters).toList();
+        return switch (plan.statement()) {
+            case InsertStatement insert ->
+                new PlannedUpdate.Insert(insert.table(), insert.volatility(), () -> insert.openRows(session, rows));
+            // Of several rows of parameters, only some may be invalid.
+            case MutationStatement mutation ->
+                new PlannedUpdate.Mutation(
+                        mutation.table(),
+                        mutation.volatility(),
+                        mutation.isConstant() && rows.size() == 1,
+                        () -> mutation.encodeMutation(session, rows, plan.tables()));
+            case CreateTableStatement creation ->
+                new PlannedUpdate.CreateTable(
+                        creation.tableName(), creation.schema(), creation.shardCount(), creation.ignoresExisting());
+            case DropTableStatement drop -> new PlannedUpdate.DropTable(drop.tableName(), drop.ignoresMissing());
+            default -> throw createInvalidArgument("The statement returns rows; run it as a query, not as an update");
+        };
     }
 
     /** Rebuilds on a shard's owner the mutation that {@link MutationStatement} encoded. */
     public RowMutation decodeMutation(Session session, TableDefinition table, byte[] encodedMutation) {
         MutationMessage message =
                 FlightMessages.parseMessage(MutationMessage.parser(), UnsafeByteOperations.unsafeWrap(encodedMutation));
-        CachedStatement cached = getStatement(
-                session,
-                message.getSql(),
-                name -> name.equalsIgnoreCase(table.name())
-                        ? Optional.of(table)
-                        : session.warehouse().findTable(table.tenantName(), name));
+        Map<String, TableDefinition> tables = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        // The subqueries are evaluated, so a table of theirs that has been dropped since is needed only for its schema.
+        message.getSchemasByTableNameMap()
+                .forEach((name, schema) -> tables.put(
+                        name,
+                        name.equals(table.name())
+                                ? table
+                                : session.warehouse()
+                                        .findTable(table.tenantName(), name)
+                                        .filter(current ->
+                                                current.schema().toMessage().equals(schema))
+                                        .orElseGet(() -> new TableDefinition(
+                                                table.tenantName(),
+                                                name,
+                                                ThreadLocalRandom.current().nextLong(),
+                                                TableSchema.fromMessage(schema),
+                                                1))));
+        CachedStatement cached = getStatement(session, message.getSql(), name -> Optional.ofNullable(tables.get(name)));
         if (!(cached.plan().statement() instanceof MutationStatement statement)
                 || statement.table().tableId() != table.tableId()
                 || statement.subqueries().size() != message.getSubqueryResultsCount()) {

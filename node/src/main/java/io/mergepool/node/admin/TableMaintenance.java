@@ -18,6 +18,7 @@ import io.mergepool.protocol.ShardResult;
 import io.mergepool.protocol.VerificationResult;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.shard.ShardHost;
+import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,6 +98,7 @@ public final class TableMaintenance {
                     .setOwnerName(manifest.getOwnerId().isEmpty() ? "" : manifest.getOwnerName())
                     .setFlushedSequence(manifest.getFlushedSequence())
                     .addAllFiles(manifest.getFilesList())
+                    .addAllLedgerRunNames(LedgerStates.listRunNames(manifest.getLedger()))
                     .build();
         });
     }

@@ -7,16 +7,17 @@ import io.mergepool.format.TableSchema;
 import io.mergepool.node.routing.Peers;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.CatalogTable;
+import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.shard.ShardHost;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
 /** Creates, finds and drops a group's tables. Methods may block. */
@@ -26,7 +27,6 @@ public final class Tables {
     private static final int MIN_DEFAULT_SHARD_COUNT = 4;
     private static final Duration DROP_POLL_INTERVAL = Duration.ofMillis(20);
 
-    private final SecureRandom random = new SecureRandom();
     private final Catalog catalog;
     private final Peers peers;
     private final ShardHost host;
@@ -37,10 +37,16 @@ public final class Tables {
         this.host = host;
     }
 
-    /** Writes the manifests before the catalog entry, so every shard that the catalog names has a manifest. */
-    public TableDefinition createTable(
-            String tenantName, String tableName, TableSchema schema, OptionalInt requestedCount) {
+    /**
+     * Creates a table, unless one with {@code tableId} exists or has existed. Writes the manifests before the catalog entry, so
+     * every shard that the catalog names has a manifest.
+     */
+    public void createTable(
+            String tenantName, String tableName, long tableId, TableSchema schema, OptionalInt requestedCount) {
         CatalogSnapshot snapshot = catalog.readSnapshot();
+        if (snapshot.findTable(tableId).isPresent() || isDropped(tableId)) {
+            return;
+        }
         int shardCount = requestedCount.orElse(
                 Math.max(MIN_DEFAULT_SHARD_COUNT, snapshot.getMessage().getMembersCount()));
         if (shardCount < 1 || shardCount > MAX_SHARD_COUNT) {
@@ -51,9 +57,9 @@ public final class Tables {
         snapshot.findTable(tenantName, tableName)
                 .filter(table -> table.entry().getIsDropping())
                 .ifPresent(table -> awaitRemoval(table.definition()));
-        checkTableCreation(catalog.getSnapshot(), tenantName, tableName);
-
-        long tableId = random.nextLong(1, Long.MAX_VALUE);
+        if (!checkTableCreation(catalog.getSnapshot(), tenantName, tableName, tableId)) {
+            return;
+        }
         List<ShardId> shards = IntStream.range(0, shardCount)
                 .mapToObj(shardIndex -> CatalogSnapshot.createShardId(tableId, shardIndex))
                 .toList();
@@ -63,7 +69,9 @@ public final class Tables {
                         .toList()),
                 "create the shards of table " + tableName);
         peers.publishUpdate((current, builder) -> {
-            checkTableCreation(current, tenantName, tableName);
+            if (!checkTableCreation(current, tenantName, tableName, tableId)) {
+                return;
+            }
             builder.addTables(CatalogTable.newBuilder()
                     .setTableId(tableId)
                     .setTenantName(tenantName)
@@ -71,10 +79,24 @@ public final class Tables {
                     .setSchema(schema.toMessage())
                     .addAllNodeNames(Collections.nCopies(shardCount, "")));
         });
-        return new TableDefinition(tenantName, tableName, tableId, schema, shardCount);
+        if (isDropped(tableId)) {
+            // Another attempt created the table meanwhile, and it was dropped before this attempt added it again.
+            dropTable(tableId);
+        }
     }
 
-    private static void checkTableCreation(CatalogSnapshot snapshot, String tenantName, String tableName) {
+    private boolean isDropped(long tableId) {
+        return Futures.awaitResult(host.readManifest(CatalogSnapshot.createShardId(tableId, 0)), "read a manifest")
+                .filter(Manifest::getIsDropped)
+                .isPresent();
+    }
+
+    /** Returns false if another attempt has created the table. */
+    private static boolean checkTableCreation(
+            CatalogSnapshot snapshot, String tenantName, String tableName, long tableId) {
+        if (snapshot.findTable(tableId).isPresent()) {
+            return false;
+        }
         if (snapshot.findTable(tenantName, tableName).isPresent()) {
             throw new MergepoolException(ErrorCode.ALREADY_EXISTS, "Table " + tableName + " already exists");
         }
@@ -83,18 +105,23 @@ public final class Tables {
                     ErrorCode.INVALID_ARGUMENT,
                     "Tenant %s is at the limit of %d tables".formatted(tenantName, MAX_TABLES_PER_TENANT));
         }
+        return true;
+    }
+
+    public OptionalLong readTableId(String tenantName, String tableName) {
+        return catalog.readSnapshot().findTable(tenantName, tableName).stream()
+                .mapToLong(table -> table.definition().tableId())
+                .findAny();
     }
 
     /** Returns once the owners have marked every manifest dropped; see {@link ShardReconciler}. */
-    public void dropTable(String tenantName, String tableName) {
-        TableDefinition table = catalog.readSnapshot()
-                .findTable(tenantName, tableName)
-                .orElseThrow(() -> createNotFoundError(tableName))
-                .definition();
-        peers.publishUpdate((_, builder) -> builder.getTablesBuilderList().stream()
-                .filter(entry -> entry.getTableId() == table.tableId())
-                .forEach(entry -> entry.setIsDropping(true)));
-        awaitRemoval(table);
+    public void dropTable(long tableId) {
+        catalog.readSnapshot().findTable(tableId).ifPresent(table -> {
+            peers.publishUpdate((_, builder) -> builder.getTablesBuilderList().stream()
+                    .filter(entry -> entry.getTableId() == tableId)
+                    .forEach(entry -> entry.setIsDropping(true)));
+            awaitRemoval(table.definition());
+        });
     }
 
     private void awaitRemoval(TableDefinition table) {

@@ -1,5 +1,6 @@
 package io.mergepool.node.routing;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.mergepool.format.TableSchema;
@@ -8,21 +9,26 @@ import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowMutation;
 import io.mergepool.format.key.KeyCodec;
+import io.mergepool.frontend.statement.ProducerPool;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.Tables;
 import io.mergepool.node.catalog.Tenants;
 import io.mergepool.node.rpc.Futures;
+import io.mergepool.node.rpc.ShardErrors;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.protocol.ShardOperation;
 import io.mergepool.protocol.ShardResult;
+import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.TableSnapshot;
 import io.mergepool.query.Warehouse;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -56,14 +62,19 @@ public final class GroupWarehouse implements Warehouse {
     }
 
     @Override
-    public TableDefinition createTable(
-            String tenantName, String tableName, TableSchema schema, OptionalInt shardCount) {
-        return tables.createTable(tenantName, tableName, schema, shardCount);
+    public OptionalLong readTableId(String tenantName, String tableName) {
+        return tables.readTableId(tenantName, tableName);
     }
 
     @Override
-    public void dropTable(String tenantName, String tableName) {
-        tables.dropTable(tenantName, tableName);
+    public void createTable(
+            String tenantName, String tableName, long tableId, TableSchema schema, OptionalInt shardCount) {
+        tables.createTable(tenantName, tableName, tableId, schema, shardCount);
+    }
+
+    @Override
+    public void dropTable(long tableId) {
+        tables.dropTable(tableId);
     }
 
     @Override
@@ -86,8 +97,13 @@ public final class GroupWarehouse implements Warehouse {
                             .setShardIndex(shardIndex)
                             .setRows(UnsafeByteOperations.unsafeWrap(shardRows))
                             .build()));
-            return producers
-                    .runOperation(clientRequestId, requestId -> router.executeOperations(table, operations, requestId))
+            if (clientRequestId != null) {
+                return router.executeOperations(table, operations, clientRequestId)
+                        .thenRun(() -> {});
+            }
+            RequestId requestId = producers.acquireRequestId();
+            return router.executeOperations(table, operations, requestId)
+                    .whenComplete((_, _) -> producers.releaseRequestId(requestId))
                     .thenRun(() -> {});
         });
     }
@@ -109,23 +125,50 @@ public final class GroupWarehouse implements Warehouse {
     }
 
     @Override
-    public CompletableFuture<Long> mutate(
-            TableDefinition table, byte[] encodedMutation, @Nullable RequestId clientRequestId) {
-        return Futures.startOperation(() -> {
-            ScanRequest scan = mutationDecoder.apply(table, encodedMutation).getScanRequest();
-            ByteString mutation = ByteString.copyFrom(encodedMutation);
-            List<ShardOperation> operations = selectShards(table, scan).stream()
-                    .map(shardIndex -> ShardOperation.newBuilder()
-                            .setShardIndex(shardIndex)
-                            .setMutation(mutation)
-                            .build())
-                    .toList();
-            return producers
-                    .runOperation(clientRequestId, requestId -> router.executeOperations(table, operations, requestId))
-                    .thenApply(results -> results.values().stream()
-                            .mapToLong(ShardResult::getChangedRowCount)
-                            .sum());
-        });
+    public List<Integer> selectMutationShards(TableDefinition table, ByteString encodedMutation) {
+        return selectShards(
+                table,
+                mutationDecoder.apply(table, encodedMutation.toByteArray()).getScanRequest());
+    }
+
+    @Override
+    public CompletableFuture<Void> checkShards(
+            TableDefinition table, List<Integer> shardIndexes, ByteString encodedMutation) {
+        return router.executeOperations(
+                        table, copyOperation(ShardOperation.newBuilder().setCheck(encodedMutation), shardIndexes), null)
+                .thenRun(() -> {});
+    }
+
+    @Override
+    public CompletableFuture<Map<Integer, ShardOutcome>> mutateShards(
+            TableDefinition table,
+            List<Integer> shardIndexes,
+            ByteString encodedMutation,
+            boolean isChecked,
+            RequestId requestId) {
+        ShardOperation.Builder operation = isChecked
+                ? ShardOperation.newBuilder().setCheckedMutation(encodedMutation)
+                : ShardOperation.newBuilder().setMutation(encodedMutation);
+        return router.collectResults(table, copyOperation(operation, shardIndexes), requestId)
+                .thenApply(results -> Maps.transformValues(results, ShardErrors::getOutcome));
+    }
+
+    @Override
+    public CompletableFuture<OptionalLong> findLastBatchNumber(TableDefinition table, String producerId) {
+        List<Integer> shardIndexes =
+                IntStream.range(0, table.shardCount()).boxed().toList();
+        return router.executeOperations(
+                        table, copyOperation(ShardOperation.newBuilder().setProducerId(producerId), shardIndexes), null)
+                .thenApply(results -> results.values().stream()
+                        .mapToLong(ShardResult::getLastBatchNumber)
+                        .filter(batchNumber -> batchNumber >= 0)
+                        .max());
+    }
+
+    private static List<ShardOperation> copyOperation(ShardOperation.Builder operation, List<Integer> shardIndexes) {
+        return shardIndexes.stream()
+                .map(shardIndex -> operation.setShardIndex(shardIndex).build())
+                .toList();
     }
 
     /** Returns the shards that can hold a row of {@code request}. */

@@ -1,11 +1,13 @@
 package io.mergepool.node.routing;
 
+import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowMutation;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogSnapshot;
+import io.mergepool.node.routing.ShardOwner.SnapshotHandle;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.node.rpc.ShardErrors;
 import io.mergepool.protocol.RequestId;
@@ -28,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Executes requests on the shards that this node owns. */
 public final class LocalShardOwner implements ShardOwner {
@@ -70,19 +73,38 @@ public final class LocalShardOwner implements ShardOwner {
             case ROWS ->
                 host.write(shard, operation.getRows().toByteArray(), requestId)
                         .thenApply(_ -> ShardResult.getDefaultInstance());
-            case MUTATION ->
-                CompletableFuture.supplyAsync(
-                                () -> mutationDecoder.apply(
-                                        getTable(shard), operation.getMutation().toByteArray()),
-                                executor)
-                        .thenCompose(mutation -> host.mutate(shard, mutation, requestId))
-                        .thenApply(rowCount -> ShardResult.newBuilder()
-                                .setChangedRowCount(rowCount)
+            case MUTATION -> applyMutation(shard, operation.getMutation(), false, requestId);
+            case CHECKED_MUTATION -> applyMutation(shard, operation.getCheckedMutation(), true, requestId);
+            case CHECK ->
+                (operation.getCheck().isEmpty()
+                                ? host.checkMutation(shard, null)
+                                : decodeMutation(shard, operation.getCheck())
+                                        .thenCompose(mutation -> host.checkMutation(shard, mutation)))
+                        .thenApply(_ -> ShardResult.getDefaultInstance());
+            case PRODUCER_ID ->
+                host.findLastBatchNumber(shard, operation.getProducerId())
+                        .thenApply(batchNumber -> ShardResult.newBuilder()
+                                .setLastBatchNumber(batchNumber)
                                 .build());
             case COMPACTION -> requestCompaction(shard, operation.getCompaction());
             case OPERATION_NOT_SET ->
                 throw new MergepoolException(ErrorCode.INVALID_ARGUMENT, "Unknown shard operation");
         };
+    }
+
+    private CompletableFuture<RowMutation> decodeMutation(ShardId shard, ByteString encodedMutation) {
+        return CompletableFuture.supplyAsync(
+                () -> mutationDecoder.apply(getTable(shard), encodedMutation.toByteArray()), executor);
+    }
+
+    private CompletableFuture<ShardResult> applyMutation(
+            ShardId shard, ByteString encodedMutation, boolean isChecked, @Nullable RequestId requestId) {
+        return decodeMutation(shard, encodedMutation)
+                .thenCompose(mutation -> host.mutate(shard, mutation, isChecked, requestId))
+                .thenApply(outcome -> ShardResult.newBuilder()
+                        .setChangedRowCount(outcome.changedRowCount())
+                        .setHasNextPart(!outcome.isComplete())
+                        .build());
     }
 
     private TableDefinition getTable(ShardId shard) {

@@ -18,6 +18,7 @@ import io.mergepool.protocol.ShardOperations;
 import io.mergepool.protocol.ShardResult;
 import io.mergepool.protocol.ShardScan;
 import io.mergepool.protocol.ShardSelection;
+import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.TableDefinition;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -70,15 +71,23 @@ public final class ShardRouter {
      */
     public CompletableFuture<NavigableMap<Integer, ShardResult>> executeOperations(
             TableDefinition table, List<ShardOperation> operations, @Nullable RequestId requestId) {
+        return collectResults(table, operations, requestId).thenApply(results -> {
+            List<ShardOutcome> outcomes =
+                    results.values().stream().map(ShardErrors::getOutcome).toList();
+            ShardOutcome.checkOutcomes(
+                    outcomes, requestId != null && outcomes.stream().anyMatch(ShardOutcome::isComplete));
+            return results;
+        });
+    }
+
+    /** Like {@link #executeOperations}, but a result may hold an error that its shard's owner returned. */
+    CompletableFuture<NavigableMap<Integer, ShardResult>> collectResults(
+            TableDefinition table, List<ShardOperation> operations, @Nullable RequestId requestId) {
         ShardOperations.Builder template = ShardOperations.newBuilder().setTableId(table.tableId());
         if (requestId != null) {
             template.setRequestId(requestId);
         }
-        return Futures.startOperation(() -> sendOperations(table, template.build(), operations, new Retry(table)))
-                .thenApply(results -> {
-                    results.values().forEach(ShardErrors::checkResult);
-                    return results;
-                });
+        return Futures.startOperation(() -> sendOperations(table, template.build(), operations, new Retry(table)));
     }
 
     private CompletableFuture<NavigableMap<Integer, ShardResult>> sendOperations(

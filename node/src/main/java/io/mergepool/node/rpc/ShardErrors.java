@@ -4,6 +4,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.ShardResult;
+import io.mergepool.query.ShardOutcome;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,11 @@ public final class ShardErrors {
                 result.getErrorMessage(),
                 null,
                 Duration.ofMillis(result.getRetryAfterMillis()));
+    }
+
+    public static ShardOutcome getOutcome(ShardResult result) {
+        MergepoolException error = getError(result);
+        return new ShardOutcome(result.getChangedRowCount(), error == null && !result.getHasNextPart(), error);
     }
 
     public static void checkResult(ShardResult result) {

@@ -9,6 +9,8 @@ import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.compaction.ShardJobs;
 import io.mergepool.shard.gc.ShardCollector;
+import io.mergepool.shard.ledger.LedgerStates;
+import io.mergepool.shard.ledger.RequestLedger;
 import io.mergepool.shard.wal.WriteAheadLog;
 import io.mergepool.shard.write.MutationSequencer;
 import io.mergepool.shard.write.ShardBacklog;
@@ -38,6 +40,7 @@ public final class OwnedShard {
     private final ShardTable table;
     private final Executor serialExecutor;
     private final ManifestWriter manifestWriter;
+    private final RequestLedger ledger;
     private final ShardWriter writer;
     private final MutationSequencer mutationSequencer;
     private final ShardFlusher flusher;
@@ -59,6 +62,10 @@ public final class OwnedShard {
         this.table = table;
         this.serialExecutor = MoreExecutors.newSequentialExecutor(context.environment.workers());
         this.manifestWriter = new ManifestWriter(context, claimed, this::handleManifestChange);
+        this.ledger = new RequestLedger(
+                context,
+                BucketLayout.getEpochPrefix(id, claimed.manifest().getEpoch()),
+                LedgerStates.fromManifest(claimed.manifest()));
         this.writer = new ShardWriter(context, this, shardSet.log);
         this.mutationSequencer = new MutationSequencer(context, this, writer);
         this.flusher = new ShardFlusher(context, this, shardSet.flushPolicy);
@@ -90,11 +97,19 @@ public final class OwnedShard {
         return manifestWriter;
     }
 
+    public RequestLedger getLedger() {
+        return ledger;
+    }
+
+    public boolean isLeaseValid() {
+        return shardSet.lease.getLease().isValid();
+    }
+
     public ShardWriter getWriter() {
         return writer;
     }
 
-    public MutationSequencer getConditionalWrites() {
+    public MutationSequencer getMutationSequencer() {
         return mutationSequencer;
     }
 

@@ -11,8 +11,8 @@ import io.mergepool.protocol.WalBatch;
 import io.mergepool.protocol.WalSection;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
+import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.wal.LogRecovery;
-import io.mergepool.shard.write.ProducerTable;
 import io.mergepool.shard.write.ShardFlusher;
 import java.util.ArrayList;
 import java.util.List;
@@ -161,7 +161,8 @@ final class ShardClaims {
                 manifest.getOwnerId(),
                 nextSequence - manifest.getFlushedSequence() - 1);
         context.metrics.takeovers.increment();
-        Manifest recovered = ProducerTable.addBatches(manifest, producers);
+        Manifest recovered = LedgerStates.setLedger(
+                manifest, LedgerStates.addRequests(LedgerStates.fromManifest(manifest), producers));
         if (encodedBatches.isEmpty()) {
             return CompletableFuture.completedFuture(recovered);
         }

@@ -79,6 +79,7 @@ public record StoredManifest(Manifest manifest, String etag) {
             result.setIsDropped(true)
                     .clearSchema()
                     .clearFiles()
+                    .clearLedger()
                     .clearProducers()
                     .clearExpiredProducerHashes();
         }

@@ -1,63 +1,76 @@
 package io.mergepool.shard.write;
 
+import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchCodec;
-import io.mergepool.format.batch.BatchIterator;
-import io.mergepool.format.batch.RowBatch;
-import io.mergepool.format.batch.RowBatchBuilder;
-import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.batch.RowMutation;
 import io.mergepool.format.key.KeyCodec;
-import io.mergepool.format.vector.BytesVector;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.ProducerState;
 import io.mergepool.shard.HostContext;
+import io.mergepool.shard.ledger.RequestLookup;
+import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.shard.ownership.OwnedShard;
-import io.mergepool.storage.scan.Scans;
-import java.nio.ByteBuffer;
+import io.mergepool.shard.write.MutationEvaluator.Changes;
+import io.mergepool.storage.ShardSnapshot;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders a shard's UPDATE and DELETE statements among its plain writes. A statement is evaluated on a snapshot and is
- * applied only if no write that the snapshot may lack has a key that the statement changes. After repeated conflicts
- * it is evaluated exclusively, with other writes deferred, so it cannot starve.
+ * Detects a shard's repeated requests, and orders its UPDATE and DELETE statements among its plain writes. A statement is
+ * evaluated on a snapshot and is applied only if no write that the snapshot may lack has a key that the statement changes.
+ * After repeated conflicts it is evaluated exclusively, with other writes deferred, so it cannot starve. A large statement
+ * is applied in parts, one per call, and the ledger holds the key at which the next one starts.
  */
 public final class MutationSequencer {
-    private record DeferredRequest(Runnable task, CompletableFuture<Long> completion) {}
-
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Changes(int rowCount, byte[] encodedRows, Set<ByteBuffer> keys) {}
+    private record DeferredRequest(Runnable task, CompletableFuture<RequestOutcome> completion) {}
 
     private static final class Statement {
         final RowMutation mutation;
-        final @Nullable ProducerState producer;
-        final CompletableFuture<Long> completion;
+        final @Nullable RequestLookup lookup;
+        final CompletableFuture<RequestOutcome> completion;
+        final MemoryReservation memory;
         /** The writes that have not yet been compared with the current evaluation. */
         final List<ShardWriter.Write> concurrentWrites = new ArrayList<>();
 
+        /** The parts that were applied before the current evaluation. */
+        @Nullable
+        RequestOutcome progress;
+
+        boolean isChecked;
+        boolean hasPartPermit;
         int conflictCount;
 
-        Statement(RowMutation mutation, @Nullable ProducerState producer, CompletableFuture<Long> completion) {
+        Statement(
+                RowMutation mutation,
+                @Nullable RequestLookup lookup,
+                CompletableFuture<RequestOutcome> completion,
+                MemoryReservation memory) {
             this.mutation = mutation;
-            this.producer = producer;
+            this.lookup = lookup;
             this.completion = completion;
+            this.memory = memory;
         }
     }
 
     private static final int MAX_OPTIMISTIC_EVALUATION_COUNT = 2;
     private static final int MAX_WAITING_REQUEST_COUNT = 1024;
-    private static final long MAX_CHANGED_BYTES = 256L << 20;
+    /** A statement that changes less than a part divided by this needs neither an ordered scan nor a part permit. */
+    private static final int SMALL_STATEMENTS_PER_PART = 16;
+    /** A statement that names at most this many keys needs no scan permit. */
+    private static final int MAX_LOOKUP_KEY_COUNT = 16;
     /** More concurrent rows than this are compared off the event loop. */
     private static final int MAX_LOOP_COMPARISON_ROW_COUNT = 4096;
 
@@ -67,7 +80,9 @@ public final class MutationSequencer {
     private final OwnedShard shard;
     private final ShardWriter writer;
     private final KeyCodec keyCodec;
+    private final Set<Statement> unansweredStatements = new LinkedHashSet<>();
     private final Set<Statement> activeStatements = new LinkedHashSet<>();
+    private final Set<CompletableFuture<RequestOutcome>> ledgerWaiters = new LinkedHashSet<>();
     private final Deque<DeferredRequest> deferredRequests = new ArrayDeque<>();
     private @Nullable Statement exclusiveStatement;
 
@@ -79,22 +94,100 @@ public final class MutationSequencer {
     }
 
     void submitWrite(ShardWriter.Write write) {
-        if (exclusiveStatement == null) {
-            admitWrite(write);
-        } else if (checkCapacity(write.completion())) {
-            deferredRequests.add(new DeferredRequest(() -> admitWrite(write), write.completion()));
-        }
+        submitWrite(write, write.producer() == null ? null : new RequestLookup(write.producer()));
     }
 
+    private void submitWrite(ShardWriter.Write write, @Nullable RequestLookup lookup) {
+        findProgress(lookup, write.completion(), _ -> {
+            if (exclusiveStatement == null) {
+                admitWrite(write);
+            } else if (checkCapacity(write.completion())) {
+                deferredRequests.add(new DeferredRequest(() -> submitWrite(write, lookup), write.completion()));
+            }
+        });
+    }
+
+    /** Applies the next part of a statement; see {@link io.mergepool.shard.ShardHost#mutate}. */
     public void submitMutation(
-            RowMutation mutation, @Nullable ProducerState producer, CompletableFuture<Long> completion) {
+            RowMutation mutation,
+            boolean isChecked,
+            @Nullable ProducerState request,
+            CompletableFuture<RequestOutcome> completion) {
         if (checkCapacity(completion)) {
-            startEvaluation(new Statement(mutation, producer, completion));
+            Statement statement = new Statement(
+                    mutation,
+                    request == null ? null : new RequestLookup(request),
+                    completion,
+                    context.environment.memory().createReservation(shard.getTenantName(), MemoryUse.STATEMENT));
+            statement.isChecked = isChecked;
+            unansweredStatements.add(statement);
+            var _ = completion.whenComplete((_, _) -> {
+                statement.memory.close();
+                context.executeOnLoop(() -> unansweredStatements.remove(statement));
+            });
+            scheduleEvaluation(statement);
         }
     }
 
-    private boolean checkCapacity(CompletableFuture<Long> completion) {
-        if (deferredRequests.size() + activeStatements.size() < MAX_WAITING_REQUEST_COUNT) {
+    /** See {@link io.mergepool.shard.ShardHost#checkMutation}. */
+    public CompletableFuture<Void> checkMutation(@Nullable RowMutation mutation, Supplier<ShardSnapshot> snapshots) {
+        CompletableFuture<Void> refusal = new CompletableFuture<>();
+        if (writer.refuseWrite(refusal)) {
+            return refusal;
+        }
+        return mutation == null
+                ? CompletableFuture.completedFuture(null)
+                : context.mutationScanPermits.runTask(
+                        shard.getTenantName(),
+                        () -> CompletableFuture.runAsync(
+                                () -> new MutationEvaluator(shard.getSchema(), mutation).checkRows(snapshots.get()),
+                                context.environment.background()));
+    }
+
+    /**
+     * Answers a request that is complete or that this node cannot serve. For any other it calls {@code continuation} with
+     * the parts applied so far, or with null if there are none: at once, unless the ledger has to read from the store.
+     */
+    private void findProgress(
+            @Nullable RequestLookup lookup,
+            CompletableFuture<RequestOutcome> completion,
+            Consumer<@Nullable RequestOutcome> continuation) {
+        if (!shard.isServing()) {
+            completion.completeExceptionally(context.createNotOwnerError(shard.getId()));
+            return;
+        }
+        CompletableFuture<Void> read = lookup == null ? null : shard.getLedger().readRuns(lookup);
+        if (read != null) {
+            ledgerWaiters.add(completion);
+            context.handleResult(
+                    read,
+                    _ -> {
+                        ledgerWaiters.remove(completion);
+                        findProgress(lookup, completion, continuation);
+                    },
+                    error -> {
+                        ledgerWaiters.remove(completion);
+                        completion.completeExceptionally(error);
+                    });
+            return;
+        }
+        RequestOutcome outcome;
+        try {
+            outcome = lookup == null ? null : shard.getLedger().findOutcome(lookup);
+        } catch (MergepoolException error) {
+            completion.completeExceptionally(error);
+            return;
+        }
+        if (outcome != null && outcome.isComplete()) {
+            context.metrics.duplicateWrites.increment();
+            HostContext.forwardOutcome(writer.completeAfterWrites(outcome), completion);
+        } else {
+            continuation.accept(outcome);
+        }
+    }
+
+    private boolean checkCapacity(CompletableFuture<RequestOutcome> completion) {
+        if (deferredRequests.size() + unansweredStatements.size() < MAX_WAITING_REQUEST_COUNT) {
             return true;
         }
         completion.completeExceptionally(new MergepoolException(
@@ -111,75 +204,108 @@ public final class MutationSequencer {
         }
     }
 
-    private void startEvaluation(Statement statement) {
-        if (exclusiveStatement != null) {
-            deferredRequests.add(new DeferredRequest(() -> startEvaluation(statement), statement.completion));
+    /** A statement waits for a permit before it becomes active, so that it delays no write meanwhile. */
+    private void scheduleEvaluation(Statement statement) {
+        int keyCount = statement.mutation.getScanRequest().getKeysCount();
+        if (statement.hasPartPermit || (keyCount > 0 && keyCount <= MAX_LOOKUP_KEY_COUNT)) {
+            startEvaluation(statement, new CompletableFuture<>());
             return;
         }
-        if (writer.answerWithoutApplying(statement.producer, statement.completion)) {
-            return;
-        }
-        activeStatements.add(statement);
-        statement.concurrentWrites.clear();
-        if (statement.conflictCount >= MAX_OPTIMISTIC_EVALUATION_COUNT) {
-            exclusiveStatement = statement;
-            writer.runAfterWrites(() -> evaluateStatement(statement));
-        } else {
-            statement.concurrentWrites.addAll(writer.getWritesInFlight());
-            evaluateStatement(statement);
-        }
+        var _ = context.mutationScanPermits.runTask(shard.getTenantName(), () -> {
+            CompletableFuture<Void> scanEnd = new CompletableFuture<>();
+            startEvaluation(statement, scanEnd);
+            return CompletableFuture.anyOf(scanEnd, statement.completion);
+        });
     }
 
-    private void evaluateStatement(Statement statement) {
+    private void schedulePart(Statement statement) {
+        var _ = context.mutationPartPermits.runTask(shard.getTenantName(), () -> {
+            statement.hasPartPermit = true;
+            scheduleEvaluation(statement);
+            return statement.completion;
+        });
+    }
+
+    /** @param scanEnd completed when the statement no longer needs its scan permit, unless it has been answered */
+    private void startEvaluation(Statement statement, CompletableFuture<Void> scanEnd) {
+        findProgress(statement.lookup, statement.completion, progress -> {
+            statement.progress = progress;
+            if (exclusiveStatement != null) {
+                scanEnd.complete(null);
+                deferredRequests.add(new DeferredRequest(() -> scheduleEvaluation(statement), statement.completion));
+            } else if (progress != null && !statement.hasPartPermit) {
+                scanEnd.complete(null);
+                schedulePart(statement);
+            } else if (!writer.refuseWrite(statement.completion)) {
+                activeStatements.add(statement);
+                if (statement.conflictCount >= MAX_OPTIMISTIC_EVALUATION_COUNT) {
+                    exclusiveStatement = statement;
+                    writer.runAfterWrites(() -> evaluateStatement(statement, scanEnd));
+                } else {
+                    statement.concurrentWrites.addAll(writer.getWritesInFlight());
+                    evaluateStatement(statement, scanEnd);
+                }
+            }
+        });
+    }
+
+    private void evaluateStatement(Statement statement, CompletableFuture<Void> scanEnd) {
         context.handleResult(
-                context.computeInBackground(() -> computeChanges(statement.mutation)),
-                changes -> validateChanges(statement, changes, true),
+                context.computeInBackground(() -> computeChanges(statement))
+                        .whenComplete((_, _) -> scanEnd.complete(null)),
+                changes -> {
+                    if (changes.isPresent()) {
+                        validateChanges(statement, changes.get(), true);
+                    } else {
+                        endEvaluation(statement);
+                        schedulePart(statement);
+                    }
+                },
                 error -> {
-                    statement.completion.completeExceptionally(error);
                     endEvaluation(statement);
+                    // The snapshot may hold the effect of another attempt of this request, or be a fenced owner's.
+                    findProgress(statement.lookup, statement.completion, progress -> {
+                        if (progress != null && !progress.equals(statement.progress)) {
+                            HostContext.forwardOutcome(writer.completeAfterWrites(progress), statement.completion);
+                        } else {
+                            statement.completion.completeExceptionally(
+                                    shard.isLeaseValid() ? error : context.createNotOwnerError(shard.getId()));
+                        }
+                    });
                 });
     }
 
-    /** Runs in the background. The WAL append that follows proves that the snapshot came from the current owner. */
-    private Changes computeChanges(RowMutation mutation) {
-        RowBatchBuilder changedRows = new RowBatchBuilder(shard.getSchema().getColumnTypes());
-        long changedBytes = 0;
-        try (BatchIterator candidates = Scans.scan(List.of(shard.acquireSnapshot()), mutation.getScanRequest())) {
-            for (RowBatch batch = candidates.readBatch(); batch != null; batch = candidates.readBatch()) {
-                RowBatch changes = mutation.computeChanges(batch);
-                changedBytes += RowBatches.estimateSizeBytes(changes);
-                if (changedBytes > MAX_CHANGED_BYTES) {
-                    throw new MergepoolException(
-                            ErrorCode.QUERY_LIMIT_EXCEEDED,
-                            "The statement changes more than %d bytes in one shard: run it on smaller key ranges"
-                                    .formatted(MAX_CHANGED_BYTES));
-                }
-                changedRows.appendRange(changes, 0, changes.rowCount());
-            }
+    /**
+     * Runs in the background, and returns nothing if the statement has to be applied in parts. The WAL append that follows
+     * proves that the snapshot came from the current owner.
+     */
+    private Optional<Changes> computeChanges(Statement statement) {
+        MutationEvaluator evaluator = new MutationEvaluator(shard.getSchema(), statement.mutation);
+        long partBytes = context.configuration.requests().mutationPartBytes();
+        statement.memory.setBytes(0);
+        if (statement.hasPartPermit) {
+            ByteString startKey = statement.progress == null ? ByteString.EMPTY : statement.progress.resumeKey();
+            return Optional.of(evaluator.computePart(shard.acquireSnapshot(), startKey, partBytes, statement.memory));
         }
-        RowBatch rows = changedRows.build();
-        return new Changes(
-                rows.rowCount(), BatchCodec.encode(rows), listKeys(rows).collect(Collectors.toSet()));
-    }
-
-    private Stream<ByteBuffer> listKeys(RowBatch rows) {
-        BytesVector keys = keyCodec.encodeKeys(rows);
-        return IntStream.range(0, rows.rowCount())
-                .mapToObj(index ->
-                        ByteBuffer.wrap(keys.data(), keys.getStart(index), keys.getEnd(index) - keys.getStart(index)));
+        return Optional.ofNullable(evaluator.tryComputeChanges(
+                shard.acquireSnapshot(), statement.isChecked, partBytes / SMALL_STATEMENTS_PER_PART, statement.memory));
     }
 
     private boolean hasConflict(Changes changes, List<ShardWriter.Write> writes) {
         return !changes.keys().isEmpty()
                 && writes.stream()
-                        .anyMatch(write ->
-                                listKeys(BatchCodec.decode(write.encodedRows())).anyMatch(changes.keys()::contains));
+                        .anyMatch(write -> MutationEvaluator.listKeys(keyCodec, BatchCodec.decode(write.encodedRows()))
+                                .anyMatch(changes.keys()::contains));
     }
 
     private void validateChanges(Statement statement, Changes changes, boolean mayUseBackground) {
         List<ShardWriter.Write> writes = List.copyOf(statement.concurrentWrites);
         statement.concurrentWrites.clear();
-        if (mayUseBackground
+        if (writes.stream().anyMatch(write -> isLaterPart(statement, write.producer()))) {
+            // Another attempt of this request was admitted meanwhile, and the ledger has its outcome.
+            endEvaluation(statement);
+            scheduleEvaluation(statement);
+        } else if (mayUseBackground
                 && writes.stream().mapToLong(ShardWriter.Write::rowCount).sum() > MAX_LOOP_COMPARISON_ROW_COUNT) {
             context.handleResult(context.computeInBackground(() -> hasConflict(changes, writes)), isConflict -> {
                 if (isConflict) {
@@ -194,26 +320,46 @@ public final class MutationSequencer {
             deferredRequests.add(
                     new DeferredRequest(() -> validateChanges(statement, changes, true), statement.completion));
         } else {
-            ProducerState producer = statement.producer == null
-                    ? null
-                    : statement.producer.toBuilder()
-                            .setChangedRowCount(changes.rowCount())
-                            .build();
-            admitWrite(
-                    new ShardWriter.Write(changes.rowCount(), changes.encodedRows(), producer, statement.completion));
+            admitChanges(statement, changes);
             endEvaluation(statement);
         }
+    }
+
+    private static boolean isLaterPart(Statement statement, @Nullable ProducerState request) {
+        return request != null
+                && statement.lookup != null
+                && request.getRequestHash() == statement.lookup.getRequest().getRequestHash()
+                && (statement.progress == null
+                        || request.getResumeKey().isEmpty()
+                        || request.getChangedRowCount() > statement.progress.changedRowCount());
+    }
+
+    private void admitChanges(Statement statement, Changes changes) {
+        RequestOutcome outcome = new RequestOutcome(
+                changes.rowCount() + (statement.progress == null ? 0 : statement.progress.changedRowCount()),
+                changes.resumeKey());
+        ProducerState request = statement.lookup == null
+                ? null
+                : statement.lookup.getRequest().toBuilder()
+                        .setChangedRowCount(outcome.changedRowCount())
+                        .setResumeKey(outcome.resumeKey())
+                        .build();
+        ShardWriter.Write write =
+                new ShardWriter.Write(changes.rowCount(), changes.encodedRows(), request, new CompletableFuture<>());
+        HostContext.forwardOutcome(write.completion().thenApply(_ -> outcome), statement.completion);
+        admitWrite(write);
     }
 
     private void repeatEvaluation(Statement statement) {
         context.metrics.mutationConflicts.increment();
         statement.conflictCount++;
         endEvaluation(statement);
-        startEvaluation(statement);
+        scheduleEvaluation(statement);
     }
 
     private void endEvaluation(Statement statement) {
         activeStatements.remove(statement);
+        statement.concurrentWrites.clear();
         if (exclusiveStatement == statement) {
             exclusiveStatement = null;
             while (exclusiveStatement == null && !deferredRequests.isEmpty()) {
@@ -223,7 +369,8 @@ public final class MutationSequencer {
     }
 
     public void failRequests(MergepoolException error) {
-        activeStatements.forEach(statement -> statement.completion.completeExceptionally(error));
+        unansweredStatements.forEach(statement -> statement.completion.completeExceptionally(error));
+        ledgerWaiters.forEach(completion -> completion.completeExceptionally(error));
         deferredRequests.forEach(request -> request.completion().completeExceptionally(error));
     }
 }

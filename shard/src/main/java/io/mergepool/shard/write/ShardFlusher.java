@@ -4,12 +4,14 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.mergepool.format.batch.DeltaFile;
 import io.mergepool.protocol.FileMetadata;
+import io.mergepool.protocol.LedgerState;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ProducerState;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.compaction.KeyRanges;
+import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.ownership.OwnedShard;
 import io.mergepool.shard.ownership.StoredManifest;
 import io.mergepool.shard.wal.Commit;
@@ -156,11 +158,12 @@ public final class ShardFlusher {
             flushBytes += commit.expandedBytes();
         }
         updateWaitingFraction();
+        CompletableFuture<LedgerState> ledger = shard.getLedger().prepareCheckpoint(listFlushingRequests());
         List<byte[]> encodedBatches = flushingCommits.stream()
                 .flatMap(commit -> commit.encodedBatches().stream())
                 .toList();
         if (encodedBatches.isEmpty()) {
-            recordFlush(UnaryOperator.identity());
+            context.handleResult(ledger, state -> recordFlush(UnaryOperator.identity(), state));
             return;
         }
         flushingName =
@@ -168,18 +171,20 @@ public final class ShardFlusher {
         replacedFiles =
                 policy.selectReplacedFiles(shard.getManifest(), shard.getJobs().getJobFileNames(), flushBytes);
         if (replacedFiles.isEmpty()) {
-            uploadFile(encodedBatches);
+            uploadFile(encodedBatches, ledger);
             return;
         }
         List<FileMetadata> files = replacedFiles;
         context.handleResult(
-                context.computeInBackground(() -> prependBlocks(files, encodedBatches)), this::uploadFile, error -> {
+                context.computeInBackground(() -> prependBlocks(files, encodedBatches)),
+                blocks -> uploadFile(blocks, ledger),
+                error -> {
                     LOGGER.warn(
                             "Cannot concatenate the delta files of {}",
                             StoredManifest.describeShard(shard.getManifest()),
                             error);
                     replacedFiles = List.of();
-                    uploadFile(encodedBatches);
+                    uploadFile(encodedBatches, ledger);
                 });
     }
 
@@ -195,12 +200,16 @@ public final class ShardFlusher {
         return blocks;
     }
 
-    private void uploadFile(List<byte[]> blocks) {
+    private void uploadFile(List<byte[]> blocks, CompletableFuture<LedgerState> ledger) {
         context.handleResult(
                 uploadDeltaFile(context, flushingName, removeReplacedFiles(shard.getManifest()), () -> blocks),
                 file -> {
                     context.metrics.flushedFiles.increment();
-                    recordFlush(manifest -> StoredManifest.addDeltaFile(removeReplacedFiles(manifest), file));
+                    context.handleResult(
+                            ledger,
+                            state -> recordFlush(
+                                    manifest -> StoredManifest.addDeltaFile(removeReplacedFiles(manifest), file),
+                                    state));
                 });
     }
 
@@ -218,13 +227,19 @@ public final class ShardFlusher {
                 .build();
     }
 
-    private void recordFlush(UnaryOperator<Manifest> addFile) {
-        List<ProducerState> producers = flushingCommits.stream()
+    private List<ProducerState> listFlushingRequests() {
+        return flushingCommits.stream()
                 .flatMap(commit -> commit.producers().stream())
                 .toList();
+    }
+
+    private void recordFlush(UnaryOperator<Manifest> addFile, LedgerState ledger) {
         shard.getManifestWriter()
-                .editManifest(
-                        manifest -> ProducerTable.addBatches(addFile.apply(manifest), producers), this::finishFlush);
+                .editManifest(manifest -> LedgerStates.setLedger(addFile.apply(manifest), ledger), () -> {
+                    shard.getCollector()
+                            .addCandidates(shard.getLedger().commitCheckpoint(ledger, listFlushingRequests()));
+                    finishFlush();
+                });
     }
 
     private void finishFlush() {

@@ -1,5 +1,6 @@
 package io.mergepool.shard.write;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -9,6 +10,7 @@ import io.mergepool.protocol.ProducerState;
 import io.mergepool.protocol.WalBatch;
 import io.mergepool.protocol.WalSection;
 import io.mergepool.shard.HostContext;
+import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.shard.ownership.OwnedShard;
 import io.mergepool.shard.wal.Commit;
 import io.mergepool.shard.wal.WriteAheadLog;
@@ -18,24 +20,27 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A shard's write path: deduplication, admission, sequence assignment, logging and publication. The batches of one WAL
+ * A shard's write path: admission, sequence assignment, logging and publication. The batches of one WAL
  * slot are prepared as one while the slot is in flight, and are published and acknowledged together.
  */
 public final class ShardWriter implements WriteAheadLog.Appender {
-    /** @param completion receives the changed row count */
+
     @SuppressWarnings("ArrayRecordComponent")
     public record Write(
             int rowCount,
             byte[] encodedRows,
             long expandedBytes,
             @Nullable ProducerState producer,
-            CompletableFuture<Long> completion) {
-        Write(int rowCount, byte[] encodedRows, @Nullable ProducerState producer, CompletableFuture<Long> completion) {
+            CompletableFuture<RequestOutcome> completion) {
+        Write(
+                int rowCount,
+                byte[] encodedRows,
+                @Nullable ProducerState producer,
+                CompletableFuture<RequestOutcome> completion) {
             this(
                     rowCount,
                     encodedRows,
@@ -67,11 +72,10 @@ public final class ShardWriter implements WriteAheadLog.Appender {
     private final OwnedShard shard;
     private final WriteAheadLog log;
 
-    private final ProducerTable producers;
     private final Deque<Write> queuedWrites = new ArrayDeque<>();
     private final Deque<Section> uncommittedSections = new ArrayDeque<>();
     private final Deque<Section> unpublishedSections = new ArrayDeque<>();
-    private CompletableFuture<Long> lastCompletion = CompletableFuture.completedFuture(0L);
+    private CompletableFuture<?> lastCompletion = CompletableFuture.completedFuture(null);
     private long nextSequence;
     private long committedSequence;
     private long lastWriteNanos;
@@ -83,7 +87,6 @@ public final class ShardWriter implements WriteAheadLog.Appender {
         this.shard = shard;
         this.log = log;
 
-        this.producers = new ProducerTable(shard.getManifest());
         this.committedSequence = shard.getManifest().getFlushedSequence();
         this.nextSequence = committedSequence + 1;
         this.lastWriteNanos = context.loop.getNanoTime();
@@ -126,32 +129,19 @@ public final class ShardWriter implements WriteAheadLog.Appender {
         context.handleResult(lastCompletion, _ -> continuation.run(), _ -> continuation.run());
     }
 
-    /**
-     * Answers a request that must not be applied: the shard is not served, the request is a duplicate, its producer has
-     * expired, or the backlog is at its bound. Returns false, without completing {@code completion}, for any other.
-     */
-    boolean answerWithoutApplying(@Nullable ProducerState producer, CompletableFuture<Long> completion) {
-        return answerWithoutApplying(producer, 0, 0, completion);
+    /** Returns {@code value} once every write admitted so far, and so every request in the ledger, is durable and visible. */
+    public <T> CompletableFuture<T> completeAfterWrites(T value) {
+        return lastCompletion.thenApply(_ -> value);
     }
 
-    private boolean answerWithoutApplying(
-            @Nullable ProducerState producer, int rowCount, long expandedBytes, CompletableFuture<Long> completion) {
+    /** Fails {@code completion} and returns true if the shard is not served or the backlog is at its bound. */
+    boolean refuseWrite(CompletableFuture<?> completion) {
+        return refuseWrite(0, 0, completion);
+    }
+
+    private boolean refuseWrite(int rowCount, long expandedBytes, CompletableFuture<?> completion) {
         if (!shard.isServing()) {
             completion.completeExceptionally(context.createNotOwnerError(shard.getId()));
-            return true;
-        }
-        if (producer != null && producers.isExpired(producer)) {
-            completion.completeExceptionally(new MergepoolException(
-                    ErrorCode.INVALID_ARGUMENT,
-                    "The producer_id has expired, because %d other producers wrote to the shard after it: use a new one"
-                            .formatted(ProducerTable.MAX_PRODUCER_COUNT)));
-            return true;
-        }
-        OptionalLong duplicate = producer == null ? OptionalLong.empty() : producers.findDuplicate(producer);
-        if (duplicate.isPresent()) {
-            context.metrics.duplicateWrites.increment();
-            // The original may still be in flight, but it is no later than the last admitted write.
-            HostContext.forwardOutcome(lastCompletion.thenApply(_ -> duplicate.getAsLong()), completion);
             return true;
         }
         Optional<MergepoolException> refusal = shard.getBacklog().findRefusal(rowCount, expandedBytes);
@@ -164,11 +154,11 @@ public final class ShardWriter implements WriteAheadLog.Appender {
 
     /** Returns whether {@code write} was queued for the WAL; otherwise it has been answered. */
     boolean admitWrite(Write write) {
-        if (answerWithoutApplying(write.producer(), write.rowCount(), write.expandedBytes(), write.completion())) {
+        if (refuseWrite(write.rowCount(), write.expandedBytes(), write.completion())) {
             return false;
         }
         if (write.producer() != null) {
-            producers.recordBatch(write.producer());
+            shard.getLedger().recordRequest(write.producer());
         }
         shard.getBacklog().addUnflushedRows(write.rowCount(), write.expandedBytes());
         queuedWrites.add(write);
@@ -265,7 +255,7 @@ public final class ShardWriter implements WriteAheadLog.Appender {
         context.metrics.acknowledgedRows.increment((double) rowCount);
         for (Write write : section.writes) {
             if (tableError == null) {
-                write.completion().complete((long) write.rowCount());
+                write.completion().complete(new RequestOutcome(write.rowCount(), ByteString.EMPTY));
             } else {
                 write.completion()
                         .completeExceptionally(new MergepoolException(

@@ -46,7 +46,7 @@ public final class WriteQueue {
         for (Entry entry = entries.poll(); entry != null; entry = entries.poll()) {
             try {
                 context.checkActive();
-                shards.getServingShard(entry.shard()).getConditionalWrites().submitWrite(entry.write());
+                shards.getServingShard(entry.shard()).getMutationSequencer().submitWrite(entry.write());
             } catch (MergepoolException error) {
                 entry.write().completion().completeExceptionally(error);
             }

@@ -4,9 +4,11 @@ import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 import static io.mergepool.query.value.SqlErrors.createUnsupported;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import io.mergepool.format.ColumnType;
 import io.mergepool.query.TableDefinition;
+import io.mergepool.query.Volatility;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.operator.Operator;
 import io.mergepool.query.operator.RowCursor;
@@ -72,11 +74,23 @@ final class ModificationPlanner {
                 : resolveColumns(table, columnList);
         SqlNode source = insert.getSource();
         if (source.getKind() == SqlKind.VALUES) {
-            return new InsertStatement(table, columnIndexes, planValues((SqlCall) source, table, columnIndexes));
+            Volatility volatility = Volatility.NONE;
+            for (SqlNode row : ((SqlCall) source).getOperandList()) {
+                List<SqlNode> cells = ((SqlCall) row).getOperandList();
+                for (int index = 0; index < Math.min(cells.size(), columnIndexes.size()); index++) {
+                    boolean isKey = table.schema().keyColumnIndexes().contains(columnIndexes.get(index));
+                    volatility = Comparators.max(
+                            volatility,
+                            StatementTraits.getVolatility(
+                                    cells.get(index), isKey ? Volatility.KEYS : Volatility.VALUES));
+                }
+            }
+            return new InsertStatement(
+                    table, columnIndexes, planValues((SqlCall) source, table, columnIndexes), volatility);
         }
         SqlStatement.Query query = queryPlanner.apply(source);
         checkValueCount("The query", query.columns().size(), columnIndexes);
-        return new InsertStatement(table, columnIndexes, query.plan());
+        return new InsertStatement(table, columnIndexes, query.plan(), Volatility.KEYS);
     }
 
     /** Literals and parameters bypass Calcite's validator, which would coerce all rows to common types. */
@@ -145,6 +159,11 @@ final class ModificationPlanner {
     private MutationStatement planMutation(
             TableDefinition table, SqlNode from, Map<Integer, SqlNode> assignedNodes, @Nullable SqlNode where) {
         Map<Integer, Expression> assignments = new TreeMap<>();
+        Volatility volatility = Comparators.max(
+                StatementTraits.getVolatility(where, Volatility.KEYS),
+                StatementTraits.getVolatility(
+                        new SqlNodeList(assignedNodes.values(), SqlParserPos.ZERO), Volatility.VALUES));
+        boolean isInfallible = StatementTraits.isInfallible(where);
         List<Integer> computedColumns = new ArrayList<>();
         // The constant keeps the list from being empty, and the projection from being removed as an identity.
         List<SqlNode> selectItems = new ArrayList<>(List.of(SqlLiteral.createBoolean(true, SqlParserPos.ZERO)));
@@ -188,7 +207,9 @@ final class ModificationPlanner {
                 predicate,
                 assignments,
                 List.copyOf(operatorCompiler.outermostSubqueries),
-                operatorCompiler.getRescannedTableIds());
+                operatorCompiler.getRescannedTableIds(),
+                volatility,
+                isInfallible && computedColumns.isEmpty());
     }
 
     private TableDefinition resolveTable(SqlNode node) {

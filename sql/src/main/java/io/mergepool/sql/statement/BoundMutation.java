@@ -19,6 +19,8 @@ import io.mergepool.protocol.MutationMessage;
 import io.mergepool.protocol.ScalarValue;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.protocol.SqlRow;
+import io.mergepool.protocol.TypeKind;
+import io.mergepool.query.SqlLimits;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.operator.Batches;
 import io.mergepool.query.operator.QueryContext;
@@ -117,6 +119,18 @@ public final class BoundMutation implements RowMutation {
     @Override
     public ScanRequest getScanRequest() {
         return scanRequest;
+    }
+
+    @Override
+    public long getMaxAssignedBytes() {
+        List<ColumnType> types = statement.table().schema().getColumnTypes();
+        long textColumnCount = statement.assignments().keySet().stream()
+                .filter(columnIndex -> types.get(columnIndex).kind() == TypeKind.VARCHAR)
+                .count();
+        return textColumnCount
+                * (statement.isConstant()
+                        ? Math.min(message.getSerializedSize(), SqlLimits.MAX_VALUE_BYTES)
+                        : SqlLimits.MAX_VALUE_BYTES);
     }
 
     @Override

@@ -3,9 +3,8 @@ package io.mergepool.sql.statement;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.Column;
 import io.mergepool.format.batch.BatchIterator;
-import io.mergepool.format.batch.RowBatch;
-import io.mergepool.protocol.RequestId;
 import io.mergepool.query.TableDefinition;
+import io.mergepool.query.Volatility;
 import io.mergepool.query.operator.Batches;
 import io.mergepool.query.operator.Operator;
 import io.mergepool.query.operator.QueryContext;
@@ -22,23 +21,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columnIndexes the table column of each column of {@code source}; the other columns are NULL
  */
-public record InsertStatement(TableDefinition table, List<Integer> columnIndexes, Operator source)
+public record InsertStatement(
+        TableDefinition table, List<Integer> columnIndexes, Operator source, Volatility volatility)
         implements SqlStatement.Update {
-    @Override
-    public long executeUpdate(Session session, List<@Nullable Object[]> parameterRows, @Nullable RequestId requestId) {
-        try (TableWriter writer = new TableWriter(session, table, requestId);
-                SourceRows rows = new SourceRows(session, parameterRows.iterator())) {
-            try {
-                BatchIterator batches = Batches.fromRows(rows, table.schema().getColumnTypes());
-                for (RowBatch batch = batches.readBatch(); batch != null; batch = batches.readBatch()) {
-                    writer.addBatch(batch);
-                }
-                writer.writePendingBatches().join();
-                return writer.getRowCount();
-            } catch (RuntimeException error) {
-                throw writer.describeFailure(error);
-            }
-        }
+    /** Returns the rows of the statement for each of {@code parameterRows}. */
+    public BatchIterator openRows(Session session, List<@Nullable Object[]> parameterRows) {
+        return Batches.fromRows(
+                new SourceRows(session, parameterRows.iterator()),
+                table.schema().getColumnTypes());
     }
 
     private final class SourceRows implements RowCursor {

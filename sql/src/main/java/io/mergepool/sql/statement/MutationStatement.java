@@ -3,12 +3,13 @@ package io.mergepool.sql.statement;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 import static io.mergepool.query.value.SqlErrors.createUnsupported;
 
+import com.google.protobuf.ByteString;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.vector.Values;
 import io.mergepool.protocol.MutationMessage;
-import io.mergepool.protocol.RequestId;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.TableDefinition;
+import io.mergepool.query.Volatility;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.operator.QueryContext;
 import io.mergepool.query.operator.ScanPredicate;
@@ -33,17 +34,19 @@ public record MutationStatement(
         ScanPredicate predicate,
         Map<Integer, Expression> assignments,
         List<Subquery> subqueries,
-        Set<Long> rescannedTableIds)
+        Set<Long> rescannedTableIds,
+        Volatility volatility,
+        boolean isConstant)
         implements SqlStatement.Update {
-    @Override
-    public long executeUpdate(Session session, List<@Nullable Object[]> parameterRows, @Nullable RequestId requestId) {
-        if (parameterRows.isEmpty()) {
-            return 0;
-        }
+    /** @param tables all tables of the statement, which the owners plan it with */
+    public ByteString encodeMutation(
+            Session session, List<@Nullable Object[]> parameterRows, List<TableDefinition> tables) {
         if (parameterRows.size() > 1 && !subqueries.isEmpty()) {
             throw createUnsupported("A batch of parameter rows for an UPDATE or DELETE with a subquery");
         }
         MutationMessage.Builder message = MutationMessage.newBuilder().setSql(sql);
+        tables.forEach(definition -> message.putSchemasByTableName(
+                definition.name(), definition.schema().toMessage()));
         parameterRows.forEach(row -> message.addParameterRows(SqlValues.toMessage(row)));
         try (QueryContext context = new QueryContext(session, parameterRows.getFirst())) {
             context.setRescannedTableIds(rescannedTableIds);
@@ -53,12 +56,12 @@ public record MutationStatement(
                 subquery.getRows(context).forEach(row -> result.addRows(SqlValues.toMessage(row)));
             }
         }
-        byte[] encodedMutation = message.build().toByteArray();
-        if (encodedMutation.length > SqlLimits.MAX_MUTATION_BYTES) {
+        ByteString encodedMutation = message.build().toByteString();
+        if (encodedMutation.size() > SqlLimits.MAX_MUTATION_BYTES) {
             throw createInvalidArgument(
                     "The statement with its parameters and subquery results has %d bytes; the limit is %d"
-                            .formatted(encodedMutation.length, SqlLimits.MAX_MUTATION_BYTES));
+                            .formatted(encodedMutation.size(), SqlLimits.MAX_MUTATION_BYTES));
         }
-        return session.warehouse().mutate(table, encodedMutation, requestId).join();
+        return encodedMutation;
     }
 }

@@ -15,7 +15,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Checks rows against a table's NOT NULL constraints and the limit on value size. */
-final class RowValidator {
+public final class RowValidator {
     private RowValidator() {}
 
     /** Converts a value for storage in {@code column} as CAST does. */
@@ -28,7 +28,7 @@ final class RowValidator {
     }
 
     /** @param describeRow returns the name of the row at an index, for an error message */
-    static void checkRows(TableSchema schema, RowBatch rows, IntFunction<String> describeRow) {
+    public static void checkRows(TableSchema schema, RowBatch rows, IntFunction<String> describeRow) {
         for (int columnIndex = 0; columnIndex < schema.columns().size(); columnIndex++) {
             Column column = schema.columns().get(columnIndex);
             ColumnVector vector = rows.columns().get(columnIndex);

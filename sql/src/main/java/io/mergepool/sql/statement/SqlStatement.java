@@ -2,13 +2,10 @@ package io.mergepool.sql.statement;
 
 import io.mergepool.format.Column;
 import io.mergepool.format.batch.BatchIterator;
-import io.mergepool.protocol.RequestId;
 import io.mergepool.query.operator.Batches;
 import io.mergepool.query.operator.Operator;
 import io.mergepool.query.operator.QueryContext;
-import io.mergepool.query.operator.Session;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A planned statement. Immutable, so that any number of calls can run it at once. */
 public sealed interface SqlStatement {
@@ -25,8 +22,5 @@ public sealed interface SqlStatement {
     }
 
     /** A statement that returns a row count. */
-    non-sealed interface Update extends SqlStatement {
-        /** Runs the statement once for each of {@code parameterRows} and blocks until the changes are durable. */
-        long executeUpdate(Session session, List<@Nullable Object[]> parameterRows, @Nullable RequestId requestId);
-    }
+    non-sealed interface Update extends SqlStatement {}
 }

@@ -5,6 +5,7 @@ import io.mergepool.format.key.Keys;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.memtable.MemoryRun;
 import io.mergepool.storage.memtable.Memtable;
+import io.mergepool.storage.visibility.SequenceRanges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -51,10 +52,21 @@ public final class MemoryKeyCursor extends KeyCursor {
                 int startRow = wordIndex * Long.SIZE;
                 int endRow = (int) Math.min(startRow + Long.SIZE, rows.lastSequence + 1 - chunk.firstLocation);
                 long bits = snapshot.readVisibleBits(chunk, startRow, startRow, endRow)[0];
-                return chunk.selectKeys(wordIndex, bits, bounds);
+                return chunk.selectKeys(
+                        wordIndex, bits & selectUnmergedRows(rows, chunk.firstLocation + startRow), bounds);
             }));
         }
         return runs;
+    }
+
+    /** Returns a bit for each of 64 sequences that {@code rows} holds. A merged row keeps its visible bit, but not its key. */
+    private static long selectUnmergedRows(Memtable rows, long firstSequence) {
+        SequenceRanges ranges = rows.sequences.intersectRange(firstSequence, firstSequence + Long.SIZE);
+        long bits = 0;
+        for (int index = 0; index < ranges.getRangeCount(); index++) {
+            bits |= (-1L << ranges.getStart(index)) & (-1L >>> -ranges.getEnd(index));
+        }
+        return bits;
     }
 
     private final class RunCursor extends KeyCursor {

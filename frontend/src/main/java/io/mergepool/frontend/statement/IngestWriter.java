@@ -1,4 +1,4 @@
-package io.mergepool.sql.statement;
+package io.mergepool.frontend.statement;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
@@ -13,30 +13,36 @@ import io.mergepool.query.SqlLimits;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.operator.Session;
 import io.mergepool.query.value.SqlErrors;
+import io.mergepool.sql.statement.RowValidator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Validates the batches of one request and writes them together, so that the request is atomic per shard and its
- * request id covers all of it. A request above {@link SqlLimits#MAX_WRITE_BYTES} is refused if it has a request id, and
- * is otherwise written in parts. For one thread at a time.
+ * Validates the batches of one ingest and writes them together, so that a bad row changes nothing and the request id
+ * covers all rows. An ingest above {@link SqlLimits#MAX_WRITE_BYTES} is refused if it has a request id, and is otherwise
+ * written in parts. For one thread at a time.
  */
-public final class TableWriter implements AutoCloseable {
+public final class IngestWriter implements AutoCloseable {
     private final Session session;
+    private final ProducerPool producers;
     private final TableDefinition table;
     private final @Nullable RequestId requestId;
     private final MemoryReservation memory;
     private final List<RowBatch> pendingBatches = new ArrayList<>();
+    private @Nullable PartApplier partApplier;
     private long rowCount;
+    private long sentRowCount;
     private long writtenRowCount;
 
-    public TableWriter(Session session, TableDefinition table, @Nullable RequestId requestId) {
+    public IngestWriter(Session session, ProducerPool producers, TableDefinition table, @Nullable RequestId requestId) {
         this.session = session;
+        this.producers = producers;
         this.table = table;
         this.requestId = requestId;
-        this.memory = session.createReservation(MemoryUse.INGEST);
+        this.memory = session.memory().createReservation(session.tenantName(), MemoryUse.INGEST);
     }
 
     /** Returns the number of rows added so far. */
@@ -62,9 +68,7 @@ public final class TableWriter implements AutoCloseable {
                                         requestId == null ? sizeBytes : totalBytes,
                                         SqlLimits.MAX_WRITE_BYTES));
             }
-            writePendingBatches().join();
-            writtenRowCount = rowCount;
-            memory.releaseBytes(memory.getUsedBytes());
+            writePart();
         }
         if (rows.rowCount() > 0) {
             memory.reserveBytes(sizeBytes);
@@ -73,26 +77,55 @@ public final class TableWriter implements AutoCloseable {
         }
     }
 
-    /** Completes when all rows are durable and visible. */
+    /** Completes when all rows are durable and visible. Blocks only if earlier parts were written. */
     public CompletableFuture<Void> writePendingBatches() {
+        if (partApplier != null && !pendingBatches.isEmpty()) {
+            writePart();
+        }
         if (pendingBatches.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        RowBatch rows = pendingBatches.size() == 1 ? pendingBatches.getFirst() : RowBatches.concatenate(pendingBatches);
-        pendingBatches.clear();
-        return session.warehouse().write(table, rows, requestId);
+        RowBatch rows = takePendingRows();
+        return session.warehouse()
+                .write(table, rows, requestId == null ? null : Fingerprints.identifyRows(requestId, rows));
     }
 
-    /** Returns {@code error} for the client, saying how many rows stay written if there are any. */
+    private RowBatch takePendingRows() {
+        RowBatch rows = RowBatches.concatenate(pendingBatches);
+        pendingBatches.clear();
+        return rows;
+    }
+
+    private void writePart() {
+        if (partApplier == null) {
+            partApplier = new PartApplier(session, table, producers, null);
+        }
+        RowBatch rows = takePendingRows();
+        sentRowCount = rowCount;
+        partApplier.writePart(() -> Optional.of(rows));
+        writtenRowCount = rowCount;
+        memory.setBytes(0);
+    }
+
+    /** Returns {@code error} for the client, saying which rows stay written if the ingest had parts. */
     public MergepoolException describeFailure(Throwable error) {
         MergepoolException exception = GrpcErrors.toMergepoolException(error);
-        return writtenRowCount == 0
-                ? exception
-                : SqlErrors.addLocation("After the first %d rows were written".formatted(writtenRowCount), exception);
+        if (sentRowCount == 0) {
+            return exception;
+        }
+        String unknownRows = sentRowCount == writtenRowCount
+                ? ""
+                : ", and possibly some of the next " + (sentRowCount - writtenRowCount);
+        return SqlErrors.addLocation(
+                "After the first %d rows were written%s".formatted(writtenRowCount, unknownRows), exception);
     }
 
     @Override
     public void close() {
         memory.close();
+        if (partApplier != null) {
+            partApplier.close();
+            partApplier = null;
+        }
     }
 }

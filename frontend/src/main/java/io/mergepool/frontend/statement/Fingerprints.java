@@ -1,0 +1,93 @@
+package io.mergepool.frontend.statement;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.encoding.Bytes;
+import io.mergepool.format.vector.BytesVector;
+import io.mergepool.format.vector.ColumnVector;
+import io.mergepool.format.vector.LongVector;
+import io.mergepool.protocol.RequestId;
+import io.mergepool.query.value.SqlValues;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds the hash of a request's content to its id. Shards store the result, so the functions must not change between
+ * versions.
+ */
+public final class Fingerprints {
+    private static final long SEED = 0x6A09E667F3BCC908L;
+    private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    private Fingerprints() {}
+
+    public static RequestId identifyStatement(RequestId requestId, String sql, List<@Nullable Object[]> parameterRows) {
+        Hasher hasher = Hashing.murmur3_128().newHasher().putInt(sql.length()).putUnencodedChars(sql);
+        for (@Nullable Object[] row : parameterRows) {
+            byte[] encodedRow = SqlValues.toMessage(row).toByteArray();
+            hasher.putInt(encodedRow.length).putBytes(encodedRow);
+        }
+        return requestId.toBuilder().setFingerprint(hasher.hash().asLong()).build();
+    }
+
+    /** The result depends on the values and their order, and not on dictionaries or on the content of NULL positions. */
+    static RequestId identifyRows(RequestId requestId, RowBatch rows) {
+        long hash = addWord(SEED, rows.rowCount());
+        for (ColumnVector column : rows.columns()) {
+            hash = switch (column) {
+                case LongVector longs -> hashLongs(longs, rows.rowCount(), hash);
+                case BytesVector bytes -> hashBytes(bytes, rows.rowCount(), hash);
+            };
+        }
+        for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
+            hash = rows.isTombstone(rowIndex) ? addWord(hash, rowIndex) : hash;
+        }
+        return requestId.toBuilder().setFingerprint(hash).build();
+    }
+
+    static RequestId identifyPart(RequestId requestId, int partIndex) {
+        return requestId.toBuilder()
+                .setFingerprint(requestId.getFingerprint() + partIndex)
+                .build();
+    }
+
+    private static long hashLongs(LongVector column, int rowCount, long seed) {
+        long hash = seed;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            hash = column.isNull(rowIndex) ? hashNull(hash) : addWord(hash, column.values()[rowIndex]);
+        }
+        return hash;
+    }
+
+    private static long hashBytes(BytesVector column, int rowCount, long seed) {
+        long hash = seed;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            hash = column.isNull(rowIndex)
+                    ? hashNull(hash)
+                    : addBytes(hash, column.data(), column.getStart(rowIndex), column.getEnd(rowIndex));
+        }
+        return hash;
+    }
+
+    private static long addBytes(long seed, byte[] data, int start, int end) {
+        long hash = addWord(seed, end - start);
+        int position = start;
+        for (; position + Long.BYTES <= end; position += Long.BYTES) {
+            hash = addWord(hash, Bytes.getLong(data, position));
+        }
+        return position == end ? hash : addWord(hash, Bytes.getPaddedLong(data, position, end - position));
+    }
+
+    /** A bijection in each argument, unlike FastHash, so requests that differ in one word never collide. */
+    private static long addWord(long hash, long word) {
+        long mixed = (word ^ (word >>> 32)) * MULTIPLIER;
+        mixed = (mixed ^ (mixed >>> 29)) * MULTIPLIER;
+        return Long.rotateLeft(hash ^ mixed, 29) * MULTIPLIER;
+    }
+
+    /** The other rotation keeps NULL distinct from every value. */
+    private static long hashNull(long hash) {
+        return Long.rotateLeft(hash, 17) * MULTIPLIER + SEED;
+    }
+}

@@ -1,0 +1,32 @@
+package io.mergepool.frontend.statement;
+
+import com.google.protobuf.ByteString;
+import io.mergepool.format.TableSchema;
+import io.mergepool.format.batch.BatchIterator;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.query.Volatility;
+import java.util.OptionalInt;
+import java.util.function.Supplier;
+
+/** A statement that changes a table, with its parameters bound. Nothing has been read or evaluated yet. */
+public sealed interface PlannedUpdate {
+    /** @param rows evaluates the statement, and yields whole rows in the table's types */
+    record Insert(TableDefinition table, Volatility volatility, Supplier<BatchIterator> rows)
+            implements PlannedUpdate {}
+
+    /**
+     * UPDATE or DELETE.
+     *
+     * @param isConstant whether it assigns only constants under a condition that cannot fail. It is then idempotent, and
+     *     valid either for all rows or for none
+     * @param encodedMutation evaluates the subqueries and the current time
+     */
+    record Mutation(
+            TableDefinition table, Volatility volatility, boolean isConstant, Supplier<ByteString> encodedMutation)
+            implements PlannedUpdate {}
+
+    record CreateTable(String tableName, TableSchema schema, OptionalInt shardCount, boolean ignoresExisting)
+            implements PlannedUpdate {}
+
+    record DropTable(String tableName, boolean ignoresMissing) implements PlannedUpdate {}
+}

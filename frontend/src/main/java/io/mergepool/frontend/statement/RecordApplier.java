@@ -1,0 +1,115 @@
+package io.mergepool.frontend.statement;
+
+import com.google.protobuf.ByteString;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.GrpcErrors;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.TableSchema;
+import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
+import io.mergepool.protocol.RequestId;
+import io.mergepool.protocol.StatementRecord;
+import io.mergepool.query.ShardOutcome;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.query.operator.Session;
+import io.mergepool.query.value.SqlErrors;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the committed evaluation of a statement. Any number of attempts may do so, also at once. */
+record RecordApplier(
+        Session session, UpdateServices services, @Nullable RequestId requestId, StatementDecision decision) {
+    /** Returns the number of changed rows. NOT_FOUND means that the statement's table is dropped. */
+    long applyRecord(StatementRecord record) {
+        return switch (record.getDecisionCase()) {
+            case INSERT, MUTATION -> changeRows(record);
+            case CREATE_TABLE -> {
+                createTable(record);
+                yield 0;
+            }
+            case DROPS_TABLE -> {
+                session.warehouse().dropTable(record.getTableId());
+                yield 0;
+            }
+            case COMPLETED_ROW_COUNT -> record.getCompletedRowCount();
+            case ABORT, DECISION_NOT_SET ->
+                throw new IllegalStateException("The statement is not committed: " + record.getDecisionCase());
+        };
+    }
+
+    private void createTable(StatementRecord record) {
+        StatementRecord.CreateTable definition = record.getCreateTable();
+        try {
+            session.warehouse()
+                    .createTable(
+                            session.tenantName(),
+                            record.getTableName(),
+                            record.getTableId(),
+                            TableSchema.fromMessage(definition.getSchema()),
+                            definition.hasShardCount()
+                                    ? OptionalInt.of(definition.getShardCount())
+                                    : OptionalInt.empty());
+        } catch (MergepoolException error) {
+            if (!definition.getIgnoresExisting() || error.getCode() != ErrorCode.ALREADY_EXISTS) {
+                throw error;
+            }
+        }
+    }
+
+    private long changeRows(StatementRecord record) {
+        TableDefinition table = getTable(record);
+        try (PartApplier applier =
+                new PartApplier(session, table, services.producers(), requestId).requireCompletion()) {
+            return record.hasInsert()
+                    ? insertRows(record, applier)
+                    : applier.applyMutation(
+                            session.warehouse().selectMutationShards(table, record.getMutation()),
+                            record.getMutation(),
+                            true);
+        } catch (RuntimeException error) {
+            throw ShardOutcome.requireRepeat(GrpcErrors.toMergepoolException(error));
+        }
+    }
+
+    /** This node's copy of the catalog may be older than the record, so only the current one proves a drop. */
+    private TableDefinition getTable(StatementRecord record) {
+        Predicate<TableDefinition> isTarget = table -> table.tableId() == record.getTableId();
+        return session.warehouse()
+                .findTable(session.tenantName(), record.getTableName())
+                .filter(isTarget)
+                .or(() -> session.warehouse().listTables(session.tenantName()).stream()
+                        .filter(isTarget)
+                        .findAny())
+                .orElseThrow(() -> SqlErrors.createTableNotFound(record.getTableName()));
+    }
+
+    private long insertRows(StatementRecord record, PartApplier applier) {
+        StatementRecord.Insert insert = record.getInsert();
+        try (MemoryReservation memory = session.memory().createReservation(session.tenantName(), MemoryUse.STATEMENT)) {
+            for (int index = 0; index < Math.max(1, insert.getPartCount()); index++) {
+                int partIndex = index;
+                if (!applier.writePart(() -> readPart(insert, partIndex, memory))) {
+                    throw new MergepoolException(
+                            ErrorCode.UNAVAILABLE,
+                            "Another attempt has completed the statement; repeat it for the result");
+                }
+            }
+        }
+        if (insert.getPartCount() > 0) {
+            decision.completeInsert(record);
+        }
+        return insert.getRowCount();
+    }
+
+    private Optional<RowBatch> readPart(StatementRecord.Insert insert, int partIndex, MemoryReservation memory) {
+        memory.reserveBytes(RowStager.COPY_COUNT * insert.getMaxPartBytes() - memory.getUsedBytes());
+        Optional<ByteString> encodedRows = insert.getPartCount() == 0
+                ? Optional.of(insert.getInlineRows())
+                : services.store().readPart(insert.getPartPrefix(), partIndex);
+        return encodedRows.map(rows -> BatchCodec.decode(rows.toByteArray()));
+    }
+}

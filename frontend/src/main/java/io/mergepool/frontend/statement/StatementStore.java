@@ -1,0 +1,167 @@
+package io.mergepool.frontend.statement;
+
+import com.google.common.collect.Lists;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.GrpcErrors;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.RequestId;
+import io.mergepool.protocol.StagedPart;
+import io.mergepool.protocol.StatementRecord;
+import io.mergepool.store.ObjectStore;
+import io.mergepool.store.StoredMessages;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A group's statement records and staged rows in the bucket. Thread-safe. Methods block, and fail with UNAVAILABLE. */
+public final class StatementStore {
+    /** The interval at which one node of the group calls {@link #deleteExpiredObjects}. */
+    public static final Duration SWEEP_INTERVAL = Duration.ofMinutes(5);
+
+    static final Duration RETENTION = Duration.ofHours(24);
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(StatementStore.class);
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+    private static final int PARTITION_COUNT = 256;
+    private static final int SWEEP_CONCURRENCY = 32;
+    private static final String PARTS_DIRECTORY = "parts/";
+
+    record StoredRecord(StatementRecord record, String etag) {}
+
+    private final ObjectStore store;
+    private final String prefix;
+
+    public StatementStore(ObjectStore store, String prefix) {
+        this.store = store;
+        this.prefix = prefix;
+    }
+
+    String getRecordKey(String tenantName, RequestId requestId) {
+        HashCode hash = Hashing.sha256()
+                .hashString(
+                        String.join(
+                                "/",
+                                tenantName,
+                                Long.toString(requestId.getBatchNumber()),
+                                Long.toString(requestId.getFingerprint()),
+                                requestId.getProducerId()),
+                        StandardCharsets.UTF_8);
+        return getPartitionPrefix(hash.asInt()) + hash;
+    }
+
+    /** The expiry time is in the key, because parts whose attempt failed belong to no record. */
+    String getPartPrefix(StatementRecord record) {
+        return getPartitionPrefix(record.getAttemptId().hashCode()) + PARTS_DIRECTORY + record.getExpiryMillis() + "-"
+                + record.getAttemptId() + "-";
+    }
+
+    private String getPartitionPrefix(long hash) {
+        return prefix + HexFormat.of().toHexDigits((byte) Math.floorMod(hash, PARTITION_COUNT)) + "/";
+    }
+
+    @Nullable
+    StoredRecord readRecord(String key) {
+        return awaitResponse(startRead(key)).orElse(null);
+    }
+
+    private CompletableFuture<Optional<StoredRecord>> startRead(String key) {
+        return store.get(key)
+                .thenApply(response -> response.map(object -> new StoredRecord(
+                        StoredMessages.decodeMessage(key, object.body(), StatementRecord.parser()), object.etag())));
+    }
+
+    /** Replaces {@code expected}, which is null for no record, and returns {@code record} or the one that was stored first. */
+    StoredRecord replaceRecord(String key, @Nullable StoredRecord expected, StatementRecord record) {
+        ByteBuffer body = ByteBuffer.wrap(StoredMessages.encodeMessage(record));
+        Optional<String> etag = awaitResponse(
+                expected == null ? store.putIfAbsent(key, body) : store.putIfMatch(key, body, expected.etag()));
+        StoredRecord current = etag.isPresent() ? new StoredRecord(record, etag.get()) : readRecord(key);
+        if (current == null || current.equals(expected)) {
+            throw new MergepoolException(
+                    ErrorCode.UNAVAILABLE, "Another attempt of the statement is writing its record");
+        }
+        return current;
+    }
+
+    void writePart(String partPrefix, int partIndex, ByteString encodedRows) {
+        awaitResponse(store.put(
+                partPrefix + partIndex,
+                ByteBuffer.wrap(StoredMessages.encodeMessage(
+                        StagedPart.newBuilder().setRows(encodedRows).build()))));
+    }
+
+    /** Returns nothing if the part is deleted, because another attempt has completed the statement. */
+    Optional<ByteString> readPart(String partPrefix, int partIndex) {
+        String key = partPrefix + partIndex;
+        return awaitResponse(store.get(key))
+                .map(object -> StoredMessages.decodeMessage(key, object.body(), StagedPart.parser())
+                        .getRows());
+    }
+
+    /** Does not wait. What this fails to delete expires. */
+    void deleteParts(StatementRecord.InsertOrBuilder insert) {
+        List<String> keys = IntStream.range(0, insert.getPartCount())
+                .mapToObj(index -> insert.getPartPrefix() + index)
+                .toList();
+        if (!keys.isEmpty()) {
+            var _ = store.delete(keys).exceptionally(error -> {
+                LOGGER.warn("Cannot delete the staged rows at {}: {}", keys.getFirst(), error.toString());
+                return null;
+            });
+        }
+    }
+
+    /** Sweeps the one partition that is due at {@code nowMillis}, so that a record is read about twice in its life. */
+    public void deleteExpiredObjects(long nowMillis) {
+        String partitionPrefix = getPartitionPrefix(nowMillis / SWEEP_INTERVAL.toMillis());
+        for (List<ObjectStore.ObjectSummary> objects :
+                Lists.partition(awaitResponse(store.list(partitionPrefix)), SWEEP_CONCURRENCY)) {
+            Map<String, CompletableFuture<Long>> expiryMillisByKey = new LinkedHashMap<>();
+            objects.forEach(object -> expiryMillisByKey.put(
+                    object.key(), readExpiryMillis(partitionPrefix + PARTS_DIRECTORY, object.key())));
+            expiryMillisByKey.values().removeIf(expiryMillis -> awaitResponse(expiryMillis) > nowMillis);
+            if (!expiryMillisByKey.isEmpty()) {
+                awaitResponse(store.delete(List.copyOf(expiryMillisByKey.keySet())));
+            }
+        }
+    }
+
+    private CompletableFuture<Long> readExpiryMillis(String partsPrefix, String key) {
+        return key.startsWith(partsPrefix)
+                ? CompletableFuture.completedFuture(
+                        Long.parseLong(key.substring(partsPrefix.length(), key.indexOf('-', partsPrefix.length()))))
+                : startRead(key)
+                        .thenApply(response -> response.map(
+                                        stored -> stored.record().getExpiryMillis())
+                                .orElse(Long.MAX_VALUE));
+    }
+
+    private static <T> T awaitResponse(CompletableFuture<T> response) {
+        try {
+            return response.copy()
+                    .orTimeout(REQUEST_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                    .join();
+        } catch (CompletionException error) {
+            throw new MergepoolException(
+                    ErrorCode.UNAVAILABLE,
+                    "Cannot access the statement's record in the object store: "
+                            + GrpcErrors.toMergepoolException(error).getMessage(),
+                    error);
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package io.mergepool.frontend.statement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergepool.format.ColumnType;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatchBuilder;
+import io.mergepool.format.batch.RowBatches;
+import io.mergepool.format.vector.BytesVector;
+import io.mergepool.format.vector.LongVector;
+import io.mergepool.protocol.RequestId;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FingerprintsTest {
+    private static final RequestId ID = RequestId.getDefaultInstance();
+
+    private static RowBatchBuilder createRows() {
+        return new RowBatchBuilder(List.of(ColumnType.BIGINT, ColumnType.VARCHAR));
+    }
+
+    private static long hashRows(RowBatch rows) {
+        return Fingerprints.identifyRows(ID, rows).getFingerprint();
+    }
+
+    @Test
+    void distinguishesAllPairsOfSimilarRows() {
+        List<Long> numbers = Arrays.asList(null, 0L, 1L, -1L, Long.MIN_VALUE);
+        List<String> texts = Arrays.asList(null, "", "\0", "a", "aa", "a".repeat(9), "a".repeat(10));
+        RowBatchBuilder builder = createRows();
+        numbers.forEach(number ->
+                texts.forEach(text -> builder.appendUpsert(number, text).appendTombstone(number, text)));
+        RowBatch rows = builder.build();
+
+        assertThat(IntStream.range(0, rows.rowCount() * rows.rowCount())
+                        .mapToLong(index -> hashRows(RowBatches.selectRows(
+                                rows, new int[] {index / rows.rowCount(), index % rows.rowCount()}, 2))))
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void dependsOnlyOnValuesAndIsStableAcrossVersions() {
+        boolean[] nulls = {false, true};
+        RowBatch dictionaryRows = new RowBatch(
+                2,
+                List.of(
+                        new LongVector(new long[] {7, 99}, nulls),
+                        new BytesVector(new byte[] {'z', 'a'}, new int[] {0, 1, 2}, new int[] {1, 0}, nulls)),
+                new boolean[2]);
+
+        assertThat(hashRows(createRows()
+                        .appendUpsert(7L, "a")
+                        .appendUpsert(null, null)
+                        .build()))
+                .isEqualTo(hashRows(dictionaryRows))
+                .isEqualTo(-3421705103845162342L);
+    }
+
+    @Test
+    void hashesAStatementStablyAcrossVersions() {
+        assertThat(Fingerprints.identifyStatement(
+                                ID, "DELETE FROM t WHERE k = ?", Collections.singletonList(new Object[] {7L}))
+                        .getFingerprint())
+                .isEqualTo(1242703378200373380L);
+    }
+}

@@ -1,0 +1,271 @@
+package io.mergepool.node;
+
+import static io.mergepool.node.TestGroup.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergepool.client.BatchWriter;
+import io.mergepool.client.MergepoolClient;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.ListenerOptions;
+import io.mergepool.common.MergepoolException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.arrow.vector.BigIntVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Repeated requests on two nodes without a pool. Node b has a small backlog bound, and draining it ends its refusals. */
+@Timeout(120)
+class RetriesTest {
+    private static final String TOTALS = "SELECT count(*), count(DISTINCT k), coalesce(sum(n), 0) FROM t";
+
+    @TempDir
+    private Path directory;
+
+    private TestGroup group;
+    private MergepoolClient first;
+    private MergepoolClient second;
+
+    @BeforeEach
+    void startGroup() throws IOException {
+        group = new TestGroup(directory);
+        StorageNode firstNode = group.startNode("a");
+        StorageNode secondNode = group.startNode("b", new ListenerOptions(), 20_000);
+        String token = group.createTenant("shop");
+        first = group.connect(firstNode, token);
+        second = group.connect(secondNode, token);
+        first.execute("CREATE TABLE t (k BIGINT PRIMARY KEY, n INT, body VARCHAR, at TIMESTAMP)");
+        first.execute("INSERT INTO t (k, n) VALUES " + formatRows("(%d, 1)"));
+    }
+
+    @AfterEach
+    void stopGroup() throws Exception {
+        group.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            INSERT INTO t (k, n) SELECT k + 1000, 1 FROM t                  | 100 | 200 | 200
+            DELETE FROM t WHERE k IN (SELECT k FROM t ORDER BY k LIMIT 20)  | 20  | 80  | 80
+            UPDATE t SET n = (SELECT max(n) + 1 FROM t)                     | 100 | 100 | 200
+            UPDATE t SET n = n + 2000000000                                 | 100 | 100 | 200000000100
+            DELETE FROM t WHERE k < 30                                      | 30  | 70  | 70
+            """)
+    void completesAPartlyAppliedStatementOnce(String sql, long changedCount, long rowCount, long sum) {
+        interruptStatement(sql);
+
+        for (MergepoolClient client : List.of(second, first, second)) {
+            assertThat(client.executeWithId("p", 1, sql)).isEqualTo(changedCount);
+            assertTotals(rowCount, sum);
+        }
+    }
+
+    @Test
+    void evaluatesTheCurrentTimeOnce() {
+        first.execute("CREATE TABLE events (id BIGINT, at TIMESTAMP, PRIMARY KEY (id, at))");
+        List<String> statements = List.of(
+                "INSERT INTO events VALUES " + formatRows("(%d, now())"),
+                "INSERT INTO t (k, at) VALUES " + formatRows("(%d, now())"));
+        fillBacklog();
+        statements.forEach(sql -> assertFails(ErrorCode.RETRY_LATER, () -> first.executeWithId("p", 1, sql)));
+        group.drainNode("b");
+        for (int index = 0; index < 8; index++) {
+            statements.forEach(sql -> second.executeWithId("p", 1, sql));
+            first.executeWithId("p", 2, "INSERT INTO events VALUES (100, now())");
+        }
+
+        assertThat(first.queryRows("SELECT count(*), count(DISTINCT at) FROM events"))
+                .containsExactly(List.of(101L, 2L));
+        assertThat(first.queryRows("SELECT count(at), count(DISTINCT at) FROM t"))
+                .containsExactly(List.of(100L, 1L));
+    }
+
+    @Test
+    void concurrentAttemptsShareOneEvaluation() {
+        for (int round = 0; round < 5; round++) {
+            long batchNumber = round;
+            List<CompletableFuture<Long>> attempts = Stream.of(first, second, first, second)
+                    .map(client -> CompletableFuture.supplyAsync(
+                            () -> client.executeWithId(
+                                    "p",
+                                    batchNumber,
+                                    "INSERT INTO t (k, n) SELECT k + (SELECT count(*) FROM t), 1 FROM t"),
+                            Thread::startVirtualThread))
+                    .toList();
+            assertThat(attempts).extracting(CompletableFuture::join).containsOnly(100L << round);
+        }
+
+        assertTotals(3200, 3200);
+    }
+
+    @Test
+    void repeatsAnEmptyResultAndSurvivesTheDropOfASourceTable() {
+        first.execute("CREATE TABLE excluded (k BIGINT PRIMARY KEY)");
+        String insert = "INSERT INTO t (k) SELECT k + 500 FROM excluded";
+        String update = "UPDATE t SET n = n + 1 WHERE k NOT IN (SELECT k FROM excluded)";
+        assertThat(first.executeWithId("p", 0, insert)).isZero();
+        first.execute("INSERT INTO excluded VALUES (7)");
+        assertThat(second.executeWithId("p", 0, insert)).isZero();
+        interruptStatement(update);
+        first.execute("DROP TABLE excluded");
+
+        assertThat(second.executeWithId("p", 1, update)).isEqualTo(99);
+        assertTotals(100, 199);
+    }
+
+    @Test
+    void finalErrorChangesNothing() {
+        first.execute("UPDATE t SET n = 2147483647 WHERE k = 50");
+        List<String> statements = List.of(
+                "UPDATE t SET n = n + 1",
+                "DELETE FROM t WHERE 1000 / (k - 50) <> 0",
+                "UPDATE t SET n = 5 WHERE n + 1 > 0",
+                "INSERT INTO t (k, n) SELECT k + 1000, n + 1 FROM t");
+        for (String sql : statements) {
+            assertFails(ErrorCode.INVALID_ARGUMENT, () -> first.executeWithId("p", 1, sql));
+            assertTotals(100, 99L + Integer.MAX_VALUE);
+        }
+        first.execute("UPDATE t SET n = 1 WHERE k = 50");
+
+        assertThat(second.executeWithId("p", 1, statements.getFirst())).isEqualTo(100);
+    }
+
+    @Test
+    void rowThatBecomesInvalidAfterTheCheckKeepsItsWrite() {
+        group.runBeforeNextStatementRecord(() -> second.execute("INSERT INTO t (k, n) VALUES (50, 2147483647)"));
+
+        assertThat(first.execute("UPDATE t SET n = n + 1")).isEqualTo(99);
+        assertTotals(100, 198L + Integer.MAX_VALUE);
+    }
+
+    @Test
+    void finalErrorStopsAnEarlierAttemptThatHasPassedItsCheck() {
+        String sql = "UPDATE t SET n = n + 1";
+        group.runBeforeNextStatementRecord(() -> {
+            second.execute("INSERT INTO t (k, n) VALUES (50, 2147483647)");
+            assertFails(ErrorCode.INVALID_ARGUMENT, () -> second.executeWithId("p", 1, sql));
+        });
+
+        assertFails(ErrorCode.INVALID_ARGUMENT, () -> first.executeWithId("p", 1, sql));
+        assertTotals(100, 99L + Integer.MAX_VALUE);
+    }
+
+    @Test
+    void appliesStatementsThatAreLargerThanAPart() {
+        group.drainNode("b");
+        first.execute("CREATE TABLE pages (k BIGINT PRIMARY KEY, n INT, body VARCHAR) WITH (shard_count = 1)");
+        String body = "x".repeat(200_000);
+        String insert = "INSERT INTO pages SELECT k, 1 + 0 / (k - ?), CAST(? AS VARCHAR) FROM t ORDER BY k";
+        String update = "UPDATE pages SET n = n + 1 + 0 / (k - ?), body = ?";
+        for (String sql : List.of(insert, update)) {
+            assertFails(ErrorCode.INVALID_ARGUMENT, () -> first.execute(sql, 99L, body));
+            assertThat(first.executeWithId("p", 1, sql, 100L, body)).isEqualTo(100);
+            assertThat(second.executeWithId("p", 1, sql, 100L, body)).isEqualTo(100);
+        }
+
+        assertThat(first.queryRows("SELECT count(*), min(n), max(n) FROM pages"))
+                .containsExactly(List.of(100L, 2, 2));
+        assertThat(group.listKeys()).noneMatch(key -> key.contains("/parts/"));
+    }
+
+    @Test
+    void storesEveryRequestThatIsNotARepeat() {
+        assertThat(first.findLastBatchNumber("p")).isEmpty();
+        for (int batchNumber = 1; batchNumber <= 5; batchNumber++) {
+            ingestKeys(first, batchNumber, 100, 101);
+        }
+        ingestKeys(second, 1, 1000, 2000);
+        ingestKeys(first, 5, 2000, 3000);
+        assertThat(second.executeWithId("p", 5, "UPDATE t SET n = 2 WHERE k = 0"))
+                .isOne();
+        assertTotals(2101, 101);
+        first.execute("DELETE FROM t WHERE k >= 100");
+        group.drainNode("b");
+        ingestKeys(first, 1, 1000, 2000);
+        ingestKeys(second, 3, 100, 101);
+
+        assertTotals(100, 101);
+        assertThat(second.findLastBatchNumber("p", "t")).hasValue(5);
+    }
+
+    @Test
+    void completesARefusedBatchAfterLaterOnes() {
+        fillBacklog();
+        assertFails(ErrorCode.RETRY_LATER, () -> ingestKeys(first, 1, 1000, 2000));
+        group.drainNode("b");
+        ingestKeys(first, 2, 2000, 3000);
+        ingestKeys(first, 1, 1000, 2000);
+
+        assertTotals(2100, 100);
+    }
+
+    @Test
+    void repeatedDefinitionsLeaveLaterTablesAlone() {
+        String create = "CREATE TABLE u (k BIGINT PRIMARY KEY)";
+        for (MergepoolClient client : List.of(first, second)) {
+            client.executeWithId("p", 1, "DROP TABLE IF EXISTS u");
+            client.executeWithId("p", 2, create);
+        }
+        first.executeWithId("p", 3, "DROP TABLE u");
+        second.executeWithId("p", 2, create);
+        assertFails(ErrorCode.NOT_FOUND, () -> first.queryRows("SELECT * FROM u"));
+        first.execute(create);
+        first.execute("INSERT INTO u VALUES (1)");
+        second.executeWithId("p", 3, "DROP TABLE u");
+
+        assertThat(first.queryRows("SELECT * FROM u")).hasSize(1);
+    }
+
+    /** Leaves {@code sql} applied on the shards of node a only, and then ends the backpressure. */
+    private void interruptStatement(String sql) {
+        if (sql.contains("SELECT") || sql.startsWith("UPDATE")) {
+            group.runBeforeNextStatementRecord(this::fillBacklog);
+        } else {
+            fillBacklog();
+        }
+        assertFails(ErrorCode.RETRY_LATER, () -> first.executeWithId("p", 1, sql));
+        group.drainNode("b");
+    }
+
+    /** Writes tombstones of absent keys until node b refuses even a small batch. */
+    private void fillBacklog() {
+        for (int rowCount = 4096; rowCount >= 16; ) {
+            try (BatchWriter writer = new BatchWriter(first, "t")) {
+                LongStream.rangeClosed(1, rowCount).forEach(key -> writer.deleteRow(Map.of("k", -key)));
+            } catch (MergepoolException error) {
+                assertThat(error.getCode()).isEqualTo(ErrorCode.RETRY_LATER);
+                rowCount /= 4;
+            }
+        }
+    }
+
+    private static void ingestKeys(MergepoolClient client, long batchNumber, int startKey, int endKey) {
+        BigIntVector keys = new BigIntVector("k", client.getAllocator());
+        IntStream.range(startKey, endKey).forEach(key -> keys.setSafe(key - startKey, key));
+        keys.setValueCount(endKey - startKey);
+        try (VectorSchemaRoot rows = VectorSchemaRoot.of(keys)) {
+            client.ingest("t", rows, "p", batchNumber);
+        }
+    }
+
+    private static String formatRows(String rowFormat) {
+        return IntStream.range(0, 100).mapToObj(rowFormat::formatted).collect(Collectors.joining(", "));
+    }
+
+    private void assertTotals(long rowCount, long sum) {
+        assertThat(first.queryRows(TOTALS)).containsExactly(List.of(rowCount, rowCount, sum));
+    }
+}

@@ -1,0 +1,143 @@
+package io.mergepool.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import io.mergepool.client.MergepoolClient;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.ListenerOptions;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.common.Secrets;
+import io.mergepool.common.TlsSettings;
+import io.mergepool.memory.MemoryManager;
+import io.mergepool.protocol.AdminServiceGrpc;
+import io.mergepool.protocol.NodeReference;
+import io.mergepool.protocol.StoreLocation;
+import io.mergepool.protocol.TenantUpdate;
+import io.mergepool.query.SqlLimits;
+import io.mergepool.shard.write.BacklogBound;
+import io.mergepool.storage.cache.BlockCache;
+import io.mergepool.store.InMemoryObjectStore;
+import io.mergepool.store.ObjectStore;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+
+/** Storage nodes on real sockets and one in-memory bucket, without a pool. Clients do not retry. */
+final class TestGroup implements AutoCloseable {
+    final InMemoryObjectStore store = new InMemoryObjectStore();
+    private final Secrets secrets = Secrets.generate();
+    private final List<AutoCloseable> resources = new ArrayList<>();
+    private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+
+    private final AtomicReference<Runnable> statementRecordAction = new AtomicReference<>();
+    private final Path directory;
+    private MergepoolClient admin;
+
+    TestGroup(Path directory) {
+        this.directory = directory;
+    }
+
+    /** Returns an operator's client of the first node. */
+    MergepoolClient getAdmin() {
+        return admin;
+    }
+
+    StorageNode startNode(String name) throws IOException {
+        return startNode(name, new ListenerOptions(), 1_000_000);
+    }
+
+    StorageNode startNode(String name, ListenerOptions listener, long maxBacklogRowCount) throws IOException {
+        NodeSettings settings = new NodeSettings(
+                "default",
+                name,
+                listener,
+                TlsSettings.DISABLED,
+                secrets,
+                StoreLocation.getDefaultInstance(),
+                List.of(),
+                new BacklogBound(maxBacklogRowCount, 1 << 28, 10_000),
+                Duration.ofHours(1),
+                Duration.ZERO,
+                SqlLimits.createDefault());
+        BlockCache fileCache = new BlockCache(store, directory.resolve(name), 1 << 28, 1 << 30);
+        resources.add(fileCache);
+        StorageNode node = new StorageNode(
+                settings,
+                interceptStore(),
+                fileCache,
+                MemoryManager.createUnlimited(),
+                new SimpleMeterRegistry(),
+                fatalErrors::add);
+        resources.add(node);
+        node.start();
+        if (admin == null) {
+            admin = connect(node, secrets.adminToken());
+        }
+        return node;
+    }
+
+    MergepoolClient connect(StorageNode node, String bearerToken) {
+        MergepoolClient connection =
+                MergepoolClient.connect(List.of(node.getAddress()), bearerToken, TlsSettings.DISABLED);
+        resources.add(connection);
+        return connection.withRetryTimeout(Duration.ZERO);
+    }
+
+    String createTenant(String name) {
+        return admin.callAdmin(
+                        AdminServiceGrpc.getCreateTenantMethod(),
+                        TenantUpdate.newBuilder().setTenantName(name).build())
+                .getToken();
+    }
+
+    void drainNode(String name) {
+        admin.callAdmin(
+                AdminServiceGrpc.getDrainNodeMethod(),
+                NodeReference.newBuilder().setNodeName(name).build());
+    }
+
+    List<String> listKeys() {
+        return store.list("").join().stream()
+                .map(ObjectStore.ObjectSummary::key)
+                .toList();
+    }
+
+    /** Runs {@code action} when the next statement has been evaluated and checked, before its record is stored. */
+    void runBeforeNextStatementRecord(Runnable action) {
+        statementRecordAction.set(action);
+    }
+
+    private ObjectStore interceptStore() {
+        return Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
+            if (method.getName().equals("putIfAbsent")
+                    && arguments[0].toString().contains("/statements/")) {
+                Optional.ofNullable(statementRecordAction.getAndSet(null)).ifPresent(Runnable::run);
+            }
+            return method.invoke(store, arguments);
+        });
+    }
+
+    static void assertFails(ErrorCode expectedCode, ThrowingCallable call) {
+        assertThatThrownBy(call)
+                .isInstanceOfSatisfying(
+                        MergepoolException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(expectedCode));
+    }
+
+    @Override
+    public void close() throws Exception {
+        for (AutoCloseable resource : resources.reversed()) {
+            resource.close();
+        }
+        assertThat(fatalErrors).isEmpty();
+    }
+}

@@ -1,0 +1,49 @@
+package io.mergepool.query;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of one attempt to change a shard.
+ *
+ * @param changedRowCount counts the earlier parts of the request too; 0 if the attempt failed
+ * @param isComplete false if the attempt failed or a further part remains
+ */
+public record ShardOutcome(
+        long changedRowCount, boolean isComplete, @Nullable MergepoolException error) {
+    /**
+     * Throws the error of a request whose shards have these {@code outcomes}, if any failed. It is final only if the
+     * request has changed nothing and cannot do so later, or if its table is dropped.
+     */
+    public static void checkOutcomes(Collection<ShardOutcome> outcomes, boolean hasChangedRows) {
+        MergepoolException error = outcomes.stream()
+                .map(ShardOutcome::error)
+                .filter(Objects::nonNull)
+                .min(Comparator.comparingInt(ShardOutcome::getPrecedence))
+                .orElse(null);
+        if (error != null) {
+            throw hasChangedRows ? requireRepeat(error) : error;
+        }
+    }
+
+    /** Returns the error for a request that failed with {@code error} after some of it may have been applied. */
+    public static MergepoolException requireRepeat(MergepoolException error) {
+        return error.getCode().isRetriable() || error.getCode() == ErrorCode.NOT_FOUND
+                ? error
+                : new MergepoolException(
+                        ErrorCode.UNAVAILABLE, "The request may be partly applied: " + error.getMessage(), error);
+    }
+
+    private static int getPrecedence(MergepoolException error) {
+        return switch (error.getCode()) {
+            case NOT_FOUND -> 0;
+            case UNAVAILABLE, NOT_OWNER -> 1;
+            case RETRY_LATER -> 2;
+            default -> 3;
+        };
+    }
+}

@@ -1,0 +1,59 @@
+package io.mergepool.query;
+
+import com.google.protobuf.ByteString;
+import io.mergepool.format.TableSchema;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.protocol.RequestId;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The operations of a {@link Warehouse} that change tables. Each is idempotent, given the same ids. */
+public interface TableChanges {
+    /** Returns the id of a table, even of one that is being dropped, from the current catalog. */
+    OptionalLong readTableId(String tenantName, String tableName);
+
+    /**
+     * Creates a table, unless one with {@code tableId} exists or has existed. Throws ALREADY_EXISTS if another has the name.
+     *
+     * @param tableId random and positive
+     */
+    void createTable(String tenantName, String tableName, long tableId, TableSchema schema, OptionalInt shardCount);
+
+    /** Does nothing if there is no such table. */
+    void dropTable(long tableId);
+
+    /** Applies validated {@code rows} atomically per shard. Completes when all are durable and visible. */
+    CompletableFuture<Void> write(TableDefinition table, RowBatch rows, @Nullable RequestId requestId);
+
+    /**
+     * Returns the indexes of the shards in which an UPDATE or DELETE can change rows.
+     *
+     * @param encodedMutation the bytes from which the SQL service on each owner rebuilds the RowMutation
+     */
+    List<Integer> selectMutationShards(TableDefinition table, ByteString encodedMutation);
+
+    /**
+     * Changes nothing. Fails with RETRY_LATER if a shard would now refuse a write, and with the statement's error if
+     * {@code encodedMutation}, which may be empty, is invalid for a row.
+     */
+    CompletableFuture<Void> checkShards(TableDefinition table, List<Integer> shardIndexes, ByteString encodedMutation);
+
+    /**
+     * Applies the next part of an UPDATE or DELETE to each shard, and returns the outcomes by shard index.
+     *
+     * @param isChecked whether {@link #checkShards} has succeeded, after which no row may fail the statement
+     */
+    CompletableFuture<Map<Integer, ShardOutcome>> mutateShards(
+            TableDefinition table,
+            List<Integer> shardIndexes,
+            ByteString encodedMutation,
+            boolean isChecked,
+            RequestId requestId);
+
+    /** Returns the highest batch number of {@code producerId} that any shard has applied. */
+    CompletableFuture<OptionalLong> findLastBatchNumber(TableDefinition table, String producerId);
+}

@@ -1,0 +1,230 @@
+package io.mergepool.shard.ledger;
+
+import com.google.protobuf.ByteString;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.LedgerEntries;
+import io.mergepool.protocol.LedgerRun;
+import io.mergepool.protocol.LedgerState;
+import io.mergepool.protocol.ProducerState;
+import io.mergepool.protocol.UnfinishedMutation;
+import io.mergepool.shard.HostContext;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The requests that a shard has applied within the retention time. A request is identified by its producer, batch number
+ * and fingerprint together, so the verdict is exact and the shards of a table never disagree; see journal/retries.md.
+ * A batch number above the producer's highest is new without any search. Runs on the event loop.
+ */
+public final class RequestLedger {
+    private static final class Producer {
+        long highestBatchNumber = LedgerRuns.ABSENT;
+        /** Whether highestBatchNumber covers the producer runs too. */
+        boolean includesRuns;
+    }
+
+    private final HostContext context;
+    private final LedgerArchiver archiver;
+    /** Every producer of {@link #state} and of {@link #unflushedRequests}. */
+    private final Map<Long, Producer> producers = new HashMap<>();
+    /** The latest part of each request that {@link #state} lacks, by request hash. */
+    private final Map<Long, ProducerState> unflushedRequests = new HashMap<>();
+
+    private final Set<String> uploadingRunNames = new LinkedHashSet<>();
+    /** The monotonic time at which the ledger's clock was zero. */
+    private final long clockOriginNanos;
+
+    private LedgerState state;
+
+    /** @param runPrefix the start of the keys of new runs */
+    public RequestLedger(HostContext context, String runPrefix, LedgerState state) {
+        this.context = context;
+        this.state = state;
+        this.clockOriginNanos = context.loop.getNanoTime() - TimeUnit.MILLISECONDS.toNanos(state.getClockMillis());
+        this.archiver = new LedgerArchiver(context, () -> {
+            String name = runPrefix + context.createUniqueName() + ".ledger";
+            uploadingRunNames.add(name);
+            return name;
+        });
+        LedgerStates.toMap(state.getProducers()).forEach(this::recordBatchNumber);
+    }
+
+    /**
+     * Returns null if {@link #findOutcome} may be called in this task of the event loop. Otherwise the caller waits for
+     * the result, which completes on any thread and may fail with UNAVAILABLE, and calls this method again.
+     */
+    public @Nullable CompletableFuture<Void> readRuns(RequestLookup lookup) {
+        CompletableFuture<Void> read = searchProducerRuns(lookup.producerSearch);
+        ProducerState request = lookup.getRequest();
+        return read != null || isAboveHighestNumber(lookup) || findInlineOutcome(request) != null
+                ? read
+                : searchRuns(lookup.requestSearch, state.getRequestRunsList(), request.getBatchNumber());
+    }
+
+    /**
+     * Returns null for a new request. Throws INVALID_ARGUMENT if only format version 1, which stored no fingerprints,
+     * could have applied it.
+     */
+    public @Nullable RequestOutcome findOutcome(RequestLookup lookup) {
+        if (isAboveHighestNumber(lookup)) {
+            return null;
+        }
+        if (lookup.requestSearch.value != LedgerRuns.ABSENT) {
+            return new RequestOutcome(lookup.requestSearch.value, ByteString.EMPTY);
+        }
+        RequestOutcome outcome = findInlineOutcome(lookup.getRequest());
+        return outcome != null ? outcome : findVersion1Outcome(lookup.getRequest());
+    }
+
+    /** Returns whether {@link #findOutcome} can throw. */
+    public boolean canRefuse() {
+        return state.getVersion1ProducersCount() > 0;
+    }
+
+    /** Returns the highest batch number of a producer, or -1 if it has none. */
+    public CompletableFuture<Long> findLastBatchNumber(long producerHash) {
+        return findLastBatchNumber(new RequestLookup.RunSearch(producerHash));
+    }
+
+    private CompletableFuture<Long> findLastBatchNumber(RequestLookup.RunSearch search) {
+        CompletableFuture<Void> read = searchProducerRuns(search);
+        return read == null
+                ? CompletableFuture.completedFuture(getHighestBatchNumber(search))
+                : context.continueOnLoop(read).thenCompose(_ -> findLastBatchNumber(search));
+    }
+
+    private boolean isAboveHighestNumber(RequestLookup lookup) {
+        return lookup.getRequest().getBatchNumber() > getHighestBatchNumber(lookup.producerSearch);
+    }
+
+    private long getHighestBatchNumber(RequestLookup.RunSearch search) {
+        Producer producer = producers.get(search.key);
+        return producer == null ? search.value : producer.highestBatchNumber;
+    }
+
+    private @Nullable CompletableFuture<Void> searchProducerRuns(RequestLookup.RunSearch search) {
+        Producer producer = producers.get(search.key);
+        if (producer != null && producer.includesRuns) {
+            return null;
+        }
+        CompletableFuture<Void> read = searchRuns(search, state.getProducerRunsList(), 0);
+        if (read == null && producer != null) {
+            producer.highestBatchNumber = Math.max(producer.highestBatchNumber, search.value);
+            producer.includesRuns = true;
+        }
+        return read;
+    }
+
+    /** Returns null once {@code search} covers those of {@code runs} that reach {@code batchNumber}. */
+    private @Nullable CompletableFuture<Void> searchRuns(
+            RequestLookup.RunSearch search, List<LedgerRun> runs, long batchNumber) {
+        if (runs.isEmpty() || runs.equals(search.searchedRuns)) {
+            return null;
+        }
+        List<CompletableFuture<Long>> values = runs.stream()
+                .filter(run -> run.getMaxBatchNumber() >= batchNumber && !search.searchedRuns.contains(run))
+                .map(run -> context.ledgerBlocks.findValue(run, search.key))
+                .toList();
+        CompletableFuture<Void> read = HostContext.combineFutures(values).handle((_, error) -> {
+            if (error != null) {
+                throw new MergepoolException(
+                        ErrorCode.UNAVAILABLE,
+                        "Cannot read the shard's request ids: "
+                                + HostContext.unwrapError(error).getMessage(),
+                        error);
+            }
+            values.forEach(value -> search.value = Math.max(search.value, value.join()));
+            search.searchedRuns = runs;
+            return null;
+        });
+        return read.state() == Future.State.SUCCESS ? null : read;
+    }
+
+    private @Nullable RequestOutcome findInlineOutcome(ProducerState request) {
+        ProducerState unflushed = unflushedRequests.get(request.getRequestHash());
+        if (unflushed != null) {
+            return RequestOutcome.fromState(unflushed);
+        }
+        LedgerEntries requests = state.getRequests();
+        for (int index = 0; index < requests.getKeysCount(); index++) {
+            if (requests.getKeys(index) == request.getRequestHash()) {
+                return new RequestOutcome(requests.getValues(index), ByteString.EMPTY);
+            }
+        }
+        return state.getUnfinishedMutationsList().stream()
+                .map(UnfinishedMutation::getLastPart)
+                .filter(part -> part.getRequestHash() == request.getRequestHash())
+                .map(RequestOutcome::fromState)
+                .findAny()
+                .orElse(null);
+    }
+
+    private @Nullable RequestOutcome findVersion1Outcome(ProducerState request) {
+        for (ProducerState last : state.getVersion1ProducersList()) {
+            if (last.getProducerHash() == request.getProducerHash()
+                    && last.getBatchNumber() >= request.getBatchNumber()) {
+                if (last.getBatchNumber() == request.getBatchNumber()) {
+                    return RequestOutcome.fromState(last);
+                }
+                throw new MergepoolException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "batch_number=%d is below %d, the producer's last before the upgrade: continue above it or use a new producer_id"
+                                .formatted(request.getBatchNumber(), last.getBatchNumber()));
+            }
+        }
+        return null;
+    }
+
+    /** Records a request, or a part of one, that is in the log. */
+    public void recordRequest(ProducerState request) {
+        unflushedRequests.put(request.getRequestHash(), request);
+        recordBatchNumber(request.getProducerHash(), request.getBatchNumber());
+    }
+
+    private void recordBatchNumber(long producerHash, long batchNumber) {
+        Producer producer = producers.computeIfAbsent(producerHash, _ -> new Producer());
+        producer.highestBatchNumber = Math.max(producer.highestBatchNumber, batchNumber);
+    }
+
+    /**
+     * Returns the state to store for the next recorded {@code requests}, once its runs are stored. One checkpoint is in
+     * progress at a time, until {@link #commitCheckpoint}.
+     */
+    public CompletableFuture<LedgerState> prepareCheckpoint(List<ProducerState> requests) {
+        return archiver.archiveEntries(LedgerStates.removeExpiredEntries(
+                LedgerStates.addRequests(state, requests),
+                TimeUnit.NANOSECONDS.toMillis(context.loop.getNanoTime() - clockOriginNanos),
+                context.configuration.requests().retention()));
+    }
+
+    /** Adopts {@code storedState}, which is durable, and returns the names of the runs that it no longer needs. */
+    public List<String> commitCheckpoint(LedgerState storedState, List<ProducerState> requests) {
+        List<String> obsoleteNames = new ArrayList<>(LedgerStates.listRunNames(state));
+        obsoleteNames.removeAll(LedgerStates.listRunNames(storedState));
+        uploadingRunNames.clear();
+        state = storedState;
+        requests.forEach(request -> unflushedRequests.remove(request.getRequestHash(), request));
+        if (producers.size() > state.getProducers().getKeysCount()) {
+            Set<Long> inlineHashes = new HashSet<>(state.getProducers().getKeysList());
+            unflushedRequests.values().forEach(request -> inlineHashes.add(request.getProducerHash()));
+            producers.keySet().retainAll(inlineHashes);
+        }
+        return obsoleteNames;
+    }
+
+    /** Returns whether {@code name} is a run of the stored state or of the checkpoint in progress. */
+    public boolean isRunInUse(String name) {
+        return uploadingRunNames.contains(name)
+                || LedgerStates.listRunNames(state).contains(name);
+    }
+}

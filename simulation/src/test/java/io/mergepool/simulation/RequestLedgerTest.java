@@ -1,0 +1,72 @@
+package io.mergepool.simulation;
+
+import static io.mergepool.simulation.ScriptedCluster.SHARD;
+import static io.mergepool.simulation.ScriptedCluster.createRequestId;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.protocol.RequestId;
+import io.mergepool.shard.write.BacklogBound;
+import java.time.Duration;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RequestLedgerTest {
+    private final ScriptedCluster script = new ScriptedCluster(new BacklogBound(10_000_000, 1L << 32, 10_000));
+    private final Simulator simulator = script.simulator;
+
+    @Test
+    void remembersEveryRequestOfManyProducersAcrossATakeover() {
+        Runnable firstBatches = () -> IntStream.range(0, 30)
+                .forEach(round -> writeRows(1, index -> createRequestId("producer-" + (round * 1000 + index), 7)));
+        firstBatches.run();
+        script.deleteRows(1);
+        script.restartOwner();
+        firstBatches.run();
+        assertThat(script.queryRows()).isEmpty();
+        assertThat(findLastBatchNumber("producer-0")).isEqualTo(7);
+
+        writeRows(2, index -> createRequestId("producer-" + index, 3));
+        script.restartOwner();
+        writeRows(1, index -> createRequestId("producer-" + index, 7));
+
+        assertThat(script.queryRows()).containsOnlyKeys(2L);
+        assertThat(findLastBatchNumber("producer-0")).isEqualTo(7);
+        assertThat(findLastBatchNumber("unknown")).isEqualTo(-1);
+        assertThat(script.getManifest().getLedger().getSerializedSize()).isLessThan(40_000);
+    }
+
+    @Test
+    void remembersEveryBatchOfOneProducer() {
+        Runnable batches = () -> IntStream.range(0, 15)
+                .forEach(round -> writeRows(1, index -> createRequestId("producer", round * 1000L + index)));
+        batches.run();
+        script.deleteRows(1);
+        batches.run();
+        assertThat(script.queryRows()).isEmpty();
+
+        writeRows(
+                2,
+                index -> createRequestId("producer", index).toBuilder()
+                        .setFingerprint(1)
+                        .build());
+
+        assertThat(script.queryRows()).containsOnlyKeys(2L);
+        assertThat(script.getManifest().getLedger().getRequestRunsList()).anyMatch(run -> run.getTier() == 1);
+    }
+
+    /** Sends 1,000 upserts of {@code rowId} and waits for their flush. */
+    private void writeRows(long rowId, IntFunction<RequestId> requestIds) {
+        byte[] rows = BatchCodec.encode(script.createUpserts(1, rowId));
+        IntStream.range(0, 1000)
+                .mapToObj(index -> script.owner.host.write(SHARD, rows, requestIds.apply(index)))
+                .toList()
+                .forEach(simulator::waitForResult);
+        simulator.advanceTime(Duration.ofSeconds(4));
+    }
+
+    private long findLastBatchNumber(String producerId) {
+        return simulator.waitForResult(script.owner.host.findLastBatchNumber(SHARD, producerId));
+    }
+}
