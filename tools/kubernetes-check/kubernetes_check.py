@@ -154,6 +154,8 @@ def main() -> None:
     parser.add_argument("output_directory", type=Path, help="a new directory for data and logs")
     directory = parser.parse_args().output_directory.resolve()
     directory.mkdir(mode=0o700, parents=True)
+    # A build needs name resolution, which later commands lack.
+    subprocess.run([ROOT_DIRECTORY / "bin/build", "--if-stale"], check=True)
     result = run_check(directory)
     print(json.dumps(result, indent=2))
     sys.exit(not result["passed"])
