@@ -29,6 +29,8 @@
     <dependency>
       <groupId>io.mergepool</groupId>
       <artifactId>mergepool-bench</artifactId>
+      <!-- Keeps it out of the manifest's class path, which the servers use. -->
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -112,7 +112,7 @@ def run_sale(release: Release, cleanup: ExitStack) -> dict[str, Any]:
         if "executor_count" in sample
     ]
     return {
-        "executors_before_sale": max(count for seconds, count in sizes if seconds < 0),
+        "executors_before_sale": [count for seconds, count in sizes if seconds < 0][-1],
         "growth_seconds": min((seconds for seconds, count in sizes if count == MAX_EXECUTOR_COUNT), default=None),
         "checked_answer_count": report["checked_answer_count"],
         "installed_job_count": report["installed_job_count"],

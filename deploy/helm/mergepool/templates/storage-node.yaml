@@ -1,6 +1,7 @@
 {{- range $group, $replicas := .Values.storageNode.groups }}
 {{- $args := list
   (printf "- --group=%s" $group)
+  "- --shutdown-grace-seconds=110"
   "- --data-directory=/var/lib/mergepool"
   (printf "- --cache-bytes=%d" (mul $.Values.storageNode.cacheGiB 1073741824))
   (include "mergepool.storeArgs" $)

@@ -116,7 +116,10 @@ final class JvmOptions {
         return Splitter.on(File.pathSeparator)
                 .omitEmptyStrings()
                 .splitToStream(System.getProperty("java.class.path"))
-                .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                .map(entry -> Path.of(entry).toAbsolutePath())
+                // bin/mergepool adds the benchmarks with a wildcard, and servers do not need them.
+                .filter(entry -> !entry.endsWith("*"))
+                .map(Path::toString)
                 .collect(Collectors.joining(File.pathSeparator));
     }
 }
