@@ -8,7 +8,7 @@ import io.mergepool.frontend.arrow.ArrowResultEncoder;
 import io.mergepool.frontend.arrow.ArrowStreamDecoder;
 import io.mergepool.protocol.StatementHandle;
 import io.mergepool.query.TableDefinition;
-import io.mergepool.query.expression.Expression;
+import io.mergepool.query.operator.Expression;
 import io.mergepool.query.operator.QueryContext;
 import io.mergepool.query.operator.Session;
 import io.mergepool.sql.plan.StatementPlanner;

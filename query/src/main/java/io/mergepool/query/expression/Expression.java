@@ -1,50 +1,25 @@
 package io.mergepool.query.expression;
 
-import io.mergepool.query.operator.QueryContext;
+import io.mergepool.format.ColumnType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A scalar expression over one row. Immutable. {@link SqlValues} defines the classes of its values. */
-@FunctionalInterface
-public interface Expression {
-    Object[] EMPTY_ROW = {};
+/**
+ * A typed, deterministic scalar expression over the columns of one input. Every conversion is an explicit CAST.
+ * Parameters and the current time are constants, and subqueries have become joins.
+ */
+public sealed interface Expression {
+    Constant TRUE = new Constant(true, ColumnType.BOOLEAN);
+    Constant FALSE = new Constant(false, ColumnType.BOOLEAN);
 
-    @Nullable
-    Object evaluate(@Nullable Object[] row, QueryContext context);
+    ColumnType type();
 
-    default boolean isTrue(@Nullable Object[] row, QueryContext context) {
-        return evaluate(row, context) instanceof Boolean flag && flag;
-    }
+    /** The input's column at {@code index}. */
+    record ColumnReference(int index, ColumnType type) implements Expression {}
 
-    static @Nullable Object[] evaluateAll(List<Expression> expressions, @Nullable Object[] row, QueryContext context) {
-        @Nullable Object[] values = new Object[expressions.size()];
-        for (int index = 0; index < values.length; index++) {
-            values[index] = expressions.get(index).evaluate(row, context);
-        }
-        return values;
-    }
+    /** @param value null for NULL, otherwise of the class that {@link SqlValues} gives {@code type}, at its scale */
+    record Constant(@Nullable Object value, ColumnType type) implements Expression {}
 
-    /** Returns AND (decisiveValue false) or OR (true) in three-valued logic. Operands are evaluated in order. */
-    static Expression createConnective(List<Expression> operands, boolean decisiveValue) {
-        return (row, context) -> {
-            boolean hasNull = false;
-            for (Expression operand : operands) {
-                context.countStep();
-                if (!(operand.evaluate(row, context) instanceof Boolean flag)) {
-                    hasNull = true;
-                } else if (flag == decisiveValue) {
-                    return flag;
-                }
-            }
-            return hasNull ? null : !decisiveValue;
-        };
-    }
-
-    /** A column of the input row. */
-    record ColumnReference(int columnIndex) implements Expression {
-        @Override
-        public @Nullable Object evaluate(@Nullable Object[] row, QueryContext context) {
-            return row[columnIndex];
-        }
-    }
+    /** {@link ScalarFunction} states the types of {@code arguments}. */
+    record Call(ScalarFunction function, List<Expression> arguments, ColumnType type) implements Expression {}
 }

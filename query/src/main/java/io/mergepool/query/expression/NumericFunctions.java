@@ -10,24 +10,16 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 
 /** Arithmetic on values that are not NULL. A result outside its type, and exact division by zero, are errors. */
-public final class NumericFunctions {
+final class NumericFunctions {
     private static final int MAX_ROUNDING_DIGITS = 400;
 
     private NumericFunctions() {}
 
-    public enum Arithmetic {
-        ADD,
-        SUBTRACT,
-        MULTIPLY,
-        DIVIDE,
-        REMAINDER
-    }
-
-    public static Object computeArithmetic(Arithmetic operation, Object left, Object right, ColumnType type) {
+    static Object computeArithmetic(ScalarFunction operation, Object left, Object right, ColumnType type) {
         if (type.kind() == TypeKind.DOUBLE) {
-            return computeDouble(operation, ((Number) left).doubleValue(), ((Number) right).doubleValue());
+            return computeDouble(operation, (Double) left, (Double) right);
         }
-        if ((operation == Arithmetic.DIVIDE || operation == Arithmetic.REMAINDER)
+        if ((operation == ScalarFunction.DIVIDE || operation == ScalarFunction.REMAINDER)
                 && SqlValues.compareValues(right, 0L) == 0) {
             throw createInvalidArgument("Division of " + Casts.formatValue(left) + " by zero");
         }
@@ -36,61 +28,93 @@ public final class NumericFunctions {
                     computeDecimal(operation, SqlValues.toDecimal(left), SqlValues.toDecimal(right), type), type);
         }
         try {
-            return Casts.castValue(computeLong(operation, SqlValues.toLong(left), SqlValues.toLong(right)), type);
+            return Casts.castValue(computeLong(operation, (Long) left, (Long) right), type);
         } catch (ArithmeticException error) {
             throw createInvalidArgument("%s of %s and %s overflows %s".formatted(operation, left, right, type));
         }
     }
 
-    private static double computeDouble(Arithmetic operation, double left, double right) {
+    private static double computeDouble(ScalarFunction operation, double left, double right) {
         return switch (operation) {
             case ADD -> left + right;
             case SUBTRACT -> left - right;
             case MULTIPLY -> left * right;
             case DIVIDE -> left / right;
-            case REMAINDER -> left % right;
+            default -> left % right;
         };
     }
 
-    private static long computeLong(Arithmetic operation, long left, long right) {
+    private static long computeLong(ScalarFunction operation, long left, long right) {
         return switch (operation) {
             case ADD -> Math.addExact(left, right);
             case SUBTRACT -> Math.subtractExact(left, right);
             case MULTIPLY -> Math.multiplyExact(left, right);
             case DIVIDE -> Math.divideExact(left, right);
-            case REMAINDER -> left % right;
+            default -> left % right;
         };
     }
 
-    private static BigDecimal computeDecimal(Arithmetic operation, BigDecimal left, BigDecimal right, ColumnType type) {
+    private static BigDecimal computeDecimal(
+            ScalarFunction operation, BigDecimal left, BigDecimal right, ColumnType type) {
         return switch (operation) {
             case ADD -> left.add(right);
             case SUBTRACT -> left.subtract(right);
             case MULTIPLY -> left.multiply(right);
             case DIVIDE -> left.divide(right, type.scale(), RoundingMode.HALF_UP);
-            case REMAINDER -> left.remainder(right);
+            default -> left.remainder(right);
         };
     }
 
-    public static Object negateNumber(Object value, ColumnType type) {
+    static Object negateNumber(Object value, ColumnType type) {
         return value instanceof Double number
                 ? (Object) (-number)
-                : computeArithmetic(Arithmetic.SUBTRACT, 0L, value, type);
+                : computeArithmetic(ScalarFunction.SUBTRACT, 0L, value, type);
     }
 
-    public static Object computeAbsoluteValue(Object value, ColumnType type) {
+    static Object computeAbsoluteValue(Object value, ColumnType type) {
         if (value instanceof Double number) {
             return Math.abs(number);
         }
         return SqlValues.compareValues(value, 0L) < 0 ? negateNumber(value, type) : value;
     }
 
+    static Object computeSign(Object value, ColumnType type) {
+        boolean isNaN = value instanceof Double number && number.isNaN();
+        return Casts.castValue(isNaN ? 0L : (long) Integer.signum(SqlValues.compareValues(value, 0L)), type);
+    }
+
+    static double computeReal(ScalarFunction function, double value) {
+        if (function == ScalarFunction.EXP) {
+            return Math.exp(value);
+        }
+        if (function == ScalarFunction.SQRT ? value < 0 : value <= 0) {
+            throw createInvalidArgument("%s is not defined for %s".formatted(function, Casts.formatValue(value)));
+        }
+        return switch (function) {
+            case SQRT -> Math.sqrt(value);
+            case LN -> Math.log(value);
+            default -> Math.log10(value);
+        };
+    }
+
     /** Rounds to {@code digitCount} digits after the decimal point, which may be negative. */
-    public static Object roundNumber(Object value, long digitCount, RoundingMode mode, ColumnType type) {
-        if (value instanceof Double number && !Double.isFinite(number)) {
-            return value;
+    static Object roundNumber(Object value, long digitCount, RoundingMode mode, ColumnType type) {
+        if (value instanceof Double number && (digitCount == 0 || !Double.isFinite(number))) {
+            return roundToInteger(number, mode);
         }
         int scale = Math.clamp(digitCount, -MAX_ROUNDING_DIGITS, MAX_ROUNDING_DIGITS);
         return Casts.castValue(SqlValues.toDecimal(value).setScale(scale, mode), type);
+    }
+
+    static double roundToInteger(double value, RoundingMode mode) {
+        return switch (mode) {
+            case FLOOR -> Math.floor(value);
+            case CEILING -> Math.ceil(value);
+            default -> {
+                double magnitude = Math.floor(Math.abs(value));
+                boolean roundsUp = mode == RoundingMode.HALF_UP && Math.abs(value) - magnitude >= 0.5;
+                yield Math.copySign(roundsUp ? magnitude + 1 : magnitude, value);
+            }
+        };
     }
 }

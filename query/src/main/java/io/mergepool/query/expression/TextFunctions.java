@@ -2,22 +2,22 @@ package io.mergepool.query.expression;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
+import com.google.common.base.Splitter;
 import com.google.common.math.LongMath;
 import io.mergepool.query.SqlLimits;
-import io.mergepool.query.value.SqlErrors;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /** String functions on values that are not NULL. Positions and lengths count code points; positions start at 1. */
-public final class TextFunctions {
-    /** The escape character of a LIKE without an ESCAPE clause. */
-    public static final int NO_ESCAPE = -1;
+final class TextFunctions {
 
     private TextFunctions() {}
 
-    public static long countCharacters(String text) {
+    static long countCharacters(String text) {
         return text.codePointCount(0, text.length());
     }
 
-    public static String getSubstring(String text, long position, long length) {
+    static String getSubstring(String text, long position, long length) {
         if (length < 0) {
             throw createInvalidArgument("The length of SUBSTRING is " + length + "; expected 0 or more");
         }
@@ -27,12 +27,12 @@ public final class TextFunctions {
         return text.substring(text.offsetByCodePoints(0, start), text.offsetByCodePoints(0, end));
     }
 
-    public static long findPosition(String searchedText, String text) {
+    static long findPosition(String searchedText, String text) {
         int index = text.indexOf(searchedText);
         return index < 0 ? 0 : text.codePointCount(0, index) + 1;
     }
 
-    public static String trimCharacters(String text, String characters, boolean trimsStart, boolean trimsEnd) {
+    static String trimCharacters(String text, String characters, boolean trimsStart, boolean trimsEnd) {
         int start = 0;
         int end = text.length();
         while (trimsStart && start < end && characters.indexOf(text.codePointAt(start)) >= 0) {
@@ -44,12 +44,12 @@ public final class TextFunctions {
         return text.substring(start, end);
     }
 
-    public static String concatenateText(String left, String right) {
+    static String concatenateText(String left, String right) {
         checkLength((long) left.length() + right.length());
         return left + right;
     }
 
-    public static String replaceText(String text, String searchedText, String replacement) {
+    static String replaceText(String text, String searchedText, String replacement) {
         if (searchedText.isEmpty()) {
             return text;
         }
@@ -69,47 +69,36 @@ public final class TextFunctions {
         }
     }
 
-    /** Evaluates LIKE in at most (text length x pattern length) steps, calling {@code stepCounter} at each restart. */
-    public static boolean matchesPattern(String text, String pattern, int escape, Runnable stepCounter) {
-        int textIndex = 0;
-        int patternIndex = 0;
-        int restartTextIndex = 0;
-        int restartPatternIndex = -1;
-        while (textIndex < text.length() || patternIndex < pattern.length()) {
-            if (patternIndex < pattern.length()) {
-                int expected = pattern.codePointAt(patternIndex);
-                patternIndex += Character.charCount(expected);
-                boolean isEscaped = expected == escape;
-                if (isEscaped) {
-                    if (patternIndex == pattern.length()) {
-                        throw createInvalidArgument("The LIKE pattern " + SqlErrors.quoteValue(pattern)
-                                + " ends with its escape character");
-                    }
-                    expected = pattern.codePointAt(patternIndex);
-                    patternIndex += Character.charCount(expected);
-                }
-                if (!isEscaped && expected == '%') {
-                    restartTextIndex = textIndex;
-                    restartPatternIndex = patternIndex;
-                    continue;
-                }
-                if (textIndex == text.length()) {
-                    return false;
-                }
-                int actual = text.codePointAt(textIndex);
-                if (actual == expected || (!isEscaped && expected == '_')) {
-                    textIndex += Character.charCount(actual);
-                    continue;
-                }
-            }
-            if (restartPatternIndex < 0) {
-                return false;
-            }
-            stepCounter.run();
-            restartTextIndex += Character.charCount(text.codePointAt(restartTextIndex));
-            textIndex = restartTextIndex;
-            patternIndex = restartPatternIndex;
+    /** Maps each character by itself. String.toLowerCase depends on the neighbors, and can change the length. */
+    static String mapCharacters(String text, IntUnaryOperator mapping) {
+        StringBuilder result = new StringBuilder(text.length());
+        for (int index = 0; index < text.length(); ) {
+            int character = text.codePointAt(index);
+            result.appendCodePoint(mapping.applyAsInt(character));
+            index += Character.charCount(character);
         }
-        return true;
+        return result.toString();
+    }
+
+    /** A negative {@code length} is the number of characters to omit at the end. */
+    static String getPrefix(String text, long length) {
+        return getSubstring(text, 1, length >= 0 ? length : Math.max(0, countCharacters(text) + length));
+    }
+
+    /** A negative {@code length} is the number of characters to omit at the start. */
+    static String getSuffix(String text, long length) {
+        long position = length >= 0 ? countCharacters(text) - length + 1 : LongMath.saturatedSubtract(1, length);
+        return getSubstring(text, Math.max(1, position), Long.MAX_VALUE);
+    }
+
+    /** A negative {@code position} counts from the end. */
+    static String getPart(String text, String separator, long position) {
+        if (position == 0) {
+            throw createInvalidArgument("The position of SPLIT_PART is 0; expected a positive or negative number");
+        }
+        List<String> parts =
+                separator.isEmpty() ? List.of(text) : Splitter.on(separator).splitToList(text);
+        long index = position > 0 ? position - 1 : parts.size() + position;
+        return 0 <= index && index < parts.size() ? parts.get((int) index) : "";
     }
 }

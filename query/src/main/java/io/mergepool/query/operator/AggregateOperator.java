@@ -3,7 +3,6 @@ package io.mergepool.query.operator;
 import com.google.common.collect.Iterables;
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.memory.MemoryReservation;
-import io.mergepool.query.expression.Expression;
 import io.mergepool.query.value.SqlValues;
 import java.util.Arrays;
 import java.util.LinkedHashMap;

@@ -2,7 +2,6 @@ package io.mergepool.query.operator;
 
 import io.mergepool.format.ColumnType;
 import io.mergepool.protocol.TypeKind;
-import io.mergepool.query.expression.Comparison;
 import io.mergepool.query.value.Casts;
 import io.mergepool.query.value.SqlValues;
 import java.math.BigDecimal;

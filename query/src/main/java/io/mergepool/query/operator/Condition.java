@@ -1,7 +1,5 @@
 package io.mergepool.query.operator;
 
-import io.mergepool.query.expression.Comparison;
-import io.mergepool.query.expression.Expression;
 import java.util.List;
 
 /** A predicate made of comparisons between table columns and values that do not depend on the row. Has no NOT. */

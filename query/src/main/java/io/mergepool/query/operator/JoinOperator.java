@@ -1,7 +1,6 @@
 package io.mergepool.query.operator;
 
 import io.mergepool.memory.MemoryReservation;
-import io.mergepool.query.expression.Expression;
 import io.mergepool.query.value.SqlValues;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -10,8 +10,6 @@ import io.mergepool.format.vector.Values;
 import io.mergepool.protocol.KeyRange;
 import io.mergepool.protocol.ScalarValue;
 import io.mergepool.protocol.ScanRequest;
-import io.mergepool.query.expression.Comparison;
-import io.mergepool.query.expression.Expression;
 import io.mergepool.query.value.SqlValues;
 import java.util.ArrayList;
 import java.util.Arrays;

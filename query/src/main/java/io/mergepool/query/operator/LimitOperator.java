@@ -4,7 +4,6 @@ import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import com.google.common.math.LongMath;
 import io.mergepool.format.batch.BatchIterator;
-import io.mergepool.query.expression.Expression;
 import io.mergepool.query.value.SqlValues;
 import org.jspecify.annotations.Nullable;
 

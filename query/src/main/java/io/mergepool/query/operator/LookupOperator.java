@@ -1,6 +1,5 @@
 package io.mergepool.query.operator;
 
-import io.mergepool.query.expression.Expression;
 import io.mergepool.query.value.SqlValues;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

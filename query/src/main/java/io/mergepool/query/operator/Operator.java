@@ -1,7 +1,6 @@
 package io.mergepool.query.operator;
 
 import io.mergepool.format.batch.BatchIterator;
-import io.mergepool.query.expression.Expression;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -3,7 +3,6 @@ package io.mergepool.query.operator;
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.vector.ColumnVector;
-import io.mergepool.query.expression.Expression;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -6,7 +6,6 @@ import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.query.TableDefinition;
-import io.mergepool.query.expression.Expression;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;

@@ -10,8 +10,6 @@ import io.mergepool.format.vector.Values;
 import io.mergepool.protocol.ColumnFilter;
 import io.mergepool.protocol.KeyRange;
 import io.mergepool.protocol.ScanRequest;
-import io.mergepool.query.expression.Comparison;
-import io.mergepool.query.expression.Expression;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

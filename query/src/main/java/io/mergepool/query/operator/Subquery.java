@@ -3,8 +3,6 @@ package io.mergepool.query.operator;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import io.mergepool.memory.MemoryReservation;
-import io.mergepool.query.expression.Comparison;
-import io.mergepool.query.expression.Expression;
 import io.mergepool.query.value.SqlValues;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -4,6 +4,7 @@ import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.ColumnType;
+import io.mergepool.format.vector.Values;
 import io.mergepool.protocol.TypeKind;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -16,6 +17,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
+import java.time.format.SignStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.Temporal;
@@ -27,10 +29,13 @@ import java.util.Objects;
 /** Conversions between SQL types. A value outside the target's range is an INVALID_ARGUMENT error. */
 public final class Casts {
     private static final DateTimeFormatter TIMESTAMP_PARSER = new DateTimeFormatterBuilder()
-            .append(DateTimeFormatter.ISO_LOCAL_DATE)
+            .appendValue(ChronoField.YEAR, 4, 6, SignStyle.EXCEEDS_PAD)
+            .appendPattern("-M-d")
             .optionalStart()
             .appendPattern("['T'][ ]")
-            .append(DateTimeFormatter.ISO_LOCAL_TIME)
+            .appendPattern("H:mm[:ss")
+            .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
+            .optionalEnd()
             .optionalStart()
             .parseLenient()
             .appendOffset("+HH", "Z")
@@ -45,7 +50,10 @@ public final class Casts {
 
     private Casts() {}
 
-    /** Converts as CAST does: rounds numbers half away from zero and truncates a timestamp to its date. */
+    /**
+     * Converts as CAST does. Numbers round half away from zero, except that a DOUBLE rounds half to even when it becomes
+     * an INT or BIGINT. A timestamp is truncated to its date.
+     */
     public static Object castValue(Object value, ColumnType type) {
         return switch (type.kind()) {
             case BOOLEAN -> castToBoolean(value);
@@ -53,9 +61,8 @@ public final class Casts {
             case DOUBLE -> castToDouble(value);
             case DECIMAL -> castToDecimal(value, type);
             case VARCHAR -> formatValue(value);
-            case DATE ->
-                value instanceof LocalDate ? value : LocalDate.ofInstant(castToTimestamp(value, type), ZoneOffset.UTC);
-            case TIMESTAMP -> castToTimestamp(value, type);
+            case DATE -> castToDate(value);
+            case TIMESTAMP -> Values.fromLong(type, Values.toLong(type, castToTimestamp(value, type)));
             default -> throw createCastError(value, type);
         };
     }
@@ -99,6 +106,50 @@ public final class Casts {
         return type.kind() == TypeKind.DATE || type.kind() == TypeKind.TIMESTAMP;
     }
 
+    /** Returns the largest value of the exact numeric {@code type}. */
+    public static BigDecimal getMaximum(ColumnType type) {
+        return switch (type.kind()) {
+            case INT -> BigDecimal.valueOf(Integer.MAX_VALUE);
+            case BIGINT -> BigDecimal.valueOf(Long.MAX_VALUE);
+            default -> new BigDecimal(BigInteger.TEN.pow(type.precision()).subtract(BigInteger.ONE), type.scale());
+        };
+    }
+
+    public static BigDecimal getMinimum(ColumnType type) {
+        BigDecimal negatedMaximum = getMaximum(type).negate();
+        return type.kind() == TypeKind.DECIMAL ? negatedMaximum : negatedMaximum.subtract(BigDecimal.ONE);
+    }
+
+    /** Returns the most digits that a value of the exact numeric {@code type} has before its decimal point. */
+    public static int countIntegerDigits(ColumnType type) {
+        return switch (type.kind()) {
+            case INT -> 10;
+            case BIGINT -> 19;
+            default -> type.precision() - type.scale();
+        };
+    }
+
+    /** Returns whether both types are exact numeric and {@code target} holds every value of {@code source}. */
+    public static boolean isWidening(ColumnType source, ColumnType target) {
+        if (!isExactNumeric(source) || !isExactNumeric(target) || target.scale() < source.scale()) {
+            return false;
+        }
+        int spareDigitCount = countIntegerDigits(target) - countIntegerDigits(source);
+        return spareDigitCount > 0
+                || (spareDigitCount == 0 && target.kind() == TypeKind.DECIMAL)
+                || source.equals(target);
+    }
+
+    /** Returns true only if every value of {@code source} can be cast to {@code target}. */
+    public static boolean isTotal(ColumnType source, ColumnType target) {
+        return switch (target.kind()) {
+            case VARCHAR -> true;
+            case DOUBLE, BOOLEAN -> isNumeric(source);
+            case DATE -> isTemporal(source);
+            default -> isWidening(source, target);
+        };
+    }
+
     private static Object parseForType(String text, ColumnType type) {
         if (isExactNumeric(type)) {
             return SqlValues.parseDecimal(text.strip());
@@ -109,9 +160,24 @@ public final class Casts {
     public static String formatValue(Object value) {
         return switch (value) {
             case BigDecimal decimal -> decimal.toPlainString();
+            case Double number when Double.isFinite(number) && number != 0 -> formatDouble(number);
             case Instant instant -> TIMESTAMP_FORMATTER.format(instant);
             default -> value.toString();
         };
+    }
+
+    /** Writes the shortest digits that identify {@code number}, with an exponent if that is below -4 or above 14. */
+    private static String formatDouble(double number) {
+        BigDecimal decimal = BigDecimal.valueOf(number).stripTrailingZeros();
+        int exponent = decimal.precision() - decimal.scale() - 1;
+        if (exponent < -4 || exponent > 14) {
+            return String.format(
+                    Locale.ROOT,
+                    "%se%+03d",
+                    decimal.scaleByPowerOfTen(-exponent).toPlainString(),
+                    exponent);
+        }
+        return decimal.toPlainString() + (decimal.scale() > 0 ? "" : ".0");
     }
 
     private static boolean castToBoolean(Object value) {
@@ -120,8 +186,8 @@ public final class Casts {
             case Number number -> SqlValues.compareValues(number, 0L) != 0;
             default ->
                 switch (value.toString().strip().toLowerCase(Locale.ROOT)) {
-                    case "true", "t", "1" -> true;
-                    case "false", "f", "0" -> false;
+                    case "true", "t", "yes", "y", "on", "1" -> true;
+                    case "false", "f", "no", "n", "off", "0" -> false;
                     default -> throw createCastError(value, ColumnType.BOOLEAN);
                 };
         };
@@ -131,8 +197,8 @@ public final class Casts {
         if (value instanceof Long number && (type.kind() == TypeKind.BIGINT || number == number.intValue())) {
             return value;
         }
-        BigInteger rounded =
-                parseExactNumber(value, type).setScale(0, RoundingMode.HALF_UP).unscaledValue();
+        RoundingMode mode = value instanceof Double ? RoundingMode.HALF_EVEN : RoundingMode.HALF_UP;
+        BigInteger rounded = parseExactNumber(value, type).setScale(0, mode).unscaledValue();
         if (rounded.bitLength() >= (type.kind() == TypeKind.INT ? Integer.SIZE : Long.SIZE)) {
             throw createCastError(value, type);
         }
@@ -164,7 +230,13 @@ public final class Casts {
             case "nan" -> Double.NaN;
             case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
             case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
-            default -> parseExactNumber(value, ColumnType.DOUBLE).doubleValue();
+            default -> {
+                double number = parseExactNumber(value, ColumnType.DOUBLE).doubleValue();
+                if (Double.isInfinite(number)) {
+                    throw createCastError(value, ColumnType.DOUBLE);
+                }
+                yield number;
+            }
         };
     }
 
@@ -172,11 +244,23 @@ public final class Casts {
         if (value instanceof Temporal) {
             return SqlValues.toInstant(value);
         }
+        TemporalAccessor fields = parseTimestampFields(value, type);
+        LocalTime time = Objects.requireNonNullElse(fields.query(TemporalQueries.localTime()), LocalTime.MIDNIGHT);
+        ZoneOffset offset = Objects.requireNonNullElse(fields.query(TemporalQueries.offset()), ZoneOffset.UTC);
+        return LocalDate.from(fields).atTime(time).toInstant(offset).truncatedTo(ChronoUnit.MICROS);
+    }
+
+    private static LocalDate castToDate(Object value) {
+        return switch (value) {
+            case LocalDate date -> date;
+            case Instant instant -> LocalDate.ofInstant(instant, ZoneOffset.UTC);
+            default -> LocalDate.from(parseTimestampFields(value, ColumnType.DATE));
+        };
+    }
+
+    private static TemporalAccessor parseTimestampFields(Object value, ColumnType type) {
         try {
-            TemporalAccessor fields = TIMESTAMP_PARSER.parse(value.toString().strip());
-            LocalTime time = Objects.requireNonNullElse(fields.query(TemporalQueries.localTime()), LocalTime.MIDNIGHT);
-            ZoneOffset offset = Objects.requireNonNullElse(fields.query(TemporalQueries.offset()), ZoneOffset.UTC);
-            return LocalDate.from(fields).atTime(time).toInstant(offset).truncatedTo(ChronoUnit.MICROS);
+            return TIMESTAMP_PARSER.parse(value.toString().strip());
         } catch (DateTimeException error) {
             throw createInvalidArgument("%s is not a valid %s; expected YYYY-MM-DD[ hh:mm:ss[.ffffff]]"
                     .formatted(SqlErrors.quoteValue(value), type));

@@ -86,11 +86,16 @@ public final class SqlValues {
         return Arrays.asList(key);
     }
 
+    /**
+     * Converts a DOUBLE below 2^53 to the shortest decimal that identifies it, so that 0.1 stays 0.1. A larger one is an
+     * integer, whose digits are all kept.
+     */
     public static BigDecimal toDecimal(Object value) {
         return switch (value) {
             case BigDecimal decimal -> decimal;
             case Long number -> BigDecimal.valueOf(number);
-            case Double number when Double.isFinite(number) -> BigDecimal.valueOf(number);
+            case Double number
+            when Double.isFinite(number) -> Math.ulp(number) > 1 ? new BigDecimal(number) : BigDecimal.valueOf(number);
             default -> throw createInvalidArgument("Expected a finite number, found " + SqlErrors.quoteValue(value));
         };
     }
@@ -160,19 +165,23 @@ public final class SqlValues {
     public static SqlRow toMessage(@Nullable Object[] row) {
         SqlRow.Builder message = SqlRow.newBuilder();
         for (Object value : row) {
-            SqlValue.Builder builder = SqlValue.newBuilder();
-            message.addValues(
-                    switch (value) {
-                        case null -> builder;
-                        case Boolean flag -> builder.setBooleanValue(flag);
-                        case Long number -> builder.setIntegerValue(number);
-                        case Double number -> builder.setDoubleValue(number);
-                        case BigDecimal decimal -> builder.setDecimalValue(decimal.toString());
-                        case String text -> builder.setTextValue(text);
-                        case LocalDate date -> builder.setDateValue((int) Values.toLong(ColumnType.DATE, date));
-                        default -> builder.setTimestampValue(Values.toLong(ColumnType.TIMESTAMP, value));
-                    });
+            message.addValues(toValueMessage(value));
         }
         return message.build();
+    }
+
+    public static SqlValue toValueMessage(@Nullable Object value) {
+        SqlValue.Builder builder = SqlValue.newBuilder();
+        switch (value) {
+            case null -> {}
+            case Boolean flag -> builder.setBooleanValue(flag);
+            case Long number -> builder.setIntegerValue(number);
+            case Double number -> builder.setDoubleValue(number);
+            case BigDecimal decimal -> builder.setDecimalValue(decimal.toString());
+            case String text -> builder.setTextValue(text);
+            case LocalDate date -> builder.setDateValue((int) Values.toLong(ColumnType.DATE, date));
+            default -> builder.setTimestampValue(Values.toLong(ColumnType.TIMESTAMP, value));
+        }
+        return builder.build();
     }
 }

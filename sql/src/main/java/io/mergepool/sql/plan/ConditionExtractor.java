@@ -2,7 +2,7 @@ package io.mergepool.sql.plan;
 
 import io.mergepool.format.ColumnType;
 import io.mergepool.protocol.TypeKind;
-import io.mergepool.query.expression.Comparison;
+import io.mergepool.query.operator.Comparison;
 import io.mergepool.query.operator.Condition;
 import io.mergepool.query.value.Casts;
 import java.util.ArrayList;

@@ -6,8 +6,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.mergepool.format.ColumnType;
 import io.mergepool.protocol.TypeKind;
-import io.mergepool.query.expression.Comparison;
-import io.mergepool.query.expression.Expression;
+import io.mergepool.query.operator.Comparison;
+import io.mergepool.query.operator.Expression;
 import io.mergepool.query.operator.Operator;
 import io.mergepool.query.operator.ProjectOperator;
 import io.mergepool.query.operator.Subquery;

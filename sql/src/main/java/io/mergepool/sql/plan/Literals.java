@@ -3,7 +3,7 @@ package io.mergepool.sql.plan;
 import static java.util.Objects.requireNonNull;
 
 import io.mergepool.format.ColumnType;
-import io.mergepool.query.expression.Expression;
+import io.mergepool.query.operator.Expression;
 import io.mergepool.query.value.Casts;
 import java.math.BigDecimal;
 import org.apache.calcite.rex.RexLiteral;

@@ -9,7 +9,7 @@ import com.google.common.collect.Lists;
 import io.mergepool.format.ColumnType;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.Volatility;
-import io.mergepool.query.expression.Expression;
+import io.mergepool.query.operator.Expression;
 import io.mergepool.query.operator.Operator;
 import io.mergepool.query.operator.RowCursor;
 import io.mergepool.query.operator.ScanPredicate;

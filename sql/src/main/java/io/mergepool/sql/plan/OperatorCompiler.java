@@ -5,9 +5,9 @@ import static io.mergepool.query.value.SqlErrors.createUnsupported;
 
 import com.google.common.base.Enums;
 import io.mergepool.query.TableDefinition;
-import io.mergepool.query.expression.Expression;
 import io.mergepool.query.operator.AggregateFunction;
 import io.mergepool.query.operator.AggregateOperator;
+import io.mergepool.query.operator.Expression;
 import io.mergepool.query.operator.JoinOperator;
 import io.mergepool.query.operator.LimitOperator;
 import io.mergepool.query.operator.LookupOperator;

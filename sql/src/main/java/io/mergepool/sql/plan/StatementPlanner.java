@@ -7,7 +7,7 @@ import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.TableDefinition;
-import io.mergepool.query.expression.Expression;
+import io.mergepool.query.operator.Expression;
 import io.mergepool.query.operator.Operator;
 import io.mergepool.query.operator.ProjectOperator;
 import io.mergepool.sql.parse.DdlParser;

@@ -10,7 +10,7 @@ import io.mergepool.protocol.MutationMessage;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.Volatility;
-import io.mergepool.query.expression.Expression;
+import io.mergepool.query.operator.Expression;
 import io.mergepool.query.operator.QueryContext;
 import io.mergepool.query.operator.ScanPredicate;
 import io.mergepool.query.operator.Session;

@@ -1,4 +1,4 @@
-package io.mergepool.query.expression;
+package io.mergepool.query.operator;
 
 import io.mergepool.query.value.SqlValues;
 

@@ -1,0 +1,124 @@
+package io.mergepool.query.expression;
+
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.mergepool.query.value.SqlErrors;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A LIKE pattern that matches UTF-8 bytes, in at most (text length x pattern length) steps. Immutable. */
+public final class LikePattern {
+    /** Bounds the time that one value takes, during which a query cannot be cancelled. */
+    private static final int MAX_SEARCHED_SEGMENT_BYTES = 1024;
+
+    /** Stands for '_'. UTF-8 never contains this byte. */
+    private static final byte ANY_CHARACTER = (byte) 0xFF;
+
+    private static final int NO_MATCH = -1;
+
+    /** The parts before, between and after the '%' wildcards. */
+    private final byte[][] segments;
+
+    private LikePattern(byte[][] segments) {
+        this.segments = segments;
+    }
+
+    /** @param escape one character, or empty for none */
+    public static LikePattern compile(String pattern, String escape) {
+        if (TextFunctions.countCharacters(escape) > 1) {
+            throw createInvalidArgument("ESCAPE takes one character; found " + SqlErrors.quoteValue(escape));
+        }
+        int escapeCharacter = escape.isEmpty() ? -1 : escape.codePointAt(0);
+        List<byte[]> segments = new ArrayList<>();
+        ByteArrayOutputStream segment = new ByteArrayOutputStream();
+        boolean isEscaped = false;
+        for (int character : pattern.codePoints().toArray()) {
+            if (isEscaped || (character != escapeCharacter && character != '%' && character != '_')) {
+                segment.writeBytes(Character.toString(character).getBytes(UTF_8));
+                isEscaped = false;
+            } else if (character == escapeCharacter) {
+                isEscaped = true;
+            } else if (character == '_') {
+                segment.write(ANY_CHARACTER);
+            } else if (segments.isEmpty() || segment.size() > 0) {
+                if (!segments.isEmpty() && segment.size() > MAX_SEARCHED_SEGMENT_BYTES) {
+                    throw createInvalidArgument("A LIKE pattern has %d bytes between two '%%'; the limit is %d"
+                            .formatted(segment.size(), MAX_SEARCHED_SEGMENT_BYTES));
+                }
+                segments.add(segment.toByteArray());
+                segment.reset();
+            }
+        }
+        if (isEscaped) {
+            throw createInvalidArgument(
+                    "The LIKE pattern " + SqlErrors.quoteValue(pattern) + " ends with its escape character");
+        }
+        segments.add(segment.toByteArray());
+        return new LikePattern(segments.toArray(byte[][]::new));
+    }
+
+    public boolean matches(String text) {
+        byte[] data = text.getBytes(UTF_8);
+        return matches(data, 0, data.length);
+    }
+
+    /** Returns whether the pattern matches all of {@code data[start, end)}. */
+    public boolean matches(byte[] data, int start, int end) {
+        int index = matchPrefix(segments[0], data, start, end);
+        if (segments.length == 1) {
+            return index == end;
+        }
+        for (int segmentIndex = 1; index != NO_MATCH && segmentIndex < segments.length - 1; segmentIndex++) {
+            index = findSegment(segments[segmentIndex], data, index, end);
+        }
+        return index != NO_MATCH && matchesSuffix(segments[segments.length - 1], data, index, end);
+    }
+
+    /** Returns the index after the first occurrence of the non-empty {@code segment}, or NO_MATCH. */
+    private static int findSegment(byte[] segment, byte[] data, int start, int end) {
+        byte first = segment[0];
+        for (int index = start; index <= end - segment.length; index++) {
+            if (data[index] == first || (first == ANY_CHARACTER && !isContinuation(data[index]))) {
+                int matchEnd = matchPrefix(segment, data, index, end);
+                if (matchEnd != NO_MATCH) {
+                    return matchEnd;
+                }
+            }
+        }
+        return NO_MATCH;
+    }
+
+    /** Returns the index after an occurrence of {@code segment} at {@code start}, or NO_MATCH. */
+    private static int matchPrefix(byte[] segment, byte[] data, int start, int end) {
+        int index = start;
+        for (byte expected : segment) {
+            if (index == end || (data[index++] != expected && expected != ANY_CHARACTER)) {
+                return NO_MATCH;
+            }
+            while (expected == ANY_CHARACTER && index < end && isContinuation(data[index])) {
+                index++;
+            }
+        }
+        return index;
+    }
+
+    private static boolean matchesSuffix(byte[] segment, byte[] data, int start, int end) {
+        int index = end;
+        for (int segmentIndex = segment.length - 1; segmentIndex >= 0; segmentIndex--) {
+            byte expected = segment[segmentIndex];
+            if (index == start || (data[--index] != expected && expected != ANY_CHARACTER)) {
+                return false;
+            }
+            while (expected == ANY_CHARACTER && index > start && isContinuation(data[index])) {
+                index--;
+            }
+        }
+        return true;
+    }
+
+    private static boolean isContinuation(byte value) {
+        return (value & 0xC0) == 0x80;
+    }
+}
