@@ -5,6 +5,7 @@ import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import io.mergepool.format.batch.RowMutation;
 import io.mergepool.frontend.flight.CallAuthenticator;
+import io.mergepool.frontend.flight.CallMemory;
 import io.mergepool.frontend.flight.FlightRequestHandler;
 import io.mergepool.frontend.flight.IdleStreamMonitor;
 import io.mergepool.frontend.flight.StatementCache;
@@ -19,7 +20,8 @@ import io.mergepool.query.operator.Session;
 import java.util.function.BooleanSupplier;
 
 /**
- * Arrow Flight SQL over a {@link Warehouse}, as a gRPC service that authenticates its own calls. The server must accept
+ * Arrow Flight SQL over a {@link Warehouse}, as a gRPC service that authenticates its own calls. The server must have
+ * {@link CallMemory#TRACER_FACTORY}, accept
  * messages of {@link SqlLimits#MAX_WRITE_BYTES} and run calls on threads that may block, except for what
  * {@link io.mergepool.frontend.flight.SmallIngestFilter} accepts.
  */
@@ -43,7 +45,8 @@ public final class FlightSqlService implements BindableService, AutoCloseable {
     @Override
     public ServerServiceDefinition bindService() {
         return ServerInterceptors.intercept(
-                new FlightRequestHandler(this::createSession, statements, updateServices, idleMonitor),
+                new FlightRequestHandler(this::createCallSession, statements, updateServices, idleMonitor),
+                CallMemory.createInterceptor(memory),
                 new CallAuthenticator(warehouse));
     }
 
@@ -55,6 +58,15 @@ public final class FlightSqlService implements BindableService, AutoCloseable {
     /** Rebuilds the mutation that a node passed to {@link Warehouse#mutateShards}. May block on the catalog. */
     public RowMutation decodeMutation(TableDefinition table, byte[] encodedMutation) {
         return statements.decodeMutation(createSession(table.tenantName(), () -> false), table, encodedMutation);
+    }
+
+    private Session createCallSession(String tenantName, BooleanSupplier cancellationCheck) {
+        return new Session(
+                warehouse,
+                limits,
+                memory.withCancellationHandler(CallMemory.getCancellation()::complete),
+                tenantName,
+                cancellationCheck);
     }
 
     private Session createSession(String tenantName, BooleanSupplier cancellationCheck) {

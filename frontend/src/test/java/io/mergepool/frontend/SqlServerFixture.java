@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.Any;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
+import io.mergepool.frontend.flight.CallMemory;
 import io.mergepool.frontend.statement.StatementStore;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryUse;
@@ -69,6 +70,7 @@ final class SqlServerFixture implements AutoCloseable {
         server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                 .maxInboundMessageSize(SqlLimits.MAX_WRITE_BYTES)
                 .addService(service)
+                .addStreamTracerFactory(CallMemory.TRACER_FACTORY)
                 .build()
                 .start();
         connection = openConnection("token=acme-token");

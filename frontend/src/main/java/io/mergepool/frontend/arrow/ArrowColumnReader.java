@@ -11,6 +11,7 @@ import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.format.vector.Values;
+import io.mergepool.memory.MemoryReservation;
 import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.operator.Batches;
@@ -37,8 +38,13 @@ final class ArrowColumnReader {
     private static final int VIEW_BYTES = 16;
     private static final int MAX_INLINE_VIEW_LENGTH = 12;
 
+    // A decoded value, or the offset of its text, and its NULL flag.
+    private static final int VALUE_BYTES = Long.BYTES + 1;
+    private static final int DECIMAL_VALUE_BYTES = ColumnType.WIDE_DECIMAL_BYTES + Integer.BYTES + 1;
+
     private final RecordBatch batch;
     private final ByteBuffer body;
+    private final MemoryReservation memory;
     private final int rowCount;
     private int nodeIndex;
     private int bufferIndex;
@@ -47,12 +53,13 @@ final class ArrowColumnReader {
     private boolean @Nullable [] nulls;
     private IntFunction<String> describeValue = Integer::toString;
 
-    ArrowColumnReader(RecordBatch batch, ByteBuffer body) {
+    ArrowColumnReader(RecordBatch batch, ByteBuffer body, MemoryReservation memory) {
         if (batch.compression() != null) {
             throw createUnsupported("A compressed Arrow batch");
         }
         this.batch = batch;
         this.body = body;
+        this.memory = memory;
         this.rowCount = (int) batch.length();
     }
 
@@ -89,6 +96,7 @@ final class ArrowColumnReader {
             throw new IllegalArgumentException(
                     "a column has %d values, expected %d".formatted(node.length(), rowCount));
         }
+        memory.reserveBytes((long) rowCount * (type instanceof ArrowType.Decimal ? DECIMAL_VALUE_BYTES : VALUE_BYTES));
         if (type instanceof ArrowType.Null) {
             return Batches.computeColumn(ColumnType.VARCHAR, rowCount, rowIndex -> null);
         }
@@ -328,6 +336,7 @@ final class ArrowColumnReader {
             throw createInvalidArgument(
                     "The text of an Arrow batch exceeds the limit of " + SqlLimits.MAX_WRITE_BYTES + " bytes");
         }
+        memory.reserveBytes(sizeBytes);
         return new byte[sizeBytes];
     }
 

@@ -9,8 +9,12 @@ import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.vector.BytesVector;
+import io.mergepool.format.vector.ColumnBuilder;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
+import io.mergepool.memory.MemoryManager;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.operator.Batches;
 import java.nio.ByteBuffer;
@@ -42,6 +46,8 @@ public final class ArrowStreamDecoder {
     private final List<ColumnType> types = new ArrayList<>();
     private final List<StreamField> fields = new ArrayList<>();
     private final Map<Long, DecodedDictionary> dictionaries = new HashMap<>();
+    private final MemoryReservation dictionaryMemory;
+    private final MemoryReservation batchMemory;
     private boolean hasSchema;
     private long decodedRowCount;
 
@@ -53,6 +59,22 @@ public final class ArrowStreamDecoder {
             ArrowType valueType, @Nullable ArrowType indexType, long dictionaryId) {}
 
     private record DecodedDictionary(RowBatch entries, long sizeBytes) {}
+
+    /** Creates a decoder that reserves no memory, for a stream that this process wrote. */
+    public ArrowStreamDecoder() {
+        this(MemoryManager.createUnlimited().createReservation(MemoryManager.NO_TENANT, MemoryUse.INGEST));
+    }
+
+    /** @param memory holds the stream's dictionaries and the batch that is being decoded */
+    public ArrowStreamDecoder(MemoryReservation memory) {
+        this.dictionaryMemory = memory.createChild();
+        this.batchMemory = memory.createChild();
+    }
+
+    /** Releases the memory of the last decoded batch, which the caller has dropped or reserved itself. */
+    public void releaseBatch() {
+        batchMemory.setBytes(0);
+    }
 
     /** Refuses a batch that would be too large once decoded: a column of NULLs takes no space in a message. */
     public static void checkValueCount(long rowCount, int columnCount) {
@@ -149,18 +171,21 @@ public final class ArrowStreamDecoder {
                 .findFirst()
                 .orElseThrow(() -> createInvalidArgument("No Arrow column uses the dictionary " + dictionary.id()));
         checkValueCount(dictionary.data().length(), 1);
-        ArrowColumnReader reader = new ArrowColumnReader(dictionary.data(), body);
+        ArrowColumnReader reader = new ArrowColumnReader(dictionary.data(), body, batchMemory);
         ColumnVector column = reader.readColumn(field.valueType(), rowIndex -> "Dictionary entry " + (rowIndex + 1));
         RowBatch entries = new RowBatch((int) dictionary.data().length(), List.of(column), null);
         DecodedDictionary previous = dictionaries.get(dictionary.id());
         if (dictionary.isDelta() && previous != null) {
+            batchMemory.reserveBytes(previous.sizeBytes() + RowBatches.estimateSizeBytes(entries));
             entries = RowBatches.concatenate(List.of(previous.entries(), entries));
         }
         dictionaries.put(dictionary.id(), new DecodedDictionary(entries, RowBatches.estimateSizeBytes(entries)));
-        if (dictionaries.values().stream()
-                        .mapToLong(DecodedDictionary::sizeBytes)
-                        .sum()
-                > SqlLimits.MAX_WRITE_BYTES) {
+        long dictionaryBytes = dictionaries.values().stream()
+                .mapToLong(DecodedDictionary::sizeBytes)
+                .sum();
+        releaseBatch();
+        dictionaryMemory.setBytes(dictionaryBytes);
+        if (dictionaryBytes > SqlLimits.MAX_WRITE_BYTES) {
             throw createInvalidArgument(
                     "The Arrow dictionaries exceed the limit of " + SqlLimits.MAX_WRITE_BYTES + " bytes");
         }
@@ -169,7 +194,7 @@ public final class ArrowStreamDecoder {
     private DecodedBatch decodeBatch(RecordBatch batch, ByteBuffer body) {
         checkValueCount(batch.length(), fields.size());
         int rowCount = (int) batch.length();
-        ArrowColumnReader reader = new ArrowColumnReader(batch, body);
+        ArrowColumnReader reader = new ArrowColumnReader(batch, body, batchMemory);
         List<ColumnVector> columns = new ArrayList<>(fields.size());
         for (StreamField field : fields) {
             int columnIndex = columns.size();
@@ -220,7 +245,23 @@ public final class ArrowStreamDecoder {
                                 .mapToLong(index -> longs.values()[index])
                                 .toArray(),
                         nulls);
-            case BytesVector bytes -> new BytesVector(bytes.data(), bytes.offsets(), entryIndexes, nulls);
+            case BytesVector bytes ->
+                copyIfSmaller(
+                        new BytesVector(bytes.data(), bytes.offsets(), entryIndexes, nulls),
+                        rowCount,
+                        dictionary.sizeBytes());
         };
+    }
+
+    /** A batch is charged for its own values, so it must not keep a larger dictionary alive after that is replaced. */
+    private ColumnVector copyIfSmaller(BytesVector column, int rowCount, long dictionaryBytes) {
+        long sizeBytes = RowBatches.estimateSizeBytes(new RowBatch(rowCount, List.of(column), null));
+        if (sizeBytes >= dictionaryBytes) {
+            return column;
+        }
+        batchMemory.reserveBytes(sizeBytes);
+        ColumnBuilder builder = new ColumnBuilder(true, rowCount, (int) sizeBytes - rowCount * Integer.BYTES);
+        builder.appendRange(column, 0, rowCount);
+        return builder.build();
     }
 }

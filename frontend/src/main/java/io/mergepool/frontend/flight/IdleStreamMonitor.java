@@ -8,9 +8,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 
 /** Ends streams whose client has stopped reading or writing, so that they release their snapshots and memory. */
 public final class IdleStreamMonitor implements AutoCloseable {
+    private static final long BUSY_RETRY_MILLIS = 20;
+
     private final Set<IdleStream> streams = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("sql-idle-streams").daemon().factory());
@@ -29,11 +32,21 @@ public final class IdleStreamMonitor implements AutoCloseable {
                 () -> streams.forEach(stream -> stream.endIfIdle(System.nanoTime() - idleTimeout.toNanos(), error)),
                 periodNanos,
                 periodNanos,
-                java.util.concurrent.TimeUnit.NANOSECONDS);
+                TimeUnit.NANOSECONDS);
     }
 
+    /** Must be called from the gRPC handler. The stream also ends early if the node needs its memory. */
     void addStream(IdleStream stream) {
         streams.add(stream);
+        var _ = CallMemory.getCancellation().thenAcceptAsync(error -> endWhenIdle(stream, error), timer);
+    }
+
+    /** A stream that is busy fails at its next reservation, unless it has to wait for its client first. */
+    private void endWhenIdle(IdleStream stream, MergepoolException error) {
+        stream.endIfIdle(System.nanoTime(), error);
+        if (streams.contains(stream)) {
+            Future<?> _ = timer.schedule(() -> endWhenIdle(stream, error), BUSY_RETRY_MILLIS, TimeUnit.MILLISECONDS);
+        }
     }
 
     void removeStream(IdleStream stream) {

@@ -6,6 +6,8 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.frontend.arrow.ArrowStreamDecoder;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.arrow.flight.impl.Flight;
@@ -14,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** One DoPut call. Nothing is written, short of {@link IngestWriter}'s limit, unless the client completes its stream. */
 final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMonitor.IdleStream {
     private final ReentrantLock lock = new ReentrantLock();
-    private final ArrowStreamDecoder decoder = new ArrowStreamDecoder();
+    private final ArrowStreamDecoder decoder;
+    private final MemoryReservation memory;
     private final PutCommands commands;
     private final ServerCallStreamObserver<Flight.PutResult> responses;
     private final IdleStreamMonitor idleMonitor;
@@ -25,6 +28,8 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
     PutStream(
             PutCommands commands, ServerCallStreamObserver<Flight.PutResult> responses, IdleStreamMonitor idleMonitor) {
         this.commands = commands;
+        this.memory = commands.session().createReservation(MemoryUse.INGEST);
+        this.decoder = new ArrowStreamDecoder(memory);
         this.responses = responses;
         this.idleMonitor = idleMonitor;
         // With a handler, responding to a cancelled call does nothing instead of throwing.
@@ -46,6 +51,7 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
             ArrowStreamDecoder.DecodedBatch batch = decoder.decodeMessage(message);
             if (batch != null) {
                 handler.addBatch(batch);
+                decoder.releaseBatch();
             }
         });
     }
@@ -122,6 +128,7 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
 
     private void endInput() {
         isEnded = true;
+        memory.close();
         idleMonitor.removeStream(this);
     }
 }

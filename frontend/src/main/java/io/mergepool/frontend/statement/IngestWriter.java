@@ -86,8 +86,7 @@ public final class IngestWriter implements AutoCloseable {
             return CompletableFuture.completedFuture(null);
         }
         RowBatch rows = takePendingRows();
-        return session.warehouse()
-                .write(table, rows, requestId == null ? null : Fingerprints.identifyRows(requestId, rows));
+        return session.writeRows(table, rows, requestId == null ? null : Fingerprints.identifyRows(requestId, rows));
     }
 
     private RowBatch takePendingRows() {

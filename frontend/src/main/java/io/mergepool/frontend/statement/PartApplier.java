@@ -62,8 +62,7 @@ final class PartApplier implements AutoCloseable {
         while (true) {
             try {
                 Optional<RowBatch> rows = source.get();
-                rows.ifPresent(
-                        batch -> session.warehouse().write(table, batch, partId).join());
+                rows.ifPresent(batch -> session.writeRows(table, batch, partId).join());
                 recordProgress();
                 return rows.isPresent();
             } catch (RuntimeException error) {

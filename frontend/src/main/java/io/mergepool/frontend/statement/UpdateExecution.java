@@ -116,7 +116,7 @@ public final class UpdateExecution implements AutoCloseable {
         RowBatch rows = stager.getRowsInMemory();
         if (rows != null && isDirect(insert, rows)) {
             return () -> {
-                session.warehouse().write(table, rows, requestId).join();
+                session.writeRows(table, rows, requestId).join();
                 return rows.rowCount();
             };
         }

@@ -25,6 +25,13 @@ public final class Tables {
     static final int MAX_SHARD_COUNT = 4096;
     static final int MAX_TABLES_PER_TENANT = 1000;
     private static final int MIN_DEFAULT_SHARD_COUNT = 4;
+
+    /** An open shard takes memory and time even without rows. A small group counts as MIN_DEFAULT_SHARD_COUNT nodes. */
+    private static final int MAX_TENANT_SHARDS_PER_NODE = 1536;
+
+    /** Every node holds the schema of every table. */
+    private static final int MAX_COLUMNS_PER_TENANT = 65_536;
+
     private static final Duration DROP_POLL_INTERVAL = Duration.ofMillis(20);
 
     private final Catalog catalog;
@@ -57,7 +64,7 @@ public final class Tables {
         snapshot.findTable(tenantName, tableName)
                 .filter(table -> table.entry().getIsDropping())
                 .ifPresent(table -> awaitRemoval(table.definition()));
-        if (!checkTableCreation(catalog.getSnapshot(), tenantName, tableName, tableId)) {
+        if (!checkTableCreation(catalog.getSnapshot(), tenantName, tableName, schema, shardCount, tableId)) {
             return;
         }
         List<ShardId> shards = IntStream.range(0, shardCount)
@@ -69,7 +76,7 @@ public final class Tables {
                         .toList()),
                 "create the shards of table " + tableName);
         peers.publishUpdate((current, builder) -> {
-            if (!checkTableCreation(current, tenantName, tableName, tableId)) {
+            if (!checkTableCreation(current, tenantName, tableName, schema, shardCount, tableId)) {
                 return;
             }
             builder.addTables(CatalogTable.newBuilder()
@@ -93,19 +100,45 @@ public final class Tables {
 
     /** Returns false if another attempt has created the table. */
     private static boolean checkTableCreation(
-            CatalogSnapshot snapshot, String tenantName, String tableName, long tableId) {
+            CatalogSnapshot snapshot,
+            String tenantName,
+            String tableName,
+            TableSchema schema,
+            int shardCount,
+            long tableId) {
         if (snapshot.findTable(tableId).isPresent()) {
             return false;
         }
         if (snapshot.findTable(tenantName, tableName).isPresent()) {
             throw new MergepoolException(ErrorCode.ALREADY_EXISTS, "Table " + tableName + " already exists");
         }
-        if (listTables(snapshot, tenantName).size() >= MAX_TABLES_PER_TENANT) {
+        List<TableDefinition> tables = listTables(snapshot, tenantName);
+        checkTenantLimit(tenantName, "tables", tables.size() + 1, MAX_TABLES_PER_TENANT);
+        checkTenantLimit(
+                tenantName,
+                "shards",
+                tables.stream().mapToInt(TableDefinition::shardCount).sum() + shardCount,
+                MAX_TENANT_SHARDS_PER_NODE
+                        * Math.max(
+                                MIN_DEFAULT_SHARD_COUNT, snapshot.getMessage().getMembersCount()));
+        checkTenantLimit(
+                tenantName,
+                "columns",
+                tables.stream()
+                                .mapToInt(table -> table.schema().columns().size())
+                                .sum()
+                        + schema.columns().size(),
+                MAX_COLUMNS_PER_TENANT);
+        return true;
+    }
+
+    private static void checkTenantLimit(String tenantName, String unit, int count, int maxCount) {
+        if (count > maxCount) {
             throw new MergepoolException(
                     ErrorCode.INVALID_ARGUMENT,
-                    "Tenant %s is at the limit of %d tables".formatted(tenantName, MAX_TABLES_PER_TENANT));
+                    "Tenant %s would exceed its limit of %d %s in this group: it would have %d"
+                            .formatted(tenantName, maxCount, unit, count));
         }
-        return true;
     }
 
     public OptionalLong readTableId(String tenantName, String tableName) {

@@ -13,6 +13,7 @@ import io.mergepool.common.BearerTokens;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.frontend.flight.CallMemory;
 import io.mergepool.frontend.flight.SmallIngestFilter;
 import io.mergepool.node.catalog.CatalogSnapshot;
 import io.mergepool.node.catalog.Tables;
@@ -74,6 +75,7 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
         return builder.directExecutor()
                 .callExecutor(this)
                 .intercept(this)
+                .addStreamTracerFactory(CallMemory.TRACER_FACTORY)
                 .addStreamTracerFactory(new ServerStreamTracer.Factory() {
                     @Override
                     public ServerStreamTracer newServerStreamTracer(String methodName, Metadata headers) {

@@ -1,11 +1,18 @@
 package io.mergepool.query.operator;
 
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatches;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
+import io.mergepool.protocol.RequestId;
 import io.mergepool.query.SqlLimits;
+import io.mergepool.query.TableDefinition;
 import io.mergepool.query.Warehouse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one client call may use.
@@ -18,6 +25,22 @@ public record Session(
         MemoryManager memory,
         String tenantName,
         BooleanSupplier cancellationCheck) {
+    /** Calls {@link Warehouse#write}, and reserves the encoded rows and their copy in the messages to other nodes. */
+    public CompletableFuture<Void> writeRows(TableDefinition table, RowBatch rows, @Nullable RequestId requestId) {
+        long sizeBytes = RowBatches.estimateSizeBytes(rows);
+        List<MemoryReservation> copies =
+                List.of(createReservation(MemoryUse.INGEST), createReservation(MemoryUse.NETWORK));
+        try {
+            copies.forEach(copy -> copy.reserveBytes(sizeBytes));
+            return warehouse
+                    .write(table, rows, requestId)
+                    .whenComplete((_, _) -> copies.forEach(MemoryReservation::close));
+        } catch (RuntimeException error) {
+            copies.forEach(MemoryReservation::close);
+            throw error;
+        }
+    }
+
     /** Returns a reservation of the tenant. One for a statement has the limit of a statement. */
     public MemoryReservation createReservation(MemoryUse use) {
         return memory.createReservation(

@@ -226,8 +226,8 @@ public final class MemoryChunk extends Segment implements IntFunction<ColumnPage
     public long selectKeys(int wordIndex, long bits, KeyBounds bounds) {
         byte[] data = keyData;
         long selectedBits = 0;
-        long heldBits = wordIndex == startRow / Long.SIZE ? bits & -1L << startRow : bits;
-        for (long remainingBits = heldBits; remainingBits != 0; remainingBits &= remainingBits - 1) {
+
+        for (long remainingBits = bits; remainingBits != 0; remainingBits &= remainingBits - 1) {
             int rowIndex = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(remainingBits);
             selectedBits |=
                     (bounds.containsKey(data, getKeyStart(rowIndex), getKeyStart(rowIndex + 1)) ? 1L : 0) << rowIndex;

@@ -1,0 +1,237 @@
+package io.mergepool.frontend.flight;
+
+import com.google.protobuf.MessageLite;
+import io.grpc.Context;
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
+import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerStreamTracer;
+import io.grpc.Status;
+import io.mergepool.common.GrpcErrors;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.memory.MemoryManager;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reserves the memory of one call's messages: direct memory as their bytes arrive or wait to be sent, and heap before
+ * they are parsed. If the tenant is at its share, the call ends with RETRY_LATER, which makes gRPC discard a partly
+ * received message, and its handler sees a cancellation.
+ *
+ * <p>Only a stream tracer learns of a message before it is complete. Its monitor also guards the call, which the network
+ * thread may end while the handler uses it.
+ */
+public final class CallMemory extends ServerStreamTracer {
+    /** Every server that has an interceptor from {@link #createInterceptor} needs this factory. */
+    public static final ServerStreamTracer.Factory TRACER_FACTORY = new ServerStreamTracer.Factory() {
+        @Override
+        public ServerStreamTracer newServerStreamTracer(String methodName, Metadata headers) {
+            return new CallMemory();
+        }
+    };
+
+    /** The objects of an open call, and messages that are too small to be reserved by themselves. */
+    private static final long CALL_BYTES = 16 << 10;
+
+    private static final long UNRESERVED_MESSAGE_BYTES = 4 << 10;
+
+    /** Protobuf collects a large field in pieces and then joins them. */
+    private static final int PARSED_COPY_COUNT = 2;
+
+    private static final Context.Key<CallMemory> KEY = Context.key("mergepool.call.memory");
+
+    private record Reservations(ServerCall<?, ?> call, MemoryReservation heap, MemoryReservation direct) {}
+
+    /** The wire sizes of the complete messages that have not reached the handler. */
+    private final Queue<Long> completeMessageBytes = new ArrayDeque<>(2);
+
+    private final CompletableFuture<MergepoolException> cancellation = new CompletableFuture<>();
+
+    /** Null until the caller is authenticated. */
+    private @Nullable Reservations reservations;
+
+    private long receivedBytes;
+    private long parsedBytes;
+    private long unsentBytes;
+    private boolean hasCompressedMessage;
+    private boolean isClosed;
+    private volatile @Nullable MergepoolException refusal;
+
+    /** Completes if the memory manager cancels a reservation of the call that this thread is handling. */
+    public static CompletableFuture<MergepoolException> getCancellation() {
+        return KEY.get().cancellation;
+    }
+
+    /** Returns the interceptor that starts reserving. It must run after {@link CallAuthenticator}. */
+    public static ServerInterceptor createInterceptor(MemoryManager memory) {
+        return new ServerInterceptor() {
+            @Override
+            public <Q, R> ServerCall.Listener<Q> interceptCall(
+                    ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+                String tenantName = CallAuthenticator.getCaller().tenantName();
+                Reservations reservations = new Reservations(
+                        call,
+                        memory.createReservation(tenantName, MemoryUse.INGEST),
+                        memory.createReservation(tenantName, MemoryUse.NETWORK));
+                return KEY.get().startCall(reservations, call, headers, next);
+            }
+        };
+    }
+
+    private <Q, R> ServerCall.Listener<Q> startCall(
+            Reservations newReservations, ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+        synchronized (this) {
+            reservations = newReservations;
+            updateReservations();
+        }
+        return new ReleasingListener<>(
+                refusal == null ? next.startCall(new ReservingCall<>(call), headers) : new ServerCall.Listener<>() {},
+                newReservations);
+    }
+
+    @Override
+    public Context filterContext(Context context) {
+        return context.withValue(KEY, this);
+    }
+
+    @Override
+    public synchronized void inboundWireSize(long sizeBytes) {
+        receivedBytes += sizeBytes;
+        updateReservations();
+    }
+
+    @Override
+    public synchronized void inboundMessageRead(int messageIndex, long wireBytes, long uncompressedBytes) {
+        completeMessageBytes.add(wireBytes);
+        hasCompressedMessage |= uncompressedBytes < 0;
+    }
+
+    /** gRPC calls this once before it parses a plain message, and repeatedly while it parses a compressed one. */
+    @Override
+    public synchronized void inboundUncompressedSize(long sizeBytes) {
+        parsedBytes += sizeBytes;
+        updateReservations();
+        MergepoolException error = refusal;
+        if (error != null && hasCompressedMessage) {
+            throw error;
+        }
+    }
+
+    private void updateReservations() {
+        if (reservations == null || isClosed) {
+            return;
+        }
+        try {
+            resizeReservation(reservations.direct, Math.max(0, receivedBytes + unsentBytes - UNRESERVED_MESSAGE_BYTES));
+            resizeReservation(reservations.heap, Math.max(CALL_BYTES, PARSED_COPY_COUNT * parsedBytes));
+        } catch (MergepoolException error) {
+            refusal = error;
+            isClosed = true;
+            GrpcErrors.refuseCall(reservations.call, error);
+        }
+    }
+
+    private static void resizeReservation(MemoryReservation reservation, long sizeBytes) {
+        long changeBytes = sizeBytes - reservation.getUsedBytes();
+        if (changeBytes > 0) {
+            reservation.reserveBytes(changeBytes);
+        } else if (changeBytes < 0) {
+            reservation.releaseBytes(-changeBytes);
+        }
+    }
+
+    /** Ignores the handler once the call is refused. */
+    private final class ReservingCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
+        ReservingCall(ServerCall<Q, R> call) {
+            super(call);
+        }
+
+        @Override
+        public void sendHeaders(Metadata headers) {
+            synchronized (CallMemory.this) {
+                if (!isClosed) {
+                    super.sendHeaders(headers);
+                }
+            }
+        }
+
+        @Override
+        public void sendMessage(R message) {
+            synchronized (CallMemory.this) {
+                unsentBytes = (super.isReady() ? 0 : unsentBytes) + ((MessageLite) message).getSerializedSize();
+                updateReservations();
+                if (!isClosed) {
+                    super.sendMessage(message);
+                }
+            }
+        }
+
+        @Override
+        public void close(Status status, Metadata trailers) {
+            synchronized (CallMemory.this) {
+                if (!isClosed) {
+                    isClosed = true;
+                    super.close(status, trailers);
+                }
+            }
+        }
+    }
+
+    private final class ReleasingListener<Q> extends SimpleForwardingServerCallListener<Q> {
+        private final Reservations callReservations;
+
+        ReleasingListener(ServerCall.Listener<Q> listener, Reservations callReservations) {
+            super(listener);
+            this.callReservations = callReservations;
+        }
+
+        @Override
+        public void onMessage(Q message) {
+            synchronized (CallMemory.this) {
+                receivedBytes -= completeMessageBytes.remove();
+                updateReservations();
+            }
+            if (refusal == null) {
+                super.onMessage(message);
+            }
+            // A call with a single request holds it until the end.
+            if (!callReservations.call.getMethodDescriptor().getType().clientSendsOneMessage()) {
+                synchronized (CallMemory.this) {
+                    parsedBytes = completeMessageBytes.isEmpty() ? 0 : completeMessageBytes.element();
+                    updateReservations();
+                }
+            }
+        }
+
+        @Override
+        public void onHalfClose() {
+            // The handler of a refused call has missed a message, and must not complete the request.
+            if (refusal == null) {
+                super.onHalfClose();
+            }
+        }
+
+        @Override
+        public void onCancel() {
+            endCall(super::onCancel);
+        }
+
+        @Override
+        public void onComplete() {
+            endCall(refusal == null ? super::onComplete : super::onCancel);
+        }
+
+        private void endCall(Runnable notifyHandler) {
+            callReservations.heap.close();
+            callReservations.direct.close();
+            notifyHandler.run();
+        }
+    }
+}
