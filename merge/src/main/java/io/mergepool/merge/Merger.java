@@ -61,7 +61,9 @@ public final class Merger {
     private final ColumnDictionaries dictionaries;
     private final NavigableSet<byte[]> splitKeys = new TreeSet<>(Arrays::compareUnsigned);
     private final long targetFileBytes;
+    private final long minPartitionFileBytes;
     private final long totalRowCount;
+    private final long totalBytes;
     /** The partition column's index in the key, or -1 if files are not split by partition. */
     private final int partitionKeyIndex;
     /** Its counters include the rows of files that are still open. */
@@ -95,6 +97,10 @@ public final class Merger {
         this.totalRowCount = specification.getInputsList().stream()
                 .mapToLong(FileMetadata::getRowCount)
                 .sum();
+        this.totalBytes = specification.getInputsList().stream()
+                .mapToLong(FileMetadata::getSizeBytes)
+                .sum();
+        this.minPartitionFileBytes = specification.getMinPartitionFileBytes();
         this.partitionKeyIndex = specification.getSplitByPartition()
                 ? schema.keyColumnIndexes()
                         .indexOf(schema.partitionColumnIndex().orElse(-1))
@@ -122,6 +128,7 @@ public final class Merger {
                     scratch,
                     targetFileBytes,
                     partitionKeyIndex,
+                    totalBytes / Math.max(1, 2 * minPartitionFileBytes),
                     () -> outputPrefix + String.format(Locale.ROOT, "%06d.parquet", nextFileIndex++));
             List<SortedInput> inputs = openBaseFiles();
             if (sortDeltas(scratch, runs, inputs, outputs)) {
@@ -174,11 +181,9 @@ public final class Merger {
         return true;
     }
 
-    /** Interleaved partitions could give each row a file, so they keep the usual size of a window. */
     private boolean isWholeJob(Window window) {
         return window.getRowCount() == totalRowCount
                 && checkpoint.getNextKey().isEmpty()
-                && (partitionKeyIndex <= 0 || totalRowCount <= WindowLoader.TARGET_ROW_COUNT)
                 && totalRowCount * window.getAverageRowBytes() <= targetFileBytes;
     }
 
@@ -192,12 +197,15 @@ public final class Merger {
         int[] selection = sorter.getSelection();
         long[] versionCounts = new long[window.getRowCount()];
         sorter.countVersions(window.getRowCount(), versionCounts);
+        long minRowCount = minPartitionFileBytes * totalRowCount / totalBytes;
         List<MergedRange> ranges = new ArrayList<>();
         for (int start = 0, end, outputStart = 0; start < keyCount; start = end) {
             if (ranges.size() == MAX_WHOLE_JOB_RANGE_COUNT) {
                 return false;
             }
-            byte[] fileEndKey = findFileEndKey(window.getNormalizedKey(selection[start]));
+            byte[] fileEndKey = findPartitionEndKey(
+                    window.getNormalizedKey(selection[(int) Math.min(start + minRowCount, keyCount - 1)]),
+                    findSplitKey(window.getNormalizedKey(selection[start])));
             end = window.findFirstKeyNotBelow(fileEndKey, index -> selection[index], start, keyCount);
             long inputRowCount = sumSelectedValues(versionCounts, selection, start, end);
             int outputCount = dropTombstones(window, selection, start, end, outputStart);
@@ -240,8 +248,12 @@ public final class Merger {
         Window window = new Window(layout, dictionaries);
         KeySorter sorter = new KeySorter(layout);
         byte[] nextKey = loader.getNextKey();
+        // The remainder of a partition that has filled a file is not mixed with the next partition.
+        boolean isInLargePartition = false;
         while (nextKey != null) {
-            byte[] fileEndKey = findFileEndKey(nextKey);
+            byte[] fileEndKey = isInLargePartition || outputs.getOpenBytes() >= minPartitionFileBytes
+                    ? findPartitionEndKey(nextKey, findSplitKey(nextKey))
+                    : findSplitKey(nextKey);
             loader.loadWindow(window, fileEndKey);
             int keyCount = sorter.selectNewestRows(window, loader.isWindowSorted());
             int outputCount = dropTombstones(window, sorter.getSelection(), 0, keyCount, 0);
@@ -251,6 +263,7 @@ public final class Merger {
             addToCounters(range);
             boolean shouldStop = !reportProgress(range.inputRowCount);
             if (nextKey != null && (shouldStop || outputs.isFull() || !WindowLoader.isBelow(nextKey, fileEndKey))) {
+                isInLargePartition = WindowLoader.isBelow(nextKey, fileEndKey);
                 publishCheckpoint(outputs.finishFiles(), nextKey);
                 if (shouldStop) {
                     return;
@@ -269,8 +282,18 @@ public final class Merger {
     }
 
     /** Returns the least key above {@code key} that must start a new file, or null if there is none. */
-    private byte @Nullable [] findFileEndKey(byte[] key) {
-        byte[] splitKey = splitKeys.higher(key);
+    private byte @Nullable [] findSplitKey(byte[] key) {
+        return specification.getMaySpanRanges() ? null : splitKeys.higher(key);
+    }
+
+    private boolean spansSplitKey(FileMetadata file) {
+        return !WindowLoader.isBelow(
+                file.getMaxKey().toByteArray(),
+                splitKeys.higher(file.getMinKey().toByteArray()));
+    }
+
+    /** Returns the end of the partition of {@code key} if partitions are key ranges, but at most {@code splitKey}. */
+    private byte @Nullable [] findPartitionEndKey(byte[] key, byte @Nullable [] splitKey) {
         if (partitionKeyIndex != 0) {
             return splitKey;
         }
@@ -318,6 +341,7 @@ public final class Merger {
         for (EncodedFile file : finishedFiles) {
             FileMetadata metadata = file.metadata().toBuilder()
                     .setIsSinglePartition(specification.getSplitByPartition())
+                    .setSpansRanges(spansSplitKey(file.metadata()))
                     .build();
             files.add(new EncodedFile(file.data(), metadata));
             checkpoint.addOutputs(metadata);

@@ -6,9 +6,6 @@ import io.mergepool.format.parquet.BaseFileLayout;
 import io.mergepool.format.parquet.BaseFileWriter;
 import io.mergepool.format.parquet.PageScratch;
 import io.mergepool.format.vector.ColumnBuffer;
-import io.mergepool.format.vector.ColumnVector;
-import io.mergepool.format.vector.Values;
-import io.mergepool.protocol.ScalarValue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -19,19 +16,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The files that a merge is writing. There is one for each key range of the window, unless files are split by a
- * partition column that is not the first key column: partitions then interleave in key order, and each has its own.
+ * partition column that is not the first key column: partitions then interleave in key order, and each of a few {@link
+ * PartitionGroups} has its own.
  */
 final class OutputFiles {
     /** Bounds the memory of all open files together, and so the size of a file. */
     static final long MAX_OPEN_BYTES = 96 << 20;
 
+    /** The files of interleaved partitions overlap, and a key lookup or an ordered scan consults each. */
+    static final int MAX_PARTITION_GROUP_COUNT = 8;
+
     /** Bounds the number of open files times their column count. */
     private static final int MAX_OPEN_COLUMN_COUNT = 4096;
 
-    private static final ScalarValue SINGLE_PARTITION = ScalarValue.getDefaultInstance();
+    /** Identifies an open file: a key range of the window, and a group of partitions. */
+    private record FileKey(int rangeIndex, int groupIndex) {}
 
-    /** Identifies an open file: a key range of the window, and a partition if those interleave. */
-    private record FileKey(int rangeIndex, ScalarValue partition) {}
+    private record OpenFile(BaseFileWriter writer, RowSizeSampler sampler) {}
 
     /** The rows of one window at {@code selection[start, start + rowCount)}. */
     private record FileRows(FileKey file, int start, int rowCount) {}
@@ -40,25 +41,36 @@ final class OutputFiles {
     private final PageScratch scratch;
     private final long targetFileBytes;
     private final int interleavedKeyIndex;
+    private final int maxGroupCount;
     private final int maxOpenFileCount;
     private final Supplier<String> fileNames;
-    private final Map<FileKey, BaseFileWriter> openWriters = new LinkedHashMap<>();
+    private final Map<FileKey, OpenFile> openFiles = new LinkedHashMap<>();
     private final List<EncodedFile> finishedFiles = new ArrayList<>();
     /** Kept for its buffers. */
     private @Nullable BaseFileWriter idleWriter;
 
-    /** @param interleavedKeyIndex the partition column's index in the key, or 0 or -1 to write one file at a time */
+    /** The groups of the open files. */
+    private @Nullable PartitionGroups partitionGroups;
+
+    /**
+     * @param interleavedKeyIndex the partition column's index in the key, or 0 or -1 to write one file at a time
+     * @param maxGroupCount how many files of interleaved partitions the job's size justifies
+     */
     OutputFiles(
             BaseFileLayout layout,
             PageScratch scratch,
             long targetFileBytes,
             int interleavedKeyIndex,
+            long maxGroupCount,
             Supplier<String> fileNames) {
         this.layout = layout;
         this.scratch = scratch;
         this.targetFileBytes = targetFileBytes;
         this.interleavedKeyIndex = interleavedKeyIndex;
         this.maxOpenFileCount = MAX_OPEN_COLUMN_COUNT / layout.columns().size();
+        this.maxGroupCount = interleavedKeyIndex > 0
+                ? Math.clamp(maxGroupCount, 1, Math.min(MAX_PARTITION_GROUP_COUNT, maxOpenFileCount))
+                : 1;
         this.fileNames = fileNames;
     }
 
@@ -75,15 +87,15 @@ final class OutputFiles {
                 start += rangeRowCounts.get(rangeIndex++)) {
             int rowCount = rangeRowCounts.get(rangeIndex);
             if (rowCount > 0) {
-                FileRows range = new FileRows(new FileKey(rangeIndex, SINGLE_PARTITION), start, rowCount);
-                files.addAll(interleavedKeyIndex > 0 ? groupByPartition(window, selection, range) : List.of(range));
+                FileRows range = new FileRows(new FileKey(rangeIndex, 0), start, rowCount);
+                files.addAll(maxGroupCount > 1 ? groupByPartition(window, selection, range) : List.of(range));
             }
         }
         for (List<FileRows> group : Lists.partition(files, maxOpenFileCount)) {
             long newFileCount = group.stream()
-                    .filter(rows -> !openWriters.containsKey(rows.file))
+                    .filter(rows -> !openFiles.containsKey(rows.file))
                     .count();
-            if (openWriters.size() + newFileCount > maxOpenFileCount) {
+            if (openFiles.size() + newFileCount > maxOpenFileCount) {
                 finishOpenFiles();
             }
             writeFiles(window, selection, group);
@@ -91,24 +103,34 @@ final class OutputFiles {
     }
 
     private void writeFiles(Window window, int[] selection, List<FileRows> files) {
-        List<BaseFileWriter> writers = new ArrayList<>();
+        Map<FileRows, OpenFile> outputs = new LinkedHashMap<>();
         for (FileRows rows : files) {
-            BaseFileWriter writer = openWriters.computeIfAbsent(rows.file, _ -> acquireWriter());
-            writer.beginRows(
+            OpenFile file = openFiles.computeIfAbsent(
+                    rows.file,
+                    _ -> new OpenFile(
+                            acquireWriter(), new RowSizeSampler(layout.columns().size())));
+            file.writer.beginRows(
                     window.getKeyColumns(),
                     selection,
                     rows.start,
                     rows.rowCount,
-                    writer.computePageRowCount(window.getAverageRowBytes()));
-            writers.add(writer);
+                    file.writer.computePageRowCount(window.getAverageRowBytes()));
+            outputs.put(rows, file);
         }
-        for (int columnIndex = 0; columnIndex < layout.columns().size(); columnIndex++) {
+        for (int index = 0; index < layout.columns().size(); index++) {
+            int columnIndex = index;
             ColumnBuffer column = window.readColumn(columnIndex);
-            for (BaseFileWriter writer : writers) {
-                writer.writeColumn(columnIndex, column);
-            }
+            outputs.forEach((rows, file) -> {
+                file.writer.writeColumn(columnIndex, column);
+                if (layout.getType(columnIndex).isBytes()) {
+                    file.sampler.addColumn(column, selection, rows.start, rows.rowCount);
+                }
+            });
         }
-        writers.forEach(BaseFileWriter::endRows);
+        outputs.forEach((rows, file) -> {
+            file.writer.endRows();
+            file.sampler.endBatch(rows.rowCount);
+        });
     }
 
     private BaseFileWriter acquireWriter() {
@@ -124,39 +146,41 @@ final class OutputFiles {
         ColumnBuffer column = window.getKeyColumns().get(interleavedKeyIndex);
         boolean isBytes = layout.getType(layout.keyColumnIndexes().get(interleavedKeyIndex))
                 .isBytes();
-        Map<ScalarValue, Integer> partitionIndexes = new LinkedHashMap<>();
-        int[] rowPartitions = new int[rowCount];
-        int[] positions = new int[rowCount];
+        if (partitionGroups == null) {
+            partitionGroups = new PartitionGroups(column, isBytes, rowIndexes, rowCount, maxGroupCount);
+        }
+        int[] rowGroups = new int[rowCount];
+        int[] positions = new int[partitionGroups.getGroupCount()];
         for (int index = 0; index < rowCount; index++) {
-            ColumnVector value = column.getRow(rowIndexes[index], isBytes);
-            rowPartitions[index] =
-                    partitionIndexes.computeIfAbsent(Values.getScalar(value, 0), _ -> partitionIndexes.size());
-            positions[rowPartitions[index]]++;
+            rowGroups[index] = partitionGroups.findGroup(column, rowIndexes[index]);
+            positions[rowGroups[index]]++;
         }
         List<FileRows> partitions = new ArrayList<>();
-        int start = range.start;
-        for (ScalarValue partition : partitionIndexes.keySet()) {
-            int partitionRowCount = positions[partitions.size()];
-            positions[partitions.size()] = start;
-            partitions.add(new FileRows(new FileKey(range.file.rangeIndex, partition), start, partitionRowCount));
-            start += partitionRowCount;
+        for (int groupIndex = 0, start = range.start; groupIndex < positions.length; groupIndex++) {
+            int groupRowCount = positions[groupIndex];
+            positions[groupIndex] = start;
+            if (groupRowCount > 0) {
+                partitions.add(new FileRows(new FileKey(range.file.rangeIndex, groupIndex), start, groupRowCount));
+            }
+            start += groupRowCount;
         }
-
         for (int index = 0; index < rowCount; index++) {
-            selection[positions[rowPartitions[index]]++] = rowIndexes[index];
+            selection[positions[rowGroups[index]]++] = rowIndexes[index];
         }
         return partitions;
     }
 
+    long getOpenBytes() {
+        return openFiles.values().stream()
+                .mapToLong(file -> file.writer.getSizeBytes())
+                .sum();
+    }
+
     /** Returns whether the files should be finished before the next window. */
     boolean isFull() {
-        long totalBytes = 0;
-        long largestBytes = 0;
-        for (BaseFileWriter writer : openWriters.values()) {
-            totalBytes += writer.getSizeBytes();
-            largestBytes = Math.max(largestBytes, writer.getSizeBytes());
-        }
-        return !finishedFiles.isEmpty() || largestBytes >= targetFileBytes || totalBytes >= MAX_OPEN_BYTES;
+        return !finishedFiles.isEmpty()
+                || getOpenBytes() >= MAX_OPEN_BYTES
+                || openFiles.values().stream().anyMatch(file -> file.writer.getSizeBytes() >= targetFileBytes);
     }
 
     /** Returns the files with every row written since the last call, ordered by key range. */
@@ -168,10 +192,16 @@ final class OutputFiles {
     }
 
     private void finishOpenFiles() {
-        for (BaseFileWriter writer : openWriters.values()) {
-            finishedFiles.add(writer.finishFile(fileNames.get()));
-            idleWriter = writer;
+        for (OpenFile file : openFiles.values()) {
+            EncodedFile encoded = file.writer.finishFile(fileNames.get());
+            finishedFiles.add(new EncodedFile(
+                    encoded.data(),
+                    encoded.metadata().toBuilder()
+                            .addAllSizeSampleRows(file.sampler.getSampledRows())
+                            .build()));
+            idleWriter = file.writer;
         }
-        openWriters.clear();
+        openFiles.clear();
+        partitionGroups = null;
     }
 }

@@ -114,6 +114,8 @@ class MergerPropertyTest {
                 .addAllInputs(inputs)
                 .setDropTombstonesBelowSequence(table.selectValue(0L, inputRows.size() / 2L, Long.MAX_VALUE))
                 .setSplitByPartition(table.random.nextBoolean())
+                .setMinPartitionFileBytes(inputRows.size() % 2 * 1000L)
+                .setMaySpanRanges(inputRows.size() % 3 == 0)
                 .setTargetFileBytes(table.selectValue(0, 20_000, 1_000_000))
                 .addAllSplitKeys(table.random
                         .ints(table.selectValue(0, 0, 4), 0, inputRows.size())
@@ -168,16 +170,17 @@ class MergerPropertyTest {
                         .setMaxKey(bounds.getLast())
                         .setIsSinglePartition(specification.getSplitByPartition())
                         .build());
-        assertThat(specification.getSplitKeysList())
-                .noneMatch(key -> KEY_ORDER.compare(output.getMinKey(), key) < 0
+        boolean spansRanges = specification.getSplitKeysList().stream()
+                .anyMatch(key -> KEY_ORDER.compare(output.getMinKey(), key) < 0
                         && KEY_ORDER.compare(key, output.getMaxKey()) <= 0);
-        if (specification.getSplitByPartition()) {
-            table.schema
-                    .partitionColumnIndex()
-                    .ifPresent(columnIndex -> assertThat(values.stream()
-                                    .map(row -> row.get(columnIndex))
-                                    .distinct())
-                            .hasSize(1));
+        assertThat(output.getSpansRanges()).isEqualTo(spansRanges);
+        assertThat(!spansRanges || specification.getMaySpanRanges()).isTrue();
+        int firstKeyColumn = table.schema.keyColumnIndexes().getFirst();
+        if (specification.getSplitByPartition()
+                && specification.getMinPartitionFileBytes() == 0
+                && table.schema.partitionColumnIndex().orElse(-1) == firstKeyColumn) {
+            assertThat(values.stream().map(row -> row.get(firstKeyColumn)).distinct())
+                    .hasSize(1);
         }
         return rows;
     }

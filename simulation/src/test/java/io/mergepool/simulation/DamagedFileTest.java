@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterables;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.ReportAttemptRequest;
+import io.mergepool.shard.compaction.JobConfiguration;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +37,31 @@ final class DamagedFileTest {
                 .matches(error -> MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA));
         script.putObject(name, content);
         acquireShardRepeatedly();
+        script.verifyRows();
+    }
+
+    @Test
+    void keepsMergingTheHealthyInputsOfAFailedCompaction() {
+        String damagedName = createBaseFile();
+        script.upsertRows(2, 1, 2, 3);
+        script.requestCompaction(true);
+        for (int index = 0; index < JobConfiguration.DEFAULT.maxFailureCount(); index++) {
+            ScriptedCluster.Attempt attempt = script.beginQueuedJob();
+            assertThat(attempt.getInputNames()).hasSize(2).contains(damagedName);
+            script.simulator.waitForResult(script.owner.jobOwner.reportAttempt(ReportAttemptRequest.newBuilder()
+                    .setToken(attempt.grant.getToken())
+                    .setOutcome(ReportAttemptRequest.Outcome.FAILED)
+                    .setFailureCause("Input " + damagedName + ": damaged")
+                    .build()));
+        }
+        script.beginQueuedJob().installResult();
+        for (int value = 3; value < 8; value++) {
+            script.upsertRows(value, 2);
+            script.beginDeltaMerge().installResult();
+        }
+        script.beginQueuedJob().installResult();
+
+        assertThat(script.getLiveNames()).hasSize(2).contains(damagedName);
         script.verifyRows();
     }
 

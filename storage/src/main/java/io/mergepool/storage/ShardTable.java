@@ -351,6 +351,19 @@ public final class ShardTable implements AutoCloseable {
         return counts;
     }
 
+    /** Returns, for each base file that has size_sample_rows, the fraction of those that are hidden. */
+    public Map<String, Double> getDeadSampleFractions() {
+        Map<String, Double> fractions = new HashMap<>();
+        for (BaseFile file : state.fileSet().files) {
+            file.metadata.getSizeSampleRowsList().stream()
+                    .mapToInt(
+                            rowIndex -> file.isVisible(Math.clamp(rowIndex, 0, file.reader.getRowCount() - 1)) ? 0 : 1)
+                    .average()
+                    .ifPresent(fraction -> fractions.put(file.metadata.getName(), fraction));
+        }
+        return fractions;
+    }
+
     /** Returns the live base files that have no usable key index. */
     public Set<String> getUnindexedFileNames() {
         return state.fileSet().files.stream()

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Routes the job calls of one node to the responsible shard, and repeats earlier answers to repeated reports. */
@@ -66,6 +67,10 @@ public final class JobDirectory {
 
     void addJob(String jobId, ShardJobs owner) {
         ownersByJobId.put(jobId, owner);
+    }
+
+    Stream<ShardJobs> streamJobOwners() {
+        return ownersByJobId.values().stream().distinct();
     }
 
     void removeJob(String jobId) {

@@ -58,9 +58,15 @@ public final class KeyRanges {
                 .toList();
     }
 
-    /** Returns the connected components of overlapping base files. Components and their files are in key order. */
+    /** Returns the files that are too small to be split at the boundaries of key ranges, and so belong to none. */
+    static List<FileMetadata> selectSpanningFiles(List<FileMetadata> files) {
+        return files.stream().filter(FileMetadata::getSpansRanges).toList();
+    }
+
+    /** Returns the connected components of overlapping base files, without spanning ones. Both levels are in key order. */
     private static List<List<FileMetadata>> findComponents(List<FileMetadata> files) {
         List<FileMetadata> sortedFiles = new ArrayList<>(selectFiles(files, FileKind.BASE));
+        sortedFiles.removeIf(FileMetadata::getSpansRanges);
         sortedFiles.sort(Comparator.comparing(FileMetadata::getMinKey, KEY_ORDER));
         List<List<FileMetadata>> components = new ArrayList<>();
         ByteString maxKey = ByteString.EMPTY;
@@ -114,6 +120,15 @@ public final class KeyRanges {
         }
         splitKeys.pollFirst();
         return List.copyOf(splitKeys);
+    }
+
+    /** Returns how many of {@code splitKeys} have keys of {@code files} on both sides. */
+    static int countSpannedKeys(List<FileMetadata> files, List<ByteString> splitKeys) {
+        ByteString minKey = Collections.min(Lists.transform(files, FileMetadata::getMinKey), KEY_ORDER);
+        ByteString maxKey = Collections.max(Lists.transform(files, FileMetadata::getMaxKey), KEY_ORDER);
+        return (int) splitKeys.stream()
+                .filter(key -> KEY_ORDER.compare(minKey, key) < 0 && KEY_ORDER.compare(key, maxKey) <= 0)
+                .count();
     }
 
     /**

@@ -70,7 +70,9 @@ public final class MergeJob {
 
     final String id;
     final MergePolicy.Trigger trigger;
-    final boolean isDeltaMerge;
+    final boolean isDeferrable;
+    final long creationNanos;
+
     List<FileMetadata> inputs;
     /** Null until the first attempt fixes the inputs. */
     @Nullable
@@ -95,11 +97,16 @@ public final class MergeJob {
     String executorName = "";
     double progressFraction;
 
-    MergeJob(String id, MergePolicy.Plan plan) {
+    MergeJob(String id, MergePolicy.Plan plan, long creationNanos) {
+        this.creationNanos = creationNanos;
         this.id = id;
         this.trigger = plan.trigger();
+        this.isDeferrable = plan.isDeferrable();
         this.inputs = plan.inputs();
-        this.isDeltaMerge = inputs.getFirst().getKind() == FileKind.DELTA;
+    }
+
+    boolean isDeltaMerge() {
+        return inputs.getFirst().getKind() == FileKind.DELTA;
     }
 
     /** Stores a valid checkpoint, unless it was overtaken in transit by a later one. */

@@ -1,6 +1,7 @@
 package io.mergepool.shard.compaction;
 
 import io.mergepool.format.batch.DeltaFile;
+import io.mergepool.protocol.Checkpoint;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.JobStatus;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** Gathers the inputs of {@link MergePolicy} for one shard and turns its plans into jobs. */
@@ -40,6 +42,9 @@ public final class MergePlanner {
     private final Backlog backlog;
     private final MergePolicy policy;
     private final Map<String, Long> flushNanosByDeltaName = new HashMap<>();
+    /** A moving average. */
+    private long deltaMergeRowCount;
+
     private long deltaTargetSequence;
     private long fullTargetSequence;
     private long lastPlanningNanos;
@@ -95,30 +100,62 @@ public final class MergePlanner {
         }
         // A delta merge that has not started takes the newer deltas when it does.
         if (countJobs(true) < MAX_DELTA_JOB_COUNT
-                && jobs.getJobs().stream().noneMatch(job -> job.isDeltaMerge && job.specification == null)) {
+                && jobs.getJobs().stream().noneMatch(job -> job.isDeltaMerge() && job.specification == null)) {
             policy.selectDeltaMerge(captureState()).ifPresent(jobs::addJob);
         }
-        long freeRunJobCount = MAX_RUN_JOB_COUNT - countJobs(false);
-        if (includesRuns && freeRunJobCount > 0) {
+        if (includesRuns && countJobs(false) < MAX_RUN_JOB_COUNT) {
             lastRunPlanningNanos = lastPlanningNanos;
-            policy.selectRunMerges(captureState()).stream()
-                    .limit(freeRunJobCount)
-                    .forEach(jobs::addJob);
+            addRunJobs(policy.selectRunMerges(captureState()));
+            Set<String> unindexedNames = shard.getTable().getUnindexedFileNames();
+            if (!unindexedNames.isEmpty()) {
+                addRunJobs(policy.selectIndexingMerges(captureState(), unindexedNames));
+            }
+        }
+    }
+
+    private void addRunJobs(List<MergePolicy.Plan> plans) {
+        for (MergePolicy.Plan plan : plans) {
+            if (countJobs(false) < MAX_RUN_JOB_COUNT && !(plan.isDeferrable() && jobs.hasTenantDeferrableJob())) {
+                jobs.addJob(plan);
+            }
         }
     }
 
     private long countJobs(boolean isDeltaMerge) {
         return jobs.getJobs().stream()
-                .filter(job -> job.isDeltaMerge == isDeltaMerge && job.state != JobStatus.State.QUARANTINED)
+                .filter(job -> job.isDeltaMerge() == isDeltaMerge && job.state != JobStatus.State.QUARANTINED)
                 .count();
     }
 
     /** Lets {@code job} grow one last time and returns its specification. */
     MergeSpecification fixInputs(MergeJob job) {
-        if (job.isDeltaMerge) {
+        if (job.isDeltaMerge()) {
             job.inputs = policy.extendDeltaMerge(captureState(), job.inputs);
+            long rowCount = KeyRanges.sumRows(KeyRanges.selectFiles(job.inputs, FileKind.DELTA));
+            deltaMergeRowCount = deltaMergeRowCount == 0 ? rowCount : (3 * deltaMergeRowCount + rowCount) / 4;
         }
-        return policy.createSpecification(shard.getManifest(), job.inputs);
+        return policy.createSpecification(shard.getManifest(), job.trigger, job.inputs);
+    }
+
+    /** Reduces a quarantined job to the inputs that its failure names, if any, so that the others keep merging. */
+    void releaseHealthyInputs(MergeJob job) {
+        List<FileMetadata> damagedInputs = job.inputs.stream()
+                .filter(input -> job.failureCause.contains(input.getName()))
+                .toList();
+        if (!damagedInputs.isEmpty() && damagedInputs.size() < job.inputs.size()) {
+            job.inputs = damagedInputs;
+            job.checkpoint = Checkpoint.getDefaultInstance();
+            job.specification = policy.createSpecification(shard.getManifest(), job.trigger, damagedInputs);
+            shard.getCollector().requestSweep();
+        }
+    }
+
+    private Optional<MergeJob> findQuarantinedJob(boolean includesRuns, long maxSequence) {
+        return jobs.getJobs().stream()
+                .filter(job -> job.state == JobStatus.State.QUARANTINED
+                        && (includesRuns || job.isDeltaMerge())
+                        && job.inputs.stream().anyMatch(input -> input.getMinSequence() <= maxSequence))
+                .findFirst();
     }
 
     public ShardCompaction requestCompaction(boolean isFull, long targetSequence) {
@@ -132,12 +169,8 @@ public final class MergePlanner {
             fullTargetSequence = Math.max(fullTargetSequence, targetSequence);
         }
         planMerges();
-        String failureCause = jobs.getJobs().stream()
-                .filter(job -> job.state == JobStatus.State.QUARANTINED
-                        && (isFull || job.isDeltaMerge)
-                        && job.inputs.stream().anyMatch(input -> input.getMinSequence() <= targetSequence))
+        String failureCause = findQuarantinedJob(isFull, targetSequence)
                 .map(job -> "Job " + job.id + " is quarantined: " + job.failureCause)
-                .findFirst()
                 .orElse("");
         return new ShardCompaction(targetSequence, false, failureCause);
     }
@@ -146,7 +179,10 @@ public final class MergePlanner {
         Manifest manifest = shard.getManifest();
         List<FileMetadata> files = manifest.getFilesList();
         boolean isTargetFlushed = manifest.getFlushedSequence() >= fullTargetSequence;
-        if (fullTargetSequence > 0 && isTargetFlushed && policy.isCompacted(files, fullTargetSequence, true)) {
+        // A request that cannot complete would suspend the other merges of its ranges.
+        if (fullTargetSequence > 0
+                && (findQuarantinedJob(true, fullTargetSequence).isPresent()
+                        || (isTargetFlushed && policy.isCompacted(files, fullTargetSequence, true)))) {
             fullTargetSequence = 0;
         }
         Set<String> busyNames = jobs.getJobFileNames();
@@ -156,10 +192,13 @@ public final class MergePlanner {
         flushNanosByDeltaName.keySet().retainAll(freeDeltaNames);
         freeDeltaNames.forEach(name -> flushNanosByDeltaName.putIfAbsent(name, context.loop.getNanoTime()));
         Map<String, Long> deadRowCounts = shard.getTable().getDeadRowCounts();
+        Map<String, Double> deadSampleFractions = shard.getTable().getDeadSampleFractions();
         return new MergePolicy.ShardState(
                 files,
                 busyNames,
                 name -> deadRowCounts.getOrDefault(name, 0L),
+                name -> deadSampleFractions.getOrDefault(name, 0.0),
+                deltaMergeRowCount,
                 this::reachesDeltaThreshold,
                 flushNanosByDeltaName.values().stream()
                         .anyMatch(nanos -> context.hasElapsed(nanos, configuration.maxDeltaAge())),

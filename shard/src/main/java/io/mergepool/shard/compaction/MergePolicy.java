@@ -1,15 +1,20 @@
 package io.mergepool.shard.compaction;
 
+import com.google.protobuf.ByteString;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.MergeSpecification;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** Selects a shard's merges from file metadata. Performs no I/O and keeps no state. */
 final class MergePolicy {
@@ -22,16 +27,27 @@ final class MergePolicy {
         HOT_SPOT,
         SIZE_TIER,
         RUN_COUNT,
-        IDLE
+        IDLE,
+        MISSING_INDEX
     }
 
-    record Plan(Trigger trigger, List<FileMetadata> inputs) {}
+    /**
+     * @param isDeferrable whether the merge is long and can wait. A node runs one such merge per tenant at a time, because the
+     *     ranges of a table come due together, and would take the slots that its delta merges need
+     */
+    record Plan(Trigger trigger, List<FileMetadata> inputs, boolean isDeferrable) {
+        Plan(Trigger trigger, List<FileMetadata> inputs) {
+            this(trigger, inputs, false);
+        }
+    }
 
     /**
      * The policy's inputs.
      *
      * @param busyNames the files that belong to a job
      * @param deadRowCounts the tombstones and superseded rows of a base file, by name
+     * @param deadSampleFractions the fraction of a base file's size_sample_rows that are among those, by name
+     * @param deltaMergeRowCount the typical rows of a recent delta merge, or 0 if there was none
      * @param deltaThreshold whether the given delta files are large enough to be worth a job at the node's backlog
      * @param isNearFileBound whether the node needs fewer runs, whatever that costs
      * @param deltaTargetSequence delta files that start at or below it are requested to be merged
@@ -41,6 +57,8 @@ final class MergePolicy {
             List<FileMetadata> files,
             Set<String> busyNames,
             ToLongFunction<String> deadRowCounts,
+            ToDoubleFunction<String> deadSampleFractions,
+            long deltaMergeRowCount,
             Predicate<List<FileMetadata>> deltaThreshold,
             boolean hasOldDelta,
             boolean isIdle,
@@ -70,6 +88,15 @@ final class MergePolicy {
     private static final double HOT_DEAD_FRACTION = 2.0 / 3;
     /** An idle range is rewritten if that merges or reclaims at least this fraction of its rows. */
     private static final double IDLE_MIN_GAIN_FRACTION = 0.05;
+
+    /** A new run is split at range boundaries only if that leaves this fraction of the target file size for each range. */
+    private static final double MIN_SPLIT_FILE_FRACTION = 1.0 / 16;
+
+    /** Tiers grow up to this multiple of their configured run count, so that a row passes through at most two. */
+    private static final int MAX_TIER_GROWTH = 2;
+
+    /** At this multiple of the dead-row ratio, a range's merge is not deferred, and a shard's spanning runs are split. */
+    private static final double OVERDUE_RATIO_FACTOR = 1.2;
 
     private final MergePolicyConfiguration configuration;
     private final boolean isPartitioned;
@@ -121,53 +148,117 @@ final class MergePolicy {
         return extended;
     }
 
-    /** Returns merges of free base files, at most one per key range. */
+    /** Returns merges of free base files: at most one of the spanning runs, and then at most one per key range. */
     List<Plan> selectRunMerges(ShardState state) {
-        return findRanges(state.files()).stream()
-                .flatMap(range -> selectRangeMerge(state, range).stream())
+        List<List<FileMetadata>> ranges = findRanges(state.files());
+        int tierRunCount = computeTierRunCount(state);
+        List<Plan> plans = new ArrayList<>();
+        selectSpanningMerge(state, tierRunCount).ifPresent(plans::add);
+        // The planner may start only some, and the range with the oldest run has waited longest.
+        ranges.stream()
+                .flatMap(range -> selectRangeMerge(state, range, tierRunCount).stream())
+                .sorted(Comparator.comparingLong(plan -> plan.inputs().stream()
+                        .mapToLong(FileMetadata::getRunId)
+                        .min()
+                        .orElseThrow()))
+                .forEach(plans::add);
+        return plans;
+    }
+
+    /** Returns merges of the free files of each range, and of the spanning runs, that include one of {@code unindexedNames}. */
+    List<Plan> selectIndexingMerges(ShardState state, Set<String> unindexedNames) {
+
+        Predicate<List<FileMetadata>> isIndexed =
+                files -> Collections.disjoint(KeyRanges.getNames(files), unindexedNames);
+        return Stream.concat(
+                        Stream.of(KeyRanges.selectSpanningFiles(state.files())),
+                        KeyRanges.findRanges(state.files(), configuration.rangeBytes(), isIndexed).stream())
+                .map(state::selectFreeFiles)
+                .filter(isIndexed.negate())
+                .map(files -> new Plan(Trigger.MISSING_INDEX, files))
                 .toList();
     }
 
-    private Optional<Plan> selectRangeMerge(ShardState state, List<FileMetadata> range) {
+    /** Returns the run count at which three levels of runs hold the delta merges between two merges of a whole range. */
+    private int computeTierRunCount(ShardState state) {
+        if (state.deltaMergeRowCount() == 0) {
+            return configuration.tierRunCount();
+        }
+        // Files without a dead row are not being updated, and do not wait for a merge of their range.
+        long liveRowCount = 0;
+        for (FileMetadata file : KeyRanges.selectFiles(state.files(), FileKind.BASE)) {
+            long deadRowCount = state.deadRowCounts().applyAsLong(file.getName());
+            liveRowCount += deadRowCount == 0 ? 0 : file.getRowCount() - deadRowCount;
+        }
+        double deltaMergeCount = Math.min(1, configuration.maxDeadRowRatio())
+                * (double) liveRowCount
+                / (double) state.deltaMergeRowCount();
+        return Math.clamp(
+                (long) Math.ceil(Math.cbrt(deltaMergeCount)),
+                configuration.tierRunCount(),
+                MAX_TIER_GROWTH * configuration.tierRunCount());
+    }
+
+    private Optional<Plan> selectSpanningMerge(ShardState state, int tierRunCount) {
+        List<FileMetadata> files = state.selectFreeFiles(KeyRanges.selectSpanningFiles(state.files()));
+        if (files.isEmpty()) {
+            return Optional.empty();
+        }
+        if (hasFileAtOrBelow(files, state.fullTargetSequence())) {
+            return Optional.of(new Plan(Trigger.REQUESTED, files));
+        }
+        if (state.isIdle()) {
+            return Optional.of(new Plan(Trigger.IDLE, files));
+        }
+        List<FileMetadata> baseFiles = KeyRanges.selectFiles(state.files(), FileKind.BASE);
+        if (ReclaimableSpace.estimate(state, baseFiles)
+                .reachesRatio(OVERDUE_RATIO_FACTOR * configuration.maxDeadRowRatio())) {
+            return Optional.of(new Plan(Trigger.DEAD_ROWS, files));
+        }
+        List<List<FileMetadata>> runs = KeyRanges.groupByRun(files);
+        return state.isNearFileBound() && runs.size() > 1
+                ? Optional.of(new Plan(Trigger.RUN_COUNT, files))
+                : selectTier(runs, tierRunCount);
+    }
+
+    private Optional<Plan> selectRangeMerge(ShardState state, List<FileMetadata> range, int tierRunCount) {
         List<FileMetadata> requested = selectUnmergedFiles(state.files(), range, state.fullTargetSequence());
         if (!requested.isEmpty()) {
             return Optional.of(new Plan(Trigger.REQUESTED, requested))
                     .filter(plan ->
-                            state.areFree(requested) && !hasDeltaAtOrBelow(state.files(), state.fullTargetSequence()));
+                            state.areFree(requested) && areAllInRanges(state.files(), state.fullTargetSequence()));
         }
-        if (state.areFree(range)) {
-            Optional<Trigger> trigger = findWholeRangeTrigger(state, range);
-            if (trigger.isPresent()) {
-                return Optional.of(new Plan(trigger.get(), range));
-            }
+        List<List<FileMetadata>> runs = KeyRanges.groupByRun(state.selectFreeFiles(range));
+        if (!state.areFree(range)) {
+            return selectTier(runs, tierRunCount);
         }
-        return selectTier(KeyRanges.groupByRun(state.selectFreeFiles(range)));
+        ReclaimableSpace space = ReclaimableSpace.estimate(state, range);
+        // Rewriting most of the small runs shortly before the whole range is merged would gain little.
+        boolean isWholeMergeNear =
+                space.reachesRatio(configuration.maxDeadRowRatio() / 2) && runs.size() <= 2 * tierRunCount;
+        boolean isDeferrable = KeyRanges.sumBytes(range) >= 2 * configuration.targetFileBytes()
+                && !space.reachesRatio(OVERDUE_RATIO_FACTOR * configuration.maxDeadRowRatio());
+        return findWholeRangeTrigger(state, range, space)
+                .map(trigger -> new Plan(trigger, range, isDeferrable && trigger != Trigger.RUN_COUNT))
+                .or(() -> selectTier(runs, tierRunCount)
+                        .filter(plan ->
+                                !isWholeMergeNear || 2 * KeyRanges.sumRows(plan.inputs()) < space.smallRunRowCount()));
     }
 
-    private Optional<Trigger> findWholeRangeTrigger(ShardState state, List<FileMetadata> range) {
-        List<List<FileMetadata>> runs = KeyRanges.groupByRun(range);
-        long rowCount = KeyRanges.sumRows(range);
-        long smallRunRowCount = rowCount - KeyRanges.sumRows(runs.getLast());
-        // A merge removes a dead row only if its successor is an input too, and one run holds each key at most once.
-        long deadRowCount = Math.min(
-                smallRunRowCount,
-                range.stream()
-                                .map(FileMetadata::getName)
-                                .mapToLong(state.deadRowCounts())
-                                .sum()
-                        - KeyRanges.sumTombstones(range));
-        long reclaimableRowCount = deadRowCount + countDroppableTombstones(state.files(), range);
-        if (reclaimableRowCount >= configuration.maxDeadRowRatio() * (rowCount - reclaimableRowCount)) {
+    private Optional<Trigger> findWholeRangeTrigger(
+            ShardState state, List<FileMetadata> range, ReclaimableSpace space) {
+        if (space.reachesRatio(configuration.maxDeadRowRatio())) {
             return Optional.of(Trigger.DEAD_ROWS);
         }
-        if (hasHotSpot(state, range, reclaimableRowCount)) {
+        if (hasHotSpot(state, range, space.rowCount())) {
             return Optional.of(Trigger.HOT_SPOT);
         }
-        if (state.isNearFileBound() && runs.size() > 1) {
+        if (state.isNearFileBound() && space.smallRunRowCount() > 0) {
             return Optional.of(Trigger.RUN_COUNT);
         }
-        boolean isWorthRewriting = smallRunRowCount + reclaimableRowCount >= IDLE_MIN_GAIN_FRACTION * rowCount;
-        return state.isIdle() && isWorthRewriting ? Optional.of(Trigger.IDLE) : Optional.empty();
+        double gainFraction = (double) space.smallRunRowCount() / (double) KeyRanges.sumRows(range)
+                + Math.max(space.rowFraction(), space.byteFraction());
+        return state.isIdle() && gainFraction >= IDLE_MIN_GAIN_FRACTION ? Optional.of(Trigger.IDLE) : Optional.empty();
     }
 
     /**
@@ -193,19 +284,19 @@ final class MergePolicy {
                 && Math.min(hotRowCount, reclaimableRowCount) >= HOT_ROW_FRACTION * otherRowCount;
     }
 
-    private Optional<Plan> selectTier(List<List<FileMetadata>> runs) {
-        for (int start = 0; start + configuration.tierRunCount() <= runs.size(); start++) {
+    private Optional<Plan> selectTier(List<List<FileMetadata>> runs, int tierRunCount) {
+        for (int start = 0; start + tierRunCount <= runs.size(); start++) {
             long maxRowCount = TIER_SIZE_RATIO * KeyRanges.sumRows(runs.get(start));
             List<List<FileMetadata>> selectedRuns = runs.stream()
                     .filter(run -> KeyRanges.sumRows(run) <= maxRowCount
                             || KeyRanges.sumBytes(run) <= TINY_RUN_FRACTION * configuration.targetFileBytes())
                     .toList();
-            if (selectedRuns.size() - start >= configuration.tierRunCount()) {
+            if (selectedRuns.size() - start >= tierRunCount) {
                 return Optional.of(createPlan(Trigger.SIZE_TIER, selectedRuns));
             }
         }
-        return runs.size() > configuration.maxRunCount()
-                ? Optional.of(createPlan(Trigger.RUN_COUNT, runs.subList(0, configuration.tierRunCount())))
+        return runs.size() > configuration.maxRunCount() * tierRunCount / configuration.tierRunCount()
+                ? Optional.of(createPlan(Trigger.RUN_COUNT, runs.subList(0, tierRunCount)))
                 : Optional.empty();
     }
 
@@ -217,35 +308,61 @@ final class MergePolicy {
     boolean isCompacted(List<FileMetadata> files, long targetSequence, boolean isFull) {
         return !hasDeltaAtOrBelow(files, targetSequence)
                 && (!isFull
-                        || findRanges(files).stream()
-                                .allMatch(range -> selectUnmergedFiles(files, range, targetSequence)
-                                        .isEmpty()));
+                        || (areAllInRanges(files, targetSequence)
+                                && findRanges(files).stream()
+                                        .allMatch(range -> selectUnmergedFiles(files, range, targetSequence)
+                                                .isEmpty())));
+    }
+
+    /** Returns whether no delta file or spanning file starts at or below {@code sequence}. */
+    private static boolean areAllInRanges(List<FileMetadata> files, long sequence) {
+        return !hasDeltaAtOrBelow(files, sequence) && !hasFileAtOrBelow(KeyRanges.selectSpanningFiles(files), sequence);
     }
 
     /** Returns the most runs in any key range beyond the first. They count toward the node's file bound. */
     int countExtraRuns(List<FileMetadata> files) {
-        return findRanges(files).stream()
-                .mapToInt(range -> KeyRanges.groupByRun(range).size() - 1)
-                .max()
-                .orElse(0);
+        return KeyRanges.groupByRun(KeyRanges.selectSpanningFiles(files)).size()
+                + findRanges(files).stream()
+                        .mapToInt(range -> KeyRanges.groupByRun(range).size() - 1)
+                        .max()
+                        .orElse(0);
     }
 
     /** Fixes a job's inputs. The decision on tombstones holds only for exactly these {@code inputs}. */
-    MergeSpecification createSpecification(Manifest manifest, List<FileMetadata> inputs) {
+    MergeSpecification createSpecification(Manifest manifest, Trigger trigger, List<FileMetadata> inputs) {
         long tombstoneLimit = KeyRanges.computeTombstoneLimit(manifest.getFilesList(), inputs);
         long minSequence =
                 inputs.stream().mapToLong(FileMetadata::getMinSequence).min().orElseThrow();
         long maxSequence = KeyRanges.findMaxSequence(inputs);
         // Only the oldest run of a range is split by partition: splitting the small ones would multiply requests.
         boolean isOldestRun = minSequence < tombstoneLimit;
+        List<ByteString> splitKeys = KeyRanges.computeSplitKeys(manifest.getFilesList(), configuration.rangeBytes());
+        boolean maySpanRanges = !Set.of(Trigger.REQUESTED, Trigger.IDLE, Trigger.DEAD_ROWS)
+                        .contains(trigger)
+                && inputs.stream().allMatch(file -> file.getKind() == FileKind.DELTA || file.getSpansRanges())
+                && (double) KeyRanges.sumBytes(inputs) / estimateRangeCount(manifest.getFilesList(), inputs, splitKeys)
+                        < MIN_SPLIT_FILE_FRACTION * (double) configuration.targetFileBytes();
         return MergeSpecification.newBuilder()
                 .setSchema(manifest.getSchema())
                 .addAllInputs(inputs)
                 .setDropTombstonesBelowSequence(isOldestRun ? Math.min(tombstoneLimit, maxSequence + 1) : 0)
                 .setSplitByPartition(isPartitioned && isOldestRun)
                 .setTargetFileBytes(configuration.targetFileBytes())
-                .addAllSplitKeys(KeyRanges.computeSplitKeys(manifest.getFilesList(), configuration.rangeBytes()))
+                .addAllSplitKeys(splitKeys)
+                .setMaySpanRanges(maySpanRanges)
+                .setMinPartitionFileBytes(configuration.minPartitionFileBytes())
                 .build();
+    }
+
+    /** A delta file has no key bounds, and is assumed to reach as many ranges as the run with the newest row. */
+    private static int estimateRangeCount(
+            List<FileMetadata> files, List<FileMetadata> inputs, List<ByteString> splitKeys) {
+        List<FileMetadata> similarFiles = inputs.getFirst().getKind() == FileKind.BASE
+                ? inputs
+                : KeyRanges.groupByRun(KeyRanges.selectFiles(files, FileKind.BASE)).stream()
+                        .max(Comparator.comparingLong(KeyRanges::findMaxSequence))
+                        .orElse(inputs);
+        return 1 + KeyRanges.countSpannedKeys(similarFiles, splitKeys);
     }
 
     /** Leaves out large merged files that overlap nothing: rewriting them would gain nothing. */
@@ -264,7 +381,9 @@ final class MergePolicy {
         List<FileMetadata> selected = range.stream()
                 .filter(file -> file.getMinSequence() <= targetSequence)
                 .toList();
-        return selected.isEmpty() || (isSingleSplitRun(selected) && countDroppableTombstones(files, selected) == 0)
+        return selected.isEmpty()
+                        || (isSingleSplitRun(selected)
+                                && ReclaimableSpace.countDroppableTombstones(files, selected) == 0)
                 ? List.of()
                 : selected;
     }
@@ -275,15 +394,11 @@ final class MergePolicy {
                         && (!isPartitioned || file.getIsSinglePartition()));
     }
 
-    /** Counts only tombstones that a merge of {@code inputs} is certain to drop, so that triggers cannot loop. */
-    private static long countDroppableTombstones(List<FileMetadata> files, List<FileMetadata> inputs) {
-        long tombstoneLimit = KeyRanges.computeTombstoneLimit(files, inputs);
-        return KeyRanges.sumTombstones(inputs.stream()
-                .filter(file -> file.getMaxSequence() < tombstoneLimit)
-                .toList());
+    private static boolean hasDeltaAtOrBelow(List<FileMetadata> files, long sequence) {
+        return hasFileAtOrBelow(KeyRanges.selectFiles(files, FileKind.DELTA), sequence);
     }
 
-    private static boolean hasDeltaAtOrBelow(List<FileMetadata> files, long sequence) {
-        return files.stream().anyMatch(file -> file.getKind() == FileKind.DELTA && file.getMinSequence() <= sequence);
+    private static boolean hasFileAtOrBelow(List<FileMetadata> files, long sequence) {
+        return files.stream().anyMatch(file -> file.getMinSequence() <= sequence);
     }
 }

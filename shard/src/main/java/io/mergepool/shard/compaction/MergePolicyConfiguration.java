@@ -12,6 +12,7 @@ import java.time.Duration;
  * @param maxDeadRowRatio a key range is merged whole when its reclaimable rows reach this multiple of its other rows
  * @param rangeBytes a larger shard is merged one key range of about this size at a time
  * @param targetFileBytes the size at which an output file ends
+ * @param minPartitionFileBytes partitions share an output file until it has this size
  * @param maxDeltaAge a delta file is merged this long after its flush, however small it is
  * @param idleDuration a shard without writes for this long has its small runs and dead rows merged away
  */
@@ -21,10 +22,11 @@ public record MergePolicyConfiguration(
         double maxDeadRowRatio,
         long rangeBytes,
         long targetFileBytes,
+        long minPartitionFileBytes,
         Duration maxDeltaAge,
         Duration idleDuration) {
     public static final MergePolicyConfiguration DEFAULT = new MergePolicyConfiguration(
-            6, 12, 0.6, 256L << 20, 32L << 20, Duration.ofSeconds(30), Duration.ofMinutes(5));
+            6, 12, 0.6, 256L << 20, 32L << 20, 2L << 20, Duration.ofSeconds(30), Duration.ofMinutes(5));
 
     public MergePolicyConfiguration {
         checkArgument(
@@ -38,5 +40,17 @@ public record MergePolicyConfiguration(
                 "Expected 0 < targetFileBytes <= rangeBytes: targetFileBytes=%s, rangeBytes=%s",
                 targetFileBytes,
                 rangeBytes);
+    }
+
+    /** Creates a configuration in which no partition is too small for a file of its own. */
+    public MergePolicyConfiguration(
+            int tierRunCount,
+            int maxRunCount,
+            double maxDeadRowRatio,
+            long rangeBytes,
+            long targetFileBytes,
+            Duration maxDeltaAge,
+            Duration idleDuration) {
+        this(tierRunCount, maxRunCount, maxDeadRowRatio, rangeBytes, targetFileBytes, 0, maxDeltaAge, idleDuration);
     }
 }

@@ -2,6 +2,7 @@ package io.mergepool.shard.compaction;
 
 import static java.util.Objects.requireNonNull;
 
+import io.mergepool.common.Backoff;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.AttemptGrant;
@@ -37,8 +38,9 @@ public final class ShardJobs {
     /** Executors die for reasons of their own, so only further losses without progress count as the job's failures. */
     private static final int MAX_LOST_ATTEMPT_COUNT = 3;
 
-    private static final int MAX_BACKOFF_DOUBLING_COUNT = 6;
+    private static final int MAX_BACKOFF_FACTOR = 128;
     private static final Duration DESCRIPTOR_UPDATE_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration MAX_DEFERRAL = Duration.ofMinutes(2);
     private static final double JOB_OVERHEAD_SECONDS = 0.08;
     private static final double MERGED_BYTES_PER_SECOND = 100e6;
 
@@ -86,8 +88,22 @@ public final class ShardJobs {
                 .anyMatch(attempt -> attempt.inputNames.contains(name) || name.startsWith(attempt.outputPrefix));
     }
 
+    /** Returns whether a shard of this tenant on this node has a deferrable job that can make progress. */
+    boolean hasTenantDeferrableJob() {
+        return directory
+                .streamJobOwners()
+                .filter(owner -> owner.shard.getTenantName().equals(shard.getTenantName()))
+                .flatMap(owner -> owner.getJobs().stream())
+                .anyMatch(job -> isDeferred(job) && !isSuspended(job));
+    }
+
+    /** A deferred job has no urgency, so the pool preempts it for its tenant's delta merges. */
+    private boolean isDeferred(MergeJob job) {
+        return job.isDeferrable && !context.hasElapsed(job.creationNanos, MAX_DEFERRAL);
+    }
+
     void addJob(MergePolicy.Plan plan) {
-        MergeJob job = new MergeJob(context.createUniqueName(), plan);
+        MergeJob job = new MergeJob(context.createUniqueName(), plan, context.loop.getNanoTime());
         jobs.put(job.id, job);
         directory.addJob(job.id, this);
         queueJob(job);
@@ -103,9 +119,9 @@ public final class ShardJobs {
     private void submitDescriptor(MergeJob job) {
         long inputBytes = KeyRanges.sumBytes(job.inputs);
         // Only delta merges relieve the row and byte bounds. Hundredths keep small changes from causing updates.
-        double urgency = job.isDeltaMerge
+        double urgency = job.isDeltaMerge()
                 ? backlog.getFraction()
-                : Math.max(backlog.getFraction() / 2, backlog.getFileFraction());
+                : Math.max(isDeferred(job) ? 0 : backlog.getFraction() / 2, backlog.getFileFraction());
         JobDescriptor descriptor = JobDescriptor.newBuilder()
                 .setJobId(job.id)
                 .setTenantName(shard.getTenantName())
@@ -293,13 +309,17 @@ public final class ShardJobs {
         job.failureCause = cause;
         boolean isQuarantined = ++job.failureCount >= configuration.maxFailureCount();
         job.state = isQuarantined ? JobStatus.State.QUARANTINED : JobStatus.State.BACKOFF;
-        long delayNanos = isQuarantined
-                ? configuration.quarantineDuration().toNanos()
-                : configuration.initialBackoff().toNanos()
-                        << Math.min(job.failureCount - 1, MAX_BACKOFF_DOUBLING_COUNT);
-        job.retryNanos = context.loop.getNanoTime()
-                + delayNanos
-                + context.environment.random().nextLong(delayNanos / 4 + 1);
+        // Backoff.computeDelay returns at least half of its limit.
+        Duration delay = isQuarantined
+                ? configuration.quarantineDuration()
+                : new Backoff(
+                                configuration.initialBackoff().multipliedBy(2),
+                                configuration.initialBackoff().multipliedBy(MAX_BACKOFF_FACTOR))
+                        .computeDelay(job.failureCount - 1, context.environment.random());
+        job.retryNanos = context.loop.getNanoTime() + delay.toNanos();
+        if (isQuarantined) {
+            planner.releaseHealthyInputs(job);
+        }
         LOGGER.warn("Failure {} puts {} in {}: {}", job.failureCount, describeJob(job), job.state, cause);
     }
 

@@ -11,6 +11,7 @@ import io.mergepool.protocol.MergeSpecification;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -38,7 +39,13 @@ final class MergePolicyModel {
         /** A shard of workloads/endurance.json for three hours, scaled down in the same way. */
         LARGE_SHARD_RECENT_UPDATES(562_500, 2_500, 270, 0, 0),
         /** Updates every row in key order, twice, scaled down in the same way. */
-        LARGE_SHARD_SWEEP(562_500, 2_500, 450, 0, 0);
+        LARGE_SHARD_SWEEP(562_500, 2_500, 450, 0, 0),
+        /** A shard of 560 MB with deltas of 120,000 rows, scaled down in the same way. */
+        LARGE_SHARD_SALE(234_000, 3_750, 200, 0.15, 0.15),
+        /** A shard of 6 GB with deltas of 50,000 rows, scaled down by FULL_SHARD_SCALE. */
+        FULL_SHARD(312_500, 195, 3000, 0.05, 0.05),
+        /** The same with deltas of 400,000 rows. */
+        FULL_SHARD_SALE(312_500, 1_560, 500, 0.05, 0.05);
 
         final int initialRowCount;
         final int deltaRowCount;
@@ -55,10 +62,16 @@ final class MergePolicyModel {
         }
     }
 
-    record Result(double writeAmplification, double peakSpaceAmplification, double meanRunCount, long maxJobBytes) {}
+    record Result(
+            double writeAmplification,
+            double peakSpaceAmplification,
+            double meanRunCount,
+            double filesPerDelta,
+            long maxJobBytes) {}
 
     private static final int ROW_BYTES = 75;
     private static final int LARGE_SHARD_SCALE = 32;
+    private static final int FULL_SHARD_SCALE = 256;
 
     private final Workload workload;
     private final MergePolicyConfiguration configuration;
@@ -68,6 +81,11 @@ final class MergePolicyModel {
     /** A row is key (31 bits), sequence (31 bits) and a tombstone flag, so rows sort by key and then sequence. */
     private final Map<String, long[]> rowsByName = new HashMap<>();
 
+    private final Map<String, long[]> deadRowCounters = new HashMap<>();
+
+    /** By key: the dead-row counter of the file that holds its live row. */
+    private final long[][] countersByKey;
+
     private final long[] latestRows;
     private final int[] liveKeys;
     private int liveRowCount;
@@ -75,10 +93,13 @@ final class MergePolicyModel {
     private long lastSequence;
     private long lastRunId;
     private long writtenRowCount;
+    private long writtenFileCount;
     private long maxJobBytes;
 
     MergePolicyModel(Workload workload, MergePolicyConfiguration base) {
-        int scale = workload.name().startsWith(Workload.LARGE_SHARD.name()) ? LARGE_SHARD_SCALE : 1;
+        int scale = workload.name().startsWith(Workload.LARGE_SHARD.name())
+                ? LARGE_SHARD_SCALE
+                : workload.name().startsWith(Workload.FULL_SHARD.name()) ? FULL_SHARD_SCALE : 1;
         this.workload = workload;
         configuration = new MergePolicyConfiguration(
                 base.tierRunCount(),
@@ -91,6 +112,7 @@ final class MergePolicyModel {
         policy = new MergePolicy(configuration, false);
         latestRows = new long[workload.initialRowCount + workload.deltaRowCount * workload.deltaCount];
         liveKeys = new int[latestRows.length];
+        countersByKey = new long[latestRows.length][];
     }
 
     long getRangeBytes() {
@@ -107,6 +129,7 @@ final class MergePolicyModel {
             runMerges(0);
         }
         writtenRowCount = 0;
+        writtenFileCount = 0;
         maxJobBytes = 0;
         double peakSpaceAmplification = 0;
         long runCountSum = 0;
@@ -124,6 +147,7 @@ final class MergePolicyModel {
                 (double) writtenRowCount / workload.deltaRowCount / workload.deltaCount,
                 peakSpaceAmplification,
                 (double) runCountSum / workload.deltaCount,
+                (double) writtenFileCount / workload.deltaCount,
                 maxJobBytes);
     }
 
@@ -135,6 +159,10 @@ final class MergePolicyModel {
     }
 
     private long createRow(int key, boolean isTombstone) {
+        if (countersByKey[key] != null) {
+            countersByKey[key][0]++;
+            countersByKey[key] = null;
+        }
         latestRows[key] = (long) key << 32 | ++lastSequence << 1 | (isTombstone ? 1 : 0);
         return latestRows[key];
     }
@@ -199,6 +227,15 @@ final class MergePolicyModel {
                         .max()
                         .orElseThrow());
         if (kind == FileKind.BASE) {
+            writtenFileCount++;
+            long[] counter = deadRowCounters.computeIfAbsent(name, _ -> new long[1]);
+            for (long row : rows) {
+                if ((row & 1) == 1 || latestRows[getKey(row)] != row) {
+                    counter[0]++;
+                } else {
+                    countersByKey[getKey(row)] = counter;
+                }
+            }
             file.setRunId(lastRunId)
                     .setMinKey(ByteString.copyFrom(Ints.toByteArray(getKey(rows[0]))))
                     .setMaxKey(ByteString.copyFrom(Ints.toByteArray(getKey(rows[rows.length - 1]))));
@@ -206,30 +243,32 @@ final class MergePolicyModel {
         files.add(file.build());
     }
 
-    private long countDeadRows(String name) {
-        long deadRowCount = 0;
-        for (long row : rowsByName.get(name)) {
-            deadRowCount += (row & 1) == 1 || latestRows[getKey(row)] != row ? 1 : 0;
-        }
-        return deadRowCount;
-    }
-
     private void runMerges(long fullTargetSequence) {
         while (true) {
             MergePolicy.ShardState state = new MergePolicy.ShardState(
-                    files, Set.of(), this::countDeadRows, _ -> true, false, false, false, 0, fullTargetSequence);
+                    files,
+                    Set.of(),
+                    name -> deadRowCounters.get(name)[0],
+                    _ -> 0,
+                    workload.deltaRowCount,
+                    _ -> true,
+                    false,
+                    false,
+                    false,
+                    0,
+                    fullTargetSequence);
             List<MergePolicy.Plan> plans =
                     policy.selectDeltaMerge(state).map(List::of).orElseGet(() -> policy.selectRunMerges(state));
             if (plans.isEmpty()) {
                 return;
             }
-            plans.forEach(plan -> mergeFiles(plan.inputs()));
+            plans.forEach(plan -> mergeFiles(plan.trigger(), plan.inputs()));
         }
     }
 
-    private void mergeFiles(List<FileMetadata> inputs) {
+    private void mergeFiles(MergePolicy.Trigger trigger, List<FileMetadata> inputs) {
         MergeSpecification specification = policy.createSpecification(
-                Manifest.newBuilder().addAllFiles(files).build(), inputs);
+                Manifest.newBuilder().addAllFiles(files).build(), trigger, inputs);
         long[] rows = inputs.stream()
                 .flatMapToLong(input -> Arrays.stream(rowsByName.remove(input.getName())))
                 .sorted()
@@ -251,7 +290,7 @@ final class MergePolicyModel {
             boolean isFileEnd = (long) (outputCount - fileStart) * ROW_BYTES >= specification.getTargetFileBytes();
             while (!splitKeys.isEmpty() && splitKeys.getFirst() <= getKey(row)) {
                 splitKeys.removeFirst();
-                isFileEnd = true;
+                isFileEnd |= !specification.getMaySpanRanges();
             }
             if (isFileEnd && outputCount > fileStart) {
                 addFile(FileKind.BASE, Arrays.copyOfRange(rows, fileStart, outputCount));
@@ -263,6 +302,14 @@ final class MergePolicyModel {
             addFile(FileKind.BASE, Arrays.copyOfRange(rows, fileStart, outputCount));
         }
         writtenRowCount += outputCount;
+        Comparator<ByteString> keyOrder = ByteString.unsignedLexicographicalComparator();
+        files.replaceAll(file -> file.getRunId() != lastRunId
+                ? file
+                : file.toBuilder()
+                        .setSpansRanges(specification.getSplitKeysList().stream()
+                                .anyMatch(key -> keyOrder.compare(file.getMinKey(), key) < 0
+                                        && keyOrder.compare(key, file.getMaxKey()) <= 0))
+                        .build());
     }
 
     public static void main(String[] arguments) {
@@ -290,11 +337,12 @@ final class MergePolicyModel {
             System.out.println(Stream.of(Workload.values())
                     .parallel()
                     .map(workload -> new MergePolicyModel(workload, configuration).runWorkload())
-                    .map(result -> "%.2f / %.2f / %.1f"
+                    .map(result -> "%.2f / %.2f / %.1f / %.1f"
                             .formatted(
                                     result.writeAmplification(),
                                     result.peakSpaceAmplification(),
-                                    result.meanRunCount()))
+                                    result.meanRunCount(),
+                                    result.filesPerDelta()))
                     .collect(Collectors.joining(" | ", Arrays.toString(variant) + " | ", " |")));
         }
     }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MergePolicyTest {
     private final MergePolicy policy = new MergePolicy(MergePolicyConfiguration.DEFAULT, true);
@@ -35,7 +36,7 @@ class MergePolicyTest {
 
     private List<MergePolicy.Plan> selectRunMerges(List<FileMetadata> files, boolean isIdle, long fullTargetSequence) {
         return policy.selectRunMerges(new MergePolicy.ShardState(
-                files, Set.of(), _ -> 0, _ -> false, false, isIdle, false, 0, fullTargetSequence));
+                files, Set.of(), _ -> 0, _ -> 0, 0, _ -> false, false, isIdle, false, 0, fullTargetSequence));
     }
 
     @ParameterizedTest
@@ -44,7 +45,8 @@ class MergePolicyTest {
         MergePolicyModel model = new MergePolicyModel(workload, MergePolicyConfiguration.DEFAULT);
         MergePolicyModel.Result result = model.runWorkload();
 
-        assertThat(result.writeAmplification()).isLessThanOrEqualTo(4);
+        boolean isFullSize = workload.compareTo(MergePolicyModel.Workload.FULL_SHARD) >= 0;
+        assertThat(result.writeAmplification()).isLessThanOrEqualTo(isFullSize ? 5 : 4);
         assertThat(result.peakSpaceAmplification()).isLessThan(2);
         assertThat(result.maxJobBytes()).isLessThan(3 * model.getRangeBytes());
         assertThat(model.compactFully()).isZero();
@@ -91,7 +93,7 @@ class MergePolicyTest {
         assertThat(policy.isCompacted(files, 100, false)).isTrue();
         assertThat(policy.isCompacted(files, 100, true)).isFalse();
         assertThat(policy.createSpecification(
-                                Manifest.newBuilder().addAllFiles(files).build(), files)
+                                Manifest.newBuilder().addAllFiles(files).build(), MergePolicy.Trigger.REQUESTED, files)
                         .getSplitByPartition())
                 .isTrue();
     }
@@ -122,8 +124,42 @@ class MergePolicyTest {
         ToLongFunction<String> deadRowCounts = name -> name.equals(hotFile.getName()) ? deadRowCount : 0;
 
         assertThat(policy.selectRunMerges(new MergePolicy.ShardState(
-                        files, Set.of(), deadRowCounts, _ -> false, false, false, false, 0, 0)))
-                .isEqualTo(isMerged ? List.of(new MergePolicy.Plan(MergePolicy.Trigger.HOT_SPOT, files)) : List.of());
+                        files, Set.of(), deadRowCounts, _ -> 0, 0, _ -> false, false, false, false, 0, 0)))
+                .isEqualTo(
+                        isMerged
+                                ? List.of(new MergePolicy.Plan(MergePolicy.Trigger.HOT_SPOT, files, true))
+                                : List.of());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reclaimsFewRowsThatHoldMostBytes(boolean isSpanning) {
+        FileMetadata large =
+                createBaseFile(1, "a", "z", 10_000).addSizeSampleRows(7).build();
+        FileMetadata tombstones = createBaseFile(2, "b", "y", 100)
+                .setTombstoneCount(100)
+                .setSpansRanges(isSpanning)
+                .build();
+        List<FileMetadata> files = List.of(large, tombstones);
+        for (double deadFraction : new double[] {0.01, 0.9}) {
+            MergePolicy.Plan expectedPlan =
+                    new MergePolicy.Plan(MergePolicy.Trigger.DEAD_ROWS, isSpanning ? List.of(tombstones) : files);
+            assertThat(policy.selectRunMerges(new MergePolicy.ShardState(
+                            files, Set.of(), _ -> 100, _ -> deadFraction, 0, _ -> false, false, false, false, 0, 0)))
+                    .isEqualTo(deadFraction < 0.5 ? List.of() : List.of(expectedPlan));
+        }
+    }
+
+    @Test
+    void rewritesOnlyTheFilesThatOverlapAnUnindexedOne() {
+        List<FileMetadata> files = List.of(
+                createBaseFile(1, "a", "l", 1_000_000).build(),
+                createBaseFile(1, "m", "z", 1_000_000).build(),
+                createBaseFile(2, "n", "p", 10).build());
+        MergePolicy.ShardState state =
+                new MergePolicy.ShardState(files, Set.of(), _ -> 0, _ -> 0, 0, _ -> false, false, false, false, 0, 0);
+        assertThat(policy.selectIndexingMerges(state, Set.of("1m")))
+                .containsExactly(new MergePolicy.Plan(MergePolicy.Trigger.MISSING_INDEX, files.subList(1, 3)));
     }
 
     @Test

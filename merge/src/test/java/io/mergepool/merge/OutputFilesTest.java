@@ -1,0 +1,126 @@
+package io.mergepool.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import io.mergepool.format.Column;
+import io.mergepool.format.ColumnType;
+import io.mergepool.format.TableSchema;
+import io.mergepool.format.batch.DeltaFile;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatchBuilder;
+import io.mergepool.format.batch.RowBatches;
+import io.mergepool.format.parquet.BaseFiles;
+import io.mergepool.protocol.Checkpoint;
+import io.mergepool.protocol.FileMetadata;
+import io.mergepool.protocol.MergeSpecification;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class OutputFilesTest {
+    private static final int ROW_COUNT = 200_000;
+    private static final int TARGET_FILE_BYTES = 1 << 20;
+    private static final int DAY_COLUMN = 1;
+
+    private final InMemoryEnvironment environment = new InMemoryEnvironment();
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    @TempDir
+    Path spillDirectory;
+
+    private static TableSchema createSchema(boolean isDayFirst) {
+        return new TableSchema(
+                List.of(
+                        new Column("meter", ColumnType.BIGINT, false),
+                        new Column("day", ColumnType.BIGINT, false),
+                        new Column("reading", ColumnType.VARCHAR, true)),
+                isDayFirst ? List.of(DAY_COLUMN, 0) : List.of(0, DAY_COLUMN),
+                OptionalInt.of(DAY_COLUMN));
+    }
+
+    private String createText(int byteCount) {
+        byte[] bytes = new byte[byteCount];
+        random.nextBytes(bytes);
+        return HexFormat.of().formatHex(bytes);
+    }
+
+    private List<FileMetadata> mergeRows(
+            TableSchema schema, int rowCount, int dayCount, long targetFileBytes, IntFunction<String> readings) {
+        RowBatchBuilder rows = new RowBatchBuilder(schema.getColumnTypes());
+        for (int index = 0; index < rowCount; index++) {
+            rows.appendUpsert((long) index / dayCount, (long) index % dayCount, readings.apply(index));
+        }
+        MergeSpecification specification = MergeSpecification.newBuilder()
+                .setSchema(schema.toMessage())
+                .addInputs(environment.addFile(DeltaFile.write("delta", schema, List.of(rows.build()), 1)))
+                .setSplitByPartition(true)
+                .setTargetFileBytes(targetFileBytes)
+                .setMinPartitionFileBytes(targetFileBytes / 16)
+                .build();
+        return new Merger(specification, Checkpoint.getDefaultInstance(), "output-", spillDirectory, environment)
+                .run()
+                .getOutputsList();
+    }
+
+    private long countDays(TableSchema schema, FileMetadata file) {
+        RowBatch rows =
+                BaseFiles.read(environment.files.get(file.getName()), schema).rows();
+        return RowBatches.toObjects(rows, schema.getColumnTypes()).stream()
+                .map(row -> row.get(DAY_COLUMN))
+                .distinct()
+                .count();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "false, 1095, 1",
+        "true, 1095, 1",
+        "false, 200000, 1",
+        "true, 200000, 1",
+        "false, 1095, 32",
+        "true, 1095, 32"
+    })
+    void writesAFileCountThatFollowsBytes(boolean isDayFirst, int dayCount, long targetFileMib) {
+        List<FileMetadata> files =
+                mergeRows(createSchema(isDayFirst), ROW_COUNT, dayCount, targetFileMib << 20, _ -> createText(12));
+        long totalBytes = files.stream().mapToLong(FileMetadata::getSizeBytes).sum();
+        assertThat(files).hasSizeBetween(1, (int) Math.ceilDiv(totalBytes, (targetFileMib << 20) / 32));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 5, 1", "true, 5, 1", "false, 80, 14"})
+    void separatesLargePartitions(boolean isDayFirst, int dayCount, int maxDaysPerFile) {
+        TableSchema schema = createSchema(isDayFirst);
+        assertThat(mergeRows(schema, ROW_COUNT, dayCount, TARGET_FILE_BYTES, _ -> createText(12)))
+                .isNotEmpty()
+                .allSatisfy(file -> assertThat(countDays(schema, file)).isLessThanOrEqualTo(maxDaysPerFile));
+    }
+
+    @Test
+    void samplesRowsInProportionToTheirSize() {
+        List<Integer> sample = Iterables.getOnlyElement(mergeRows(
+                        createSchema(true),
+                        20_000,
+                        1,
+                        256 << 20,
+                        index -> index % 2 == 0 ? null : createText(index % 100 == 7 ? 20_000 : 4)))
+                .getSizeSampleRowsList();
+        assertThat(sample).hasSizeGreaterThanOrEqualTo(32);
+        assertThat(sample.stream().filter(rowIndex -> rowIndex % 100 != 7)).hasSizeLessThan(sample.size() / 5);
+    }
+
+    @Test
+    void storesNoSampleOfSimilarRows() {
+        assertThat(mergeRows(createSchema(true), 20_000, 1, 256 << 20, index -> createText(20 + index % 10)))
+                .singleElement()
+                .matches(file -> file.getSizeSampleRowsCount() == 0);
+    }
+}
