@@ -26,8 +26,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadFactory;
-import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,15 +44,13 @@ final class BlobServer implements AutoCloseable {
         BlobServerConfig.checkSetting(
                 !secrets.s3AccessKey().isEmpty() && !secrets.s3SecretKey().isEmpty(),
                 "The blob service needs s3_access_key and s3_secret_key in --secrets-file");
-        UnaryOperator<ThreadFactory> bulkPriority =
-                config.hasDedicatedCpus() ? IdlePriority::wrapFactory : UnaryOperator.identity();
+
         try {
             closer.register(DataDirectory.open(config));
             ChunkCache cache = closer.register(new ChunkCache(config.cacheBytes()));
-            Network network = closer.register(new Network(tls, listener.getMaxConnectionCount(), bulkPriority));
+            Network network = closer.register(new Network(tls, listener.getMaxConnectionCount()));
             BodyStore bodies = closer.register(new BodyStore(
                     BodyFiles.open(config.dataDirectory().resolve("bodies"), config.spaceLimits(), FileChannel::open),
-                    bulkPriority,
                     registry));
             Peers peers = closer.register(new Peers(config, secrets.clusterSecret(), network));
             ObjectIndex index = new ObjectIndex(id -> {

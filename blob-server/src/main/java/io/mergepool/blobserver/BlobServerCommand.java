@@ -89,14 +89,6 @@ public final class BlobServerCommand implements Callable<Integer> {
     private long electionTimeoutMillis =
             BlobServerConfig.Timing.DEFAULT.electionTimeout().toMillis();
 
-    // Gains: about 7 ms per WAL append while the CPUs are busy. Off because other programs on the same CPUs could then
-    // starve large transfers. Turn on if the server has its own machine, container or CPUs. See
-    // journal/write-latency.md.
-    @Option(
-            names = "--dedicated-cpus",
-            description = "Run large transfers at idle priority, so that they never delay a WAL append. Linux only.")
-    private boolean hasDedicatedCpus;
-
     // Gains: the latency of a cloud object store on a test machine. Off because it slows every request down. Turn on
     // for benchmarks. See journal/blob-data-path.md.
     @Option(
@@ -125,9 +117,7 @@ public final class BlobServerCommand implements Callable<Integer> {
         try (ShutdownSignal signal = ShutdownSignal.install();
                 StatusServer status = StatusServer.start(listener, tls);
                 BlobServer server = new BlobServer(config, listener, secrets, tls, status.getRegistry())) {
-            if (hasDedicatedCpus) {
-                IdlePriority.lowerCompilerThreads();
-            }
+
             status.setReadinessCheck(server::isReady);
             CompletableFuture<String> failure = server.getFailure();
             var _ = failure.thenRun(signal::requestShutdown);
@@ -155,7 +145,6 @@ public final class BlobServerCommand implements Callable<Integer> {
                 new BlobServerConfig.SpaceLimits(maxStoredBytes, minFreeBytes),
                 cacheBytes != null ? cacheBytes : computeDefaultCacheBytes(),
                 BlobServerConfig.Timing.DEFAULT.withElectionTimeout(Duration.ofMillis(electionTimeoutMillis)),
-                hasDedicatedCpus,
                 isDataDirectoryTrusted);
     }
 

@@ -13,7 +13,6 @@ import java.util.Map;
  * The settings of one server.
  *
  * @param peerAddresses the replication address of every server, this one included; empty for a single server
- * @param hasDedicatedCpus whether large transfers run at idle priority
  * @param isRecoveryGateDisabled whether to vote without first asking the other servers what they know
  */
 public record BlobServerConfig(
@@ -26,7 +25,7 @@ public record BlobServerConfig(
         SpaceLimits spaceLimits,
         long cacheBytes,
         Timing timing,
-        boolean hasDedicatedCpus,
+
         boolean isRecoveryGateDisabled) {
     /** @param minFreeBytes disk space that bodies leave for the Raft log, so that deletes work on a full disk */
     public record SpaceLimits(long maxStoredBytes, long minFreeBytes) {
@@ -69,8 +68,7 @@ public record BlobServerConfig(
         checkSetting(
                 replicaCount >= 1 && replicaCount <= serverCount,
                 "Expected 1 <= --replica-count <= %d servers: --replica-count=%d".formatted(serverCount, replicaCount));
-        checkSetting(
-                !hasDedicatedCpus || System.getProperty("os.name").equals("Linux"), "--dedicated-cpus needs Linux");
+
         checkSetting(cacheBytes >= 0, "Expected --cache-bytes >= 0: " + cacheBytes);
 
         checkSetting(

@@ -1,12 +1,9 @@
 package io.mergepool.blobserver;
 
 import java.time.Duration;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,19 +16,6 @@ public final class Threads {
 
     public static ScheduledExecutorService createScheduler(String name) {
         return Executors.newSingleThreadScheduledExecutor(createFactory(name));
-    }
-
-    /** Returns a pool whose threads are already running, and so have the caller's priority; see {@link IdlePriority}. */
-    public static ExecutorService createStartedPool(String name, int threadCount, int maxQueuedTaskCount) {
-        ThreadPoolExecutor pool = new ThreadPoolExecutor(
-                threadCount,
-                threadCount,
-                0,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(maxQueuedTaskCount),
-                createFactory(name));
-        pool.prestartAllCoreThreads();
-        return pool;
     }
 
     public static ThreadFactory createFactory(String name) {

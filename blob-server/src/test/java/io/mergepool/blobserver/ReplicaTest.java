@@ -20,7 +20,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -162,7 +161,6 @@ final class ReplicaTest {
         // The state that a server leaves if it is killed between syncing a body and committing it.
         try (BodyStore bodies = new BodyStore(
                 BodyFiles.open(cluster.getDataDirectory(0).resolve("bodies"), cluster.spaceLimits, FileChannel::open),
-                UnaryOperator.identity(),
                 new SimpleMeterRegistry())) {
             BodyStoreTest.writeBody(bodies, 100);
             assertThat(bodies.listBodyIds()).hasSize(2);

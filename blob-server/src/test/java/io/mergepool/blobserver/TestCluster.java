@@ -156,7 +156,6 @@ final class TestCluster implements AutoCloseable {
                 spaceLimits,
                 cacheBytes,
                 timing,
-                false,
                 isRecoveryGateDisabled);
         MeterRegistry registry = new SimpleMeterRegistry();
         servers.put(index, new BlobServer(config, listener, SECRETS, TlsSettings.DISABLED, registry));

@@ -4,10 +4,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.StoreLatency;
 import io.mergepool.common.TlsSettings;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 
@@ -81,16 +78,6 @@ public record ClusterConfiguration(
 
     public RoleSettings getRoleSettings(Role role) {
         return roles.getOrDefault(role, RoleSettings.DEFAULT);
-    }
-
-    /** Returns whether {@code role} is confined to CPUs to which no other role is confined. */
-    boolean hasDedicatedCpus(Role role) {
-        List<Integer> cpuIndexes = getRoleSettings(role).cpuIndexes();
-        return !cpuIndexes.isEmpty()
-                && Arrays.stream(Role.values())
-                        .allMatch(other -> other == role
-                                || Collections.disjoint(
-                                        cpuIndexes, getRoleSettings(other).cpuIndexes()));
     }
 
     /** Returns the number of processes of {@code role}; for executors, the maximum. */

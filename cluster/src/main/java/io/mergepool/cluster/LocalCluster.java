@@ -129,12 +129,10 @@ public final class LocalCluster {
                 PrivateFiles.writeText(directory.getExecutorCommandFile(), String.join("\n", template) + "\n");
             }
             Files.createDirectories(process.dataDirectory());
-            // Linux schedules each session as a group, which would confine thread priorities to one process.
-            boolean hasOwnSession = !layout.configuration().hasDedicatedCpus(process.role());
+
             Processes.startProcess(
                     commandRewriter.apply(
                             name, commands.createServerCommand(findServer(name).orElseThrow())),
-                    hasOwnSession,
                     directory.root(),
                     process.logFile(),
                     directory.getPidFile(process.role(), name));

@@ -40,9 +40,7 @@ record RoleCommands(ClusterDirectory directory, ClusterLayout layout) {
                 addOption(command, "--data-directory", dataDirectory);
                 addUnlessZero(command, "--replica-count", configuration.replicaCount());
                 addOption(command, "--store-latency", configuration.getStoreLatency());
-                if (configuration.hasDedicatedCpus(Role.BLOB_SERVER)) {
-                    command.add("--dedicated-cpus");
-                }
+
                 for (Server peer : layout.listServers(Role.BLOB_SERVER)) {
                     addOption(command, "--peer", peer.name() + "=" + ClusterLayout.HOST + ":" + peer.replicationPort());
                 }

@@ -46,17 +46,6 @@ class LocalClusterTest {
     }
 
     @Test
-    void treatsOnlyPinnedAndUnsharedCpusAsDedicated() {
-        ClusterConfiguration configuration = DEFAULTS.toBuilder()
-                .updateRole(Role.BLOB_SERVER, settings -> settings.withCpuIndexes(List.of(0)))
-                .updateRole(Role.STORAGE_NODE, settings -> settings.withCpuIndexes(List.of(1, 2)))
-                .updateRole(Role.EXECUTOR, settings -> settings.withCpuIndexes(List.of(2, 3)))
-                .build();
-
-        assertThat(Role.values()).filteredOn(configuration::hasDedicatedCpus).containsExactly(Role.BLOB_SERVER);
-    }
-
-    @Test
     void refusesToChangeBlobServerCount() throws IOException {
         LocalCluster.configure(directory, DEFAULTS);
 

@@ -6,6 +6,7 @@ import io.grpc.ServerInterceptors;
 import io.mergepool.common.GrpcChannels;
 import io.mergepool.common.GrpcServers;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.RejectedSecretCounter;
 import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.format.batch.RowMutation;
 import io.mergepool.frontend.FlightSqlService;
@@ -28,8 +29,11 @@ import io.mergepool.node.rpc.CallExecutors;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.node.rpc.JobGrpcService;
 import io.mergepool.node.rpc.NetworkThreads;
+import io.mergepool.node.rpc.StoreFailureInterceptor;
 import io.mergepool.poolclient.PoolJobQueue;
 import io.mergepool.protocol.GroupMember;
+import io.mergepool.protocol.JobServiceGrpc;
+import io.mergepool.protocol.PeerServiceGrpc;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.ShardHost;
@@ -47,6 +51,7 @@ import java.net.ServerSocket;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -165,6 +170,9 @@ final class StorageNode implements AutoCloseable {
         server = new CallExecutors(requestThreads, catalog::getSnapshot)
                 .configureBuilder(GrpcServers.configureBuilder(
                         networkThreads.createServerBuilder(bindAddress), settings.listener(), settings.tls()))
+                .intercept(new StoreFailureInterceptor(store.getHealth()))
+                .intercept(new RejectedSecretCounter(
+                        registry, Set.of(JobServiceGrpc.SERVICE_NAME, PeerServiceGrpc.SERVICE_NAME)))
                 .addService(sql)
                 .addService(ServerInterceptors.intercept(admin, new AdminAuthorization(settings.secrets(), tenants)))
                 .addService(

@@ -30,8 +30,8 @@ final class S3Endpoint implements AutoCloseable {
         UNRESPONSIVE
     }
 
-    private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
-    private static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
+    private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
+    private static final Duration PROBE_TIMEOUT = Duration.ofMillis(350);
 
     private final String name;
     private final String bucket;

@@ -26,10 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadFactory;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,20 +52,13 @@ public final class BodyStore implements Closeable {
     private final ReplicaMap replicas;
     private final SegmentWriter segmentWriter;
     private final BulkIoLimiter limiter = new BulkIoLimiter();
-    private final ExecutorService criticalExecutor =
-            Threads.createStartedPool("blob-disk", CRITICAL_THREAD_COUNT, MAX_QUEUED_TASK_COUNT);
-    private final LifoExecutor bulkWriteExecutor;
-    private final LifoExecutor bulkReadExecutor;
+    private final LifoExecutor criticalExecutor = createExecutor("blob-disk", CRITICAL_THREAD_COUNT);
+    private final LifoExecutor bulkWriteExecutor = createExecutor("blob-bulk-write", BULK_THREAD_COUNT);
+    private final LifoExecutor bulkReadExecutor = createExecutor("blob-bulk-read", BULK_THREAD_COUNT);
     private final ScheduledExecutorService cleanupScheduler = Threads.createScheduler("blob-cleanup");
     private final Counter corruptReplicaCounter;
 
-    /** @param bulkPriority wraps the factories of the threads of large transfers */
-    public BodyStore(BodyFiles files, UnaryOperator<ThreadFactory> bulkPriority, MeterRegistry registry)
-            throws IOException {
-        this.bulkWriteExecutor = new LifoExecutor(
-                bulkPriority.apply(Threads.createFactory("blob-bulk-write")), BULK_THREAD_COUNT, MAX_QUEUED_TASK_COUNT);
-        this.bulkReadExecutor = new LifoExecutor(
-                bulkPriority.apply(Threads.createFactory("blob-bulk-read")), BULK_THREAD_COUNT, MAX_QUEUED_TASK_COUNT);
+    public BodyStore(BodyFiles files, MeterRegistry registry) throws IOException {
         this.files = files;
         this.replicas = new ReplicaMap(files);
         this.segmentWriter = new SegmentWriter(files, replicas);
@@ -82,6 +72,10 @@ public final class BodyStore implements Closeable {
             files.deleteExpiredFiles();
             compactSegments(COMPACTION_DELAY);
         });
+    }
+
+    private static LifoExecutor createExecutor(String name, int threadCount) {
+        return new LifoExecutor(Threads.createFactory(name), threadCount, MAX_QUEUED_TASK_COUNT);
     }
 
     /**

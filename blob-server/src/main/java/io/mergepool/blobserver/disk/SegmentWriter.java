@@ -16,6 +16,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -63,7 +64,7 @@ final class SegmentWriter implements AutoCloseable {
     private final BodyFiles files;
     private final ReplicaMap replicas;
     private final Queue<Append> queue = new ConcurrentLinkedQueue<>();
-    private final ExecutorService executor = Threads.createStartedPool("blob-segment", 1, Integer.MAX_VALUE);
+    private final ExecutorService executor = Executors.newSingleThreadExecutor(Threads.createFactory("blob-segment"));
     private @Nullable Segment segment;
     private long endOffset;
 

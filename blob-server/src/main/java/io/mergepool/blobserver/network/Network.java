@@ -31,7 +31,6 @@ import java.util.List;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A server's event loops, socket options and TLS contexts. Large transfers have their own event loops. */
@@ -47,15 +46,13 @@ public final class Network implements Closeable {
     private final @Nullable SslContext serverContext;
     private final @Nullable SslContext clientContext;
 
-    /** @param bulkPriority wraps the factory of the threads of large transfers */
-    public Network(TlsSettings tls, int maxConnectionCount, UnaryOperator<ThreadFactory> bulkPriority) {
+    public Network(TlsSettings tls, int maxConnectionCount) {
         this.serverContext = tls.isEnabled() ? tls.buildContext(tls.createServerContextBuilder()) : null;
         this.clientContext = tls.isEnabled() ? tls.buildContext(tls.createClientContextBuilder()) : null;
         this.maxConnectionCount = maxConnectionCount;
         this.eventLoops = createEventLoops(new DefaultThreadFactory("blob-network", true));
-        // A loop would otherwise inherit the priority of the thread that first uses it.
-        eventLoops.forEach(loop -> loop.execute(() -> {}));
-        this.bulkEventLoops = createEventLoops(bulkPriority.apply(new DefaultThreadFactory("blob-bulk-net", true)));
+
+        this.bulkEventLoops = createEventLoops(new DefaultThreadFactory("blob-bulk-net", true));
     }
 
     private static EventLoopGroup createEventLoops(ThreadFactory threadFactory) {

@@ -35,18 +35,19 @@ public final class Peer {
         BULK_BODY
     }
 
-    public static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(100);
+    public static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(50);
 
     private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
-    /** Counted in intervals, not in time, so that a pause of this process does not count against the peer. */
-    private static final int MAX_MISSED_HEARTBEAT_COUNT = 6;
 
     private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(3);
-    private static final int AVERAGE_HEARTBEAT_COUNT = 16;
+    private static final int AVERAGE_HEARTBEAT_COUNT = 32;
 
     private final Network network;
     private final HostAndPort address;
     private final PeerHandshake handshake;
+    /** Counted in intervals, not in time, so that a pause of this process does not count against the peer. */
+    private final long maxMissedHeartbeatCount;
+
     private final Map<TrafficClass, PeerConnection> connections = new ConcurrentHashMap<>();
     private final AtomicInteger missedHeartbeatCount = new AtomicInteger();
     private final AtomicBoolean isHeartbeatInFlight = new AtomicBoolean();
@@ -57,7 +58,8 @@ public final class Peer {
     private volatile @Nullable RaftStatus firstStatus;
     private volatile Runnable failureListener = () -> {};
 
-    Peer(Network network, HostAndPort address, PeerHandshake handshake) {
+    Peer(Network network, HostAndPort address, PeerHandshake handshake, Duration silenceTimeout) {
+        this.maxMissedHeartbeatCount = silenceTimeout.dividedBy(HEARTBEAT_INTERVAL);
         this.network = network;
         this.address = address;
         this.handshake = handshake;
@@ -137,7 +139,7 @@ public final class Peer {
     void sendHeartbeat() {
         connections.values().forEach(PeerConnection::checkTimeouts);
         if (!isHeartbeatInFlight.compareAndSet(false, true)) {
-            if (missedHeartbeatCount.incrementAndGet() == MAX_MISSED_HEARTBEAT_COUNT) {
+            if (missedHeartbeatCount.incrementAndGet() == maxMissedHeartbeatCount) {
                 markUnresponsive("server=%s: no response to heartbeats".formatted(getName()));
             }
             return;

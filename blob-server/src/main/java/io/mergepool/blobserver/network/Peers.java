@@ -22,7 +22,11 @@ public final class Peers implements Closeable {
     public Peers(BlobServerConfig config, String clusterSecret, Network network) {
         config.peerAddresses().forEach((name, address) -> {
             if (!name.equals(config.name())) {
-                Peer peer = new Peer(network, address, createHandshake(config, clusterSecret, name));
+                Peer peer = new Peer(
+                        network,
+                        address,
+                        createHandshake(config, clusterSecret, name),
+                        config.timing().electionTimeout());
                 peersByName.put(name, peer);
             }
         });

@@ -2,7 +2,6 @@ package io.mergepool.blobserver.raft;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.mergepool.blobserver.BlobServerConfig;
 import io.mergepool.blobserver.S3Error;
 import io.mergepool.blobserver.network.Peer;
 import io.mergepool.blobserver.network.Peers;
@@ -58,11 +57,6 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     }
 
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
-    /**
-     * A follower whose reply the majority did not need receives its next entries together, after this delay. It is also
-     * the longest time by which a stalled follower delays a commit.
-     */
-    private static final Duration SURPLUS_APPEND_INTERVAL = Duration.ofMillis(8);
 
     private final Peers peers;
     private final RecoveryGate gate;
@@ -102,20 +96,8 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
             throw new IllegalStateException("A follower has lost log entries: server=%s, nextIndex=%d, matchIndex=%d"
                     .formatted(follower.getId(), reply.getNextIndex(), follower.getMatchIndex()));
         }
-        if (request.getEntriesCount() > 0
-                && isReplicatedToMajority(request.getEntriesList().getLast().getIndex())) {
-            LockSupport.parkNanos(SURPLUS_APPEND_INTERVAL.toNanos());
-        }
-        return reply;
-    }
 
-    /** Counts the leader and the followers whose replies Ratis has already received. */
-    private boolean isReplicatedToMajority(long entryIndex) {
-        int replicaCount = 1;
-        for (FollowerInfo follower : followers.values()) {
-            replicaCount += follower.getMatchIndex() >= entryIndex ? 1 : 0;
-        }
-        return replicaCount >= BlobServerConfig.computeMajority(peers.getPeers().size() + 1);
+        return reply;
     }
 
     @Override

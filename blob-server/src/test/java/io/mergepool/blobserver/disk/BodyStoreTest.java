@@ -25,7 +25,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -44,15 +43,11 @@ public final class BodyStoreTest {
     private BlobServerConfig.SpaceLimits limits = new BlobServerConfig.SpaceLimits(Long.MAX_VALUE, 0);
 
     private BodyStore openStore() throws IOException {
-        return new BodyStore(
-                BodyFiles.open(directory, limits, disk), UnaryOperator.identity(), new SimpleMeterRegistry());
+        return new BodyStore(BodyFiles.open(directory, limits, disk), new SimpleMeterRegistry());
     }
 
     private BodyStore openImage(Path imageDirectory) throws IOException {
-        return new BodyStore(
-                BodyFiles.open(imageDirectory, limits, FileChannel::open),
-                UnaryOperator.identity(),
-                new SimpleMeterRegistry());
+        return new BodyStore(BodyFiles.open(imageDirectory, limits, FileChannel::open), new SimpleMeterRegistry());
     }
 
     private static BodyId createId(int sizeBytes) {

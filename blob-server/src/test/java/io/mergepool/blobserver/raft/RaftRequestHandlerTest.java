@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -151,9 +150,8 @@ final class RaftRequestHandlerTest {
                 BlobServerConfig.SpaceLimits.DEFAULT,
                 0,
                 BlobServerConfig.Timing.DEFAULT.withElectionTimeout(Duration.ofHours(1)),
-                false,
                 true);
-        Network network = closer.register(new Network(TlsSettings.DISABLED, 10, UnaryOperator.identity()));
+        Network network = closer.register(new Network(TlsSettings.DISABLED, 10));
         Peers peers = closer.register(new Peers(config, "secret", network));
         return closer.register(new RaftMember(config, new ObjectIndex(_ -> {}), peers));
     }
