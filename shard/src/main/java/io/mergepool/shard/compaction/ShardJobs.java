@@ -41,6 +41,8 @@ public final class ShardJobs {
     private static final int MAX_BACKOFF_FACTOR = 128;
     private static final Duration DESCRIPTOR_UPDATE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration MAX_DEFERRAL = Duration.ofMinutes(2);
+    private static final Duration MAX_RUN_MERGE_WAIT = Duration.ofSeconds(20);
+    private static final double OVERTAKING_URGENCY = 0.05;
     private static final double JOB_OVERHEAD_SECONDS = 0.08;
     private static final double MERGED_BYTES_PER_SECOND = 100e6;
 
@@ -116,19 +118,31 @@ public final class ShardJobs {
         submitDescriptor(job);
     }
 
+    /**
+     * Only delta merges relieve the row and byte bounds. A merge of runs that has waited goes just ahead of them, because
+     * a saturated pool would otherwise let the runs, and the cost of each key lookup, grow up to the file bound.
+     */
+    private double computeUrgency(MergeJob job) {
+        double deltaUrgency = backlog.getFraction();
+        if (job.isDeltaMerge()) {
+            return deltaUrgency;
+        }
+        double runUrgency = context.hasElapsed(job.creationNanos, MAX_RUN_MERGE_WAIT)
+                ? deltaUrgency + OVERTAKING_URGENCY
+                : deltaUrgency / 2;
+        return Math.max(isDeferred(job) ? 0 : runUrgency, backlog.getFileFraction());
+    }
+
     private void submitDescriptor(MergeJob job) {
         long inputBytes = KeyRanges.sumBytes(job.inputs);
-        // Only delta merges relieve the row and byte bounds. Hundredths keep small changes from causing updates.
-        double urgency = job.isDeltaMerge()
-                ? backlog.getFraction()
-                : Math.max(isDeferred(job) ? 0 : backlog.getFraction() / 2, backlog.getFileFraction());
         JobDescriptor descriptor = JobDescriptor.newBuilder()
                 .setJobId(job.id)
                 .setTenantName(shard.getTenantName())
                 .setTableName(shard.getManifest().getTableName())
                 .setShardIndex(shard.getId().getShardIndex())
                 .setSubmissionNumber(job.submissionNumber)
-                .setUrgency(Math.ceil(urgency * 100) / 100)
+                // Hundredths keep small changes from causing updates.
+                .setUrgency(Math.ceil(computeUrgency(job) * 100) / 100)
                 .setInputRowCount(KeyRanges.sumRows(job.inputs))
                 .setInputBytes(inputBytes)
                 .setEstimatedWorkSeconds(JOB_OVERHEAD_SECONDS + inputBytes / MERGED_BYTES_PER_SECOND)
