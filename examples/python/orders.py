@@ -12,6 +12,8 @@ import os
 import sys
 import time
 import uuid
+from collections.abc import Callable
+from typing import TypeVar
 
 import pyarrow
 from pyarrow import flight
@@ -21,6 +23,8 @@ LENGTH_DELIMITED_WIRE_TYPE = 2
 APPEND_TO_EXISTING_TABLE = b"\x08\x02\x10\x02"
 RETRY_TIMEOUT_SECONDS = 120
 RETRY_DELAY_SECONDS = 0.5
+
+Result = TypeVar("Result")
 
 
 def encode_field(field_number: int, value: bytes) -> bytes:
@@ -54,31 +58,41 @@ class Connection:
         self.producer_id = uuid.uuid4().hex
         self.batch_number = 0
 
-    def run_statement(self, sql: str) -> pyarrow.Table:
-        """Returns a query's rows, or one row with the row_count of DDL or DML."""
-        options = flight.FlightCallOptions(headers=[self.authorization])
-        descriptor = create_descriptor("CommandStatementQuery", encode_field(1, sql.encode()))
-        ticket = self.client.get_flight_info(descriptor, options).endpoints[0].ticket
-        return self.client.do_get(ticket, options).read_all()
-
-    def ingest_rows(self, table_name: str, rows: pyarrow.Table) -> None:
-        """Upserts rows. Every retry carries the same request id, so the batch applies once."""
+    def send_request(self, send: Callable[[flight.FlightCallOptions], Result]) -> Result:
+        """Repeats send until it succeeds. Every attempt carries the same request id, so the request applies once."""
         self.batch_number += 1
         request_id = [(b"producer_id", self.producer_id.encode()), (b"batch_number", str(self.batch_number).encode())]
         options = flight.FlightCallOptions(headers=[self.authorization, *request_id], timeout=30)
-        command = encode_field(1, APPEND_TO_EXISTING_TABLE) + encode_field(2, table_name.encode())
-        descriptor = create_descriptor("CommandStatementIngest", command)
         deadline = time.monotonic() + RETRY_TIMEOUT_SECONDS
         while True:
             try:
-                writer, _ = self.client.do_put(descriptor, rows.schema, options)
-                with writer:
-                    writer.write_table(rows)
-                return
+                return send(options)
             except (flight.FlightError, pyarrow.ArrowException) as error:
                 if not is_retriable(error) or time.monotonic() > deadline:
                     raise
                 time.sleep(RETRY_DELAY_SECONDS)
+
+    def run_statement(self, sql: str) -> pyarrow.Table:
+        """Returns a query's rows, or one row with the row_count of DDL or DML."""
+        descriptor = create_descriptor("CommandStatementQuery", encode_field(1, sql.encode()))
+
+        def send_statement(options: flight.FlightCallOptions) -> pyarrow.Table:
+            ticket = self.client.get_flight_info(descriptor, options).endpoints[0].ticket
+            return self.client.do_get(ticket, options).read_all()
+
+        return self.send_request(send_statement)
+
+    def ingest_rows(self, table_name: str, rows: pyarrow.Table) -> None:
+        """Upserts rows."""
+        command = encode_field(1, APPEND_TO_EXISTING_TABLE) + encode_field(2, table_name.encode())
+        descriptor = create_descriptor("CommandStatementIngest", command)
+
+        def send_rows(options: flight.FlightCallOptions) -> None:
+            writer, _ = self.client.do_put(descriptor, rows.schema, options)
+            with writer:
+                writer.write_table(rows)
+
+        self.send_request(send_rows)
 
 
 def main() -> None:

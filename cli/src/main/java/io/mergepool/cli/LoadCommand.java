@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -37,6 +38,14 @@ final class LoadCommand implements Callable<Integer> {
 
     @Parameters(paramLabel = "FILE", description = "The file, or - for standard input. A text file may end in .gz.")
     private Path file;
+
+    @Option(
+            names = "--producer-id",
+            paramLabel = "ID",
+            showDefaultValue = CommandLine.Help.Visibility.NEVER,
+            description =
+                    "With the same ID, a second run within 24 hours skips the rows that the first loaded. Default: a new one.")
+    private String producerId = UUID.randomUUID().toString();
 
     @Mixin
     private ConnectionOptions connection;
@@ -79,7 +88,7 @@ final class LoadCommand implements Callable<Integer> {
 
     /** Sends one batch at a time, so that the rows apply in the file's order and a failure leaves a known prefix. */
     private void sendRows(MergepoolClient client, StagedRows rows, ProgressBar bar) throws IOException {
-        String producerId = UUID.randomUUID().toString();
+
         long sentRowCount = 0;
         for (long batchNumber = 1; rows.loadNextBatch(); batchNumber++) {
             int batchRowCount = rows.getBatch().getRowCount();
