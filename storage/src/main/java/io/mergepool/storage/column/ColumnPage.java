@@ -3,6 +3,7 @@ package io.mergepool.storage.column;
 import io.mergepool.format.vector.ColumnBuilder;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.storage.scan.ScanBuffers;
+import org.jspecify.annotations.Nullable;
 
 /** One column of a base file page or of a chunk of in-memory rows. */
 public interface ColumnPage {
@@ -12,7 +13,10 @@ public interface ColumnPage {
      */
     ColumnVector gatherRows(int[] rowIndexes, int count, ScanBuffers buffers);
 
-    default void appendValue(int rowIndex, ColumnBuilder target) {
+    /** Returns the whole page in packed form, or null if it has none or is not worth decoding. */
+default @Nullable PackedColumn findPackedColumn() { return this instanceof PackedColumn packed ? packed : null; }
+
+default void appendValue(int rowIndex, ColumnBuilder target) {
         target.appendValue(gatherRows(new int[] {rowIndex}, 1, new ScanBuffers()), 0);
     }
 }

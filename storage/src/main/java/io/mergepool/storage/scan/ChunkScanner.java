@@ -1,37 +1,32 @@
 package io.mergepool.storage.scan;
 
 import com.google.protobuf.ByteString;
-import io.mergepool.protocol.ColumnFilter;
 import io.mergepool.storage.ShardSnapshot;
+import io.mergepool.storage.column.PackedColumn;
 import io.mergepool.storage.memtable.MemoryChunk;
 import io.mergepool.storage.visibility.SequenceRanges;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Reads unclustered in-memory rows in arrival order for one scan. Row 0 has the sequence {@code firstSequence}. */
 final class ChunkScanner implements RowSource {
     private final ShardSnapshot snapshot;
     private final long firstSequence;
-    private final List<ColumnPredicate> predicates;
-    private final @Nullable KeyBounds bounds;
+    private final PageFilter filter;
+private final KeyBounds bounds;
+
+/** Whether the bounds involve more than a fixed-width first key column. */
+private final boolean comparesKeys;
     private final ScanBuffers buffers;
 
     /** Identifies the rows from one row of a chunk on, and the key bounds that select among them. */
     private record BlockId(Object chunkIdentity, int startRow, ByteString startKey, ByteString endKey) {}
 
-    /** @param bounds null if {@code predicates} include them */
-    private ChunkScanner(
-            ShardSnapshot snapshot,
-            long firstSequence,
-            List<ColumnPredicate> predicates,
-            @Nullable KeyBounds bounds,
-            ScanBuffers buffers) {
-        this.snapshot = snapshot;
-        this.firstSequence = firstSequence;
-        this.predicates = predicates;
+    private ChunkScanner(ShardSnapshot snapshot, long firstSequence, PageFilter filter, KeyBounds bounds, ScanBuffers buffers) {
+this.snapshot = snapshot;
+this.firstSequence = firstSequence;
+this.filter = filter;
+this.comparesKeys = !bounds.isFirstColumnRange(snapshot.schema);
         this.bounds = bounds;
         this.buffers = buffers;
     }
@@ -39,12 +34,6 @@ final class ChunkScanner implements RowSource {
     /** Returns blocks that have all the unclustered rows, and select those within {@code bounds}. */
     static List<RowBlock> listBlocks(
             ShardSnapshot snapshot, KeyBounds bounds, ScanContext context, ScanBuffers buffers) {
-        Optional<List<ColumnFilter>> keyFilters = bounds.findEquivalentFilters(snapshot.schema);
-        List<ColumnPredicate> predicates = Stream.concat(
-                        keyFilters.orElse(List.of()).stream()
-                                .map(filter -> new ColumnPredicate(filter, snapshot.schema)),
-                        context.predicates.stream())
-                .toList();
         SequenceRanges sequences = snapshot.memoryRows.getUnclusteredSequences();
         List<RowBlock> blocks = new ArrayList<>();
         for (int rangeIndex = 0; rangeIndex < sequences.getRangeCount(); rangeIndex++) {
@@ -59,7 +48,7 @@ final class ChunkScanner implements RowSource {
                                 ByteString.copyFrom(bounds.start()),
                                 ByteString.copyFrom(bounds.end())),
                         new ChunkScanner(
-                                snapshot, firstSequence, predicates, keyFilters.isEmpty() ? bounds : null, buffers),
+                                snapshot, firstSequence, context.filter, bounds, buffers),
                         startRow,
                         (int) (end - firstSequence)));
             }
@@ -67,7 +56,13 @@ final class ChunkScanner implements RowSource {
         return blocks;
     }
 
-    private MemoryChunk getChunk(int pageIndex) {
+    @Override
+public ShardSnapshot getSnapshot() { return snapshot; }
+
+@Override
+public RowSource withContext(ScanContext otherContext) { return new ChunkScanner(snapshot, firstSequence, otherContext.filter, bounds, otherContext.buffers); }
+
+private MemoryChunk getChunk(int pageIndex) {
         return snapshot.memoryRows.getChunk(firstSequence + getPageStartRow(pageIndex));
     }
 
@@ -90,31 +85,37 @@ final class ChunkScanner implements RowSource {
     @Override
     public RowWindow selectRows(int pageIndex, long[] rowBits) {
         MemoryChunk chunk = getChunk(pageIndex);
-        return filterKeys(chunk, RowWindow.selectRows(chunk, rowBits, predicates, false, buffers));
+        if (bounds.start().length + bounds.end().length > 0) { filterKeys(chunk, rowBits); }
+return filter.startPage(null, 0) ? RowWindow.selectRows(chunk, rowBits, filter, false, buffers) : RowWindow.createEmpty(buffers);
     }
 
     @Override
     public RowWindow selectRows(int pageIndex, int[] rowsInPage) {
         MemoryChunk chunk = getChunk(pageIndex);
-        return filterKeys(
-                chunk, new RowWindow(chunk, rowsInPage, rowsInPage.length, buffers).applyPredicates(predicates));
-    }
-
-    private RowWindow filterKeys(MemoryChunk chunk, RowWindow window) {
-        if (bounds == null) {
-            return window;
-        }
-        byte[] keyData = chunk.keyData;
         int keptCount = 0;
-        for (int index = 0; index < window.selectedCount; index++) {
-            int rowIndex = window.selection[index];
-            window.selection[keptCount] = rowIndex;
-            keptCount +=
-                    bounds.containsKey(keyData, chunk.getKeyStart(rowIndex), chunk.getKeyStart(rowIndex + 1)) ? 1 : 0;
-        }
-        window.selectedCount = keptCount;
-        return window;
+for (int rowIndex : rowsInPage) {
+    rowsInPage[keptCount] = rowIndex;
+    keptCount += containsKey(chunk, rowIndex) ? 1 : 0;
+}
+return new RowWindow(chunk, rowsInPage, keptCount, buffers).applyFilter(filter);
+}
+
+private void filterKeys(MemoryChunk chunk, long[] rowBits) {
+    if (!comparesKeys && chunk.apply(snapshot.schema.keyColumnIndexes().getFirst()) instanceof PackedColumn firstColumn) {
+        bounds.filterFirstColumn(firstColumn, rowBits);
+        return;
     }
+    for (int wordIndex = 0; wordIndex < rowBits.length; wordIndex++) {
+        for (long word = rowBits[wordIndex]; word != 0; word &= word - 1) {
+            if (!containsKey(chunk, (wordIndex << 6) + Long.numberOfTrailingZeros(word))) { rowBits[wordIndex] ^= Long.lowestOneBit(word); }
+        }
+    }
+}
+
+private boolean containsKey(MemoryChunk chunk, int rowIndex) {
+    return bounds.containsKey(chunk.keyData, chunk.getKeyStart(rowIndex), chunk.getKeyStart(rowIndex + 1));
+}
+        
 
     @Override
     public long getFirstLocation() {

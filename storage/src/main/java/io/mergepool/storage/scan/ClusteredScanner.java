@@ -36,8 +36,17 @@ final class ClusteredScanner implements RowSource {
     RowWindow readWindow(int startRow, int endRow) {
         int pageIndex = findPageOfRow(startRow);
         long[] rowBits = readVisibleBits(pageIndex, startRow, endRow);
-        return RowWindow.selectRows(run.rows().getPage(pageIndex), rowBits, context.predicates, true, buffers);
-    }
+        return selectRows(pageIndex, rowBits, true); }
+
+private RowWindow selectRows(int pageIndex, long[] rowBits, boolean isOrdered) {
+    return context.filter.startPage(null, 0) ? RowWindow.selectRows(run.rows().getPage(pageIndex), rowBits, context.filter, isOrdered, buffers) : RowWindow.createEmpty(buffers);
+}
+
+@Override
+public ShardSnapshot getSnapshot() { return snapshot; }
+
+@Override
+public RowSource withContext(ScanContext otherContext) { return new ClusteredScanner(snapshot, run, otherContext, otherContext.buffers); }
 
     @Override
     public int findPageOfRow(int rowIndex) {
@@ -62,13 +71,13 @@ final class ClusteredScanner implements RowSource {
 
     @Override
     public RowWindow selectRows(int pageIndex, long[] rowBits) {
-        return RowWindow.selectRows(run.rows().getPage(pageIndex), rowBits, context.predicates, false, buffers);
+        return selectRows(pageIndex, rowBits, false);
     }
 
     @Override
     public RowWindow selectRows(int pageIndex, int[] rowsInPage) {
         return new RowWindow(run.rows().getPage(pageIndex), rowsInPage, rowsInPage.length, buffers)
-                .applyPredicates(context.predicates);
+                .applyFilter(context.filter);
     }
 
     @Override

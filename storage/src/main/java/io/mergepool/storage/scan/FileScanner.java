@@ -1,14 +1,14 @@
 package io.mergepool.storage.scan;
 
-import io.mergepool.format.parquet.ColumnStatistics;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.column.ColumnPage;
+import io.mergepool.storage.column.PackedColumn;
 import io.mergepool.storage.file.BaseFile;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the visible, matching rows of one base file for one scan. */
 final class FileScanner implements RowSource {
@@ -27,8 +27,13 @@ final class FileScanner implements RowSource {
         this.file = file;
         this.context = context;
         this.buffers = buffers;
-        this.loader = new PageLoader(file, context.decodeBuffers);
-    }
+        this.loader = new PageLoader(file, context::getDecodeBuffers); }
+
+@Override
+public ShardSnapshot getSnapshot() { return snapshot; }
+
+@Override
+public RowSource withContext(ScanContext otherContext) { return new FileScanner(snapshot, file, otherContext, otherContext.buffers); }
 
     /** Returns the rows within {@code bounds}. */
     List<RowBlock> listBlocks(KeyBounds bounds) {
@@ -71,15 +76,10 @@ final class FileScanner implements RowSource {
     @Override
     public RowWindow selectRows(int pageIndex, int[] rowsInPage) {
         IntFunction<ColumnPage> columns = columnIndex -> {
-            ColumnPage page = ColumnPageCache.findPage(file, columnIndex, pageIndex);
-            if (page != null) {
-                return page;
-            }
-            return file.prefetcher.isLocal()
-                    ? createSparsePage(columnIndex, getPageStartRow(pageIndex))
-                    : loader.getPage(columnIndex, pageIndex, /* shouldCache= */ true);
-        };
-        return new RowWindow(columns, rowsInPage, rowsInPage.length, buffers).applyPredicates(context.predicates);
+    ColumnPage page = ColumnPageCache.findPage(file, columnIndex, pageIndex);
+    return page != null ? page : new LazyPage(columnIndex, pageIndex, file.prefetcher.isLocal());
+};
+        return new RowWindow(columns, rowsInPage, rowsInPage.length, buffers).applyFilter(context.filter);
     }
 
     @Override
@@ -98,37 +98,51 @@ final class FileScanner implements RowSource {
     }
 
     private RowWindow selectRows(int pageIndex, long[] rowBits, boolean isSparse, boolean isOrdered) {
-        int pageStartRow = file.reader.getPageStartRow(pageIndex);
-        IntFunction<ColumnPage> columns = columnIndex -> isSparse
-                ? createSparsePage(columnIndex, pageStartRow)
-                : loader.getPage(columnIndex, pageIndex, context.isEvaluatedColumn(columnIndex));
-        List<ColumnPredicate> undecidedPredicates = new ArrayList<>();
-        for (ColumnPredicate predicate : context.predicates) {
-            ColumnStatistics statistics =
-                    file.readWithRetry(() -> file.reader.getPageStatistics(predicate.columnIndex, pageIndex));
-            ColumnPredicate.Coverage coverage =
-                    predicate.evaluateStatistics(statistics, file.getPageRowCount(pageIndex));
-            if (coverage == ColumnPredicate.Coverage.NONE) {
-                return new RowWindow(columns, buffers.getSelection(0), 0, buffers);
-            }
-            if (coverage == ColumnPredicate.Coverage.SOME) {
-                undecidedPredicates.add(predicate);
-            }
-        }
-        if (isSparse && RowWindow.countBits(rowBits) > 0) {
-            file.prefetcher.prefetchPage(context.windowColumnIndexes, pageIndex);
-        }
-        return RowWindow.selectRows(columns, rowBits, undecidedPredicates, isOrdered || isSparse, buffers);
+        if (RowWindow.countBits(rowBits) == 0 || !context.filter.startPage(
+        columnIndex -> file.readWithRetry(() -> file.reader.getPageStatistics(columnIndex, pageIndex)), file.getPageRowCount(pageIndex))) {
+    return RowWindow.createEmpty(buffers);
+}
+if (isSparse) { file.prefetcher.prefetchPage(context.windowColumnIndexes, pageIndex); }
+ColumnPage[] pages = new ColumnPage[file.schema.columns().size()];
+IntFunction<ColumnPage> columns = columnIndex -> {
+    if (pages[columnIndex] == null) { pages[columnIndex] = new LazyPage(columnIndex, pageIndex, isSparse); }
+    return pages[columnIndex];
+};
+return RowWindow.selectRows(columns, rowBits, context.filter, isOrdered || isSparse, buffers);
+}
+
+/** A page that is decoded on first use. Unless it is to be cached, a few ascending rows are decoded by themselves. */
+private final class LazyPage implements ColumnPage {
+    private final int columnIndex;
+    private final int pageIndex;
+    private final boolean shouldCache;
+    private @Nullable ColumnPage wholePage;
+
+    LazyPage(int columnIndex, int pageIndex, boolean isSparse) {
+        this.columnIndex = columnIndex;
+        this.pageIndex = pageIndex;
+        this.shouldCache = !isSparse && context.shouldCacheColumn(columnIndex);
     }
 
-    /** Returns a page that decodes only the rows that are asked for, which must ascend. */
-    private ColumnPage createSparsePage(int columnIndex, int pageStartRow) {
-        return (selection, count, _) -> {
-            int[] rowIndexes = new int[count];
-            Arrays.setAll(rowIndexes, index -> pageStartRow + selection[index]);
-            return readRows(columnIndex, rowIndexes, count);
-        };
+    private ColumnPage getWholePage() {
+        if (wholePage == null) { wholePage = loader.getPage(columnIndex, pageIndex, shouldCache); }
+        return wholePage;
     }
+
+    @Override
+    public @Nullable PackedColumn findPackedColumn() { return shouldCache ? getWholePage().findPackedColumn() : null; }
+
+    @Override
+    public ColumnVector gatherRows(int[] selection, int count, ScanBuffers target) {
+        boolean isSparse = wholePage == null && !shouldCache && count <= 2 * MAX_SPARSE_ROW_COUNT;
+        for (int index = 1; isSparse && index < count; index++) { isSparse = selection[index - 1] < selection[index]; }
+        if (!isSparse) { return getWholePage().gatherRows(selection, count, target); }
+        int pageStartRow = getPageStartRow(pageIndex);
+        int[] rowIndexes = new int[count];
+        Arrays.setAll(rowIndexes, index -> pageStartRow + selection[index]);
+        return readRows(columnIndex, rowIndexes, count);
+    }
+}
 
     /** Returns a new vector with the first {@code count} of {@code ascendingRowIndexes}. */
     ColumnVector readRows(int columnIndex, int[] ascendingRowIndexes, int count) {

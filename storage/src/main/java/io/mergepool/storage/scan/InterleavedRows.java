@@ -11,7 +11,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a batch that is merged from several sources. It is built one column at a time. */
-final class InterleavedRows {
+public final class InterleavedRows {
     private final List<IntFunction<ColumnVector>> sources = new ArrayList<>();
     private int[] sourceIndexes = new int[64];
     private int[] rowIndexes = new int[64];
@@ -22,12 +22,12 @@ final class InterleavedRows {
      *
      * @param columns gives the vector for a position in the batch, and is called after the last row was added
      */
-    int addSource(IntFunction<ColumnVector> columns) {
+    public int addSource(IntFunction<ColumnVector> columns) {
         sources.add(columns);
         return sources.size() - 1;
     }
 
-    void addRow(int sourceIndex, int rowIndex) {
+    public void addRow(int sourceIndex, int rowIndex) {
         if (rowCount == rowIndexes.length) {
             sourceIndexes = Arrays.copyOf(sourceIndexes, 4 * rowCount);
             rowIndexes = Arrays.copyOf(rowIndexes, 4 * rowCount);
@@ -36,13 +36,13 @@ final class InterleavedRows {
         rowIndexes[rowCount++] = rowIndex;
     }
 
-    int getRowCount() {
+    public int getRowCount() {
         return rowCount;
     }
 
     /** Returns null if there is no row. */
     @Nullable
-    RowBatch buildBatch(int columnCount) {
+    public RowBatch buildBatch(int columnCount) {
         if (rowCount == 0) {
             return null;
         }

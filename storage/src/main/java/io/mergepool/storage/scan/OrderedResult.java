@@ -222,7 +222,7 @@ final class OrderedResult extends ResultIterator {
         public boolean advanceRow() {
             while (keys.advanceRow()) {
                 sequence = keys.getSequence();
-                if (context.predicates.isEmpty() || matchesPredicates()) {
+                if (context.filter.equals(PageFilter.NONE) || matchesPredicates()) {
                     setKey(keys.keyData, keys.keyStart, keys.keyEnd);
                     return true;
                 }
@@ -233,7 +233,7 @@ final class OrderedResult extends ResultIterator {
         private boolean matchesPredicates() {
             MemoryChunk chunk = snapshot.memoryRows.getChunk(sequence);
             return chunk.selectRow(MemoryChunk.getRowIndex(sequence), buffers)
-                            .applyPredicates(context.predicates)
+                            .applyFilter(context.filter)
                             .selectedCount
                     > 0;
         }

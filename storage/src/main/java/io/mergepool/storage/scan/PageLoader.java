@@ -9,17 +9,18 @@ import io.mergepool.storage.column.VectorColumn;
 import io.mergepool.storage.file.BaseFile;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads whole column pages of one base file through the {@link ColumnPageCache}. For one thread at a time. */
 public final class PageLoader {
     private final BaseFile file;
-    private final ScanBuffers decodeBuffers;
+    private final IntFunction<ScanBuffers> decodeBuffers;
     private final @Nullable ColumnCursor[] cursors;
     private final int[] prefetchedEndPages;
 
-    /** @param decodeBuffers receive a page while it is decoded */
-    PageLoader(BaseFile file, ScanBuffers decodeBuffers) {
+    /** @param decodeBuffers by column: receive a page while it is decoded */
+PageLoader(BaseFile file, IntFunction<ScanBuffers> decodeBuffers) {
         this.file = file;
         this.decodeBuffers = decodeBuffers;
         this.cursors = new ColumnCursor[file.schema.columns().size()];
@@ -33,7 +34,7 @@ public final class PageLoader {
     public static void preloadPages(List<BaseFile> inputFiles, List<BaseFile> outputFiles) {
         ScanBuffers decodeBuffers = new ScanBuffers();
         for (BaseFile output : outputFiles) {
-            PageLoader loader = new PageLoader(output, decodeBuffers);
+            PageLoader loader = new PageLoader(output, _ -> decodeBuffers);
             for (BaseFile input : inputFiles) {
                 if (input.overlapsFile(output)) {
                     loader.preloadPages(input);
@@ -84,8 +85,8 @@ public final class PageLoader {
         if (isBytes && !cursor.isAtDictionaryPage()) {
             return new VectorColumn(cursor.readVector(rowCount));
         }
-        long[] values = decodeBuffers.getValues(rowCount);
-        boolean[] nullFlags = decodeBuffers.getNulls(rowCount);
+        long[] values = decodeBuffers.apply(columnIndex).getValues(rowCount);
+        boolean[] nullFlags = decodeBuffers.apply(columnIndex).getNulls(rowCount);
         boolean[] nulls = cursor.readLongs(values, nullFlags, 0, rowCount) ? nullFlags : null;
         return shouldPack || isBytes
                 ? new PackedColumn(values, nulls, rowCount, isBytes ? (BytesVector) cursor.getDictionary() : null)

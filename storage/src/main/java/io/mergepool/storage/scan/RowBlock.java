@@ -3,6 +3,7 @@ package io.mergepool.storage.scan;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param id equal for two blocks only if equal row indexes mean the same rows under the same key bounds, and their
  *     start rows are equal
  */
-public record RowBlock(Object id, RowSource source, int startRow, int endRow) {
+public record RowBlock(Object id, RowSource source, int startRow, int endRow) implements ScanSplit {
     /** A larger block makes a repeated aggregation cheaper, and the loss of a summary more expensive. */
     public static final int TARGET_ROW_COUNT = 1 << 17;
 
@@ -50,7 +51,57 @@ public record RowBlock(Object id, RowSource source, int startRow, int endRow) {
         return blocks;
     }
 
-    int getRowCount() {
+    /** Returns the sequence of the first write that the block's snapshot excludes. */
+public long getNextSequence() { return source.getSnapshot().memtable.lastSequence + 1; }
+
+/** Returns the rows [firstRow, rangeEndRow) of this block. */
+public ScanSplit sliceRows(int firstRow, int rangeEndRow) { return new RowBlock(id, source, firstRow, rangeEndRow); }
+
+/** Divides the block at page boundaries into splits of about {@code rowCount} rows. */
+public List<ScanSplit> divideRows(int rowCount) {
+    List<ScanSplit> splits = new ArrayList<>();
+    for (int start = startRow, end; start < endRow; start = end) {
+        end = Math.min(endRow, source.getPageStartRow(source.findPageOfRow(Math.min(endRow, start + rowCount) - 1) + 1));
+        splits.add(sliceRows(start, end));
+    }
+    return splits;
+}
+
+public int countVisibleRows(int firstRow, int rangeEndRow) {
+    int visibleRowCount = 0;
+    for (PageRange page : listPages(firstRow, rangeEndRow)) {
+        visibleRowCount += RowWindow.countBits(page.readVisibleBits());
+    }
+    return visibleRowCount;
+}
+
+@Override
+public Iterator<RowWindow> readWindows(ScanContext context) {
+    return new RowBlock(id, source.withContext(context), startRow, endRow).readWindows();
+}
+
+/** Returns those of {@code ascendingRows} that match the filter, whether they are visible or not. */
+public Iterator<RowWindow> readRows(int[] ascendingRows, ScanContext context) {
+    RowSource reader = source.withContext(context);
+    return new AbstractIterator<>() {
+        private int nextIndex;
+
+        @Override
+        protected @Nullable RowWindow computeNext() {
+            if (nextIndex == ascendingRows.length) { return endOfData(); }
+            int firstIndex = nextIndex;
+            int pageIndex = reader.findPageOfRow(ascendingRows[firstIndex]);
+            int pageStartRow = reader.getPageStartRow(pageIndex);
+            while (nextIndex < ascendingRows.length && ascendingRows[nextIndex] < reader.getPageStartRow(pageIndex + 1)) { nextIndex++; }
+            int[] rowsInPage = new int[nextIndex - firstIndex];
+            Arrays.setAll(rowsInPage, index -> ascendingRows[firstIndex + index] - pageStartRow);
+            return reader.selectRows(pageIndex, rowsInPage);
+        }
+    };
+}
+
+@Override
+public int getRowCount() {
         return endRow - startRow;
     }
 

@@ -1,10 +1,16 @@
 package io.mergepool.storage.scan;
 
+import io.mergepool.storage.ShardSnapshot;
+
 /**
  * Pages of consecutively numbered rows, as one scan of one snapshot reads them: those of a base file, of clustered rows
  * or of chunks. Rows never change, and a hidden row never becomes visible. A returned window has only matching rows.
  */
-interface RowSource {
+public interface RowSource {
+ShardSnapshot getSnapshot();
+
+/** Returns a reader of the same rows that uses the filter and the buffers of {@code otherContext}. */
+RowSource withContext(ScanContext otherContext);
     int findPageOfRow(int rowIndex);
 
     /** {@code pageIndex} may be the page count. */

@@ -3,11 +3,8 @@ package io.mergepool.storage.scan;
 import io.mergepool.format.parquet.BaseFileWriter;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.storage.column.ColumnPage;
-import io.mergepool.storage.column.PackedColumn;
-import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Selected rows of one page or chunk. Columns are decoded on use. Valid until its source moves on. */
 public final class RowWindow {
@@ -15,7 +12,7 @@ public final class RowWindow {
             IntStream.range(0, BaseFileWriter.MAX_PAGE_ROW_COUNT).toArray();
 
     /** Row indexes in the column pages. */
-    final int[] selection;
+    public final int[] selection;
 
     int selectedCount;
     final ScanBuffers buffers;
@@ -28,43 +25,26 @@ public final class RowWindow {
         this.buffers = buffers;
     }
 
-    /**
-     * Returns the rows of {@code rowBits} that match {@code predicates}, and changes rowBits.
-     *
-     * @param isOrdered whether the selection must ascend
-     */
-    static RowWindow selectRows(
-            IntFunction<ColumnPage> columns,
-            long[] rowBits,
-            List<ColumnPredicate> predicates,
-            boolean isOrdered,
-            ScanBuffers buffers) {
-        int count = countBits(rowBits);
-        @Nullable ColumnPage[] undecidedPages = new ColumnPage[predicates.size()];
-        for (int index = 0; index < predicates.size() && count > 0; index++) {
-            ColumnPredicate predicate = predicates.get(index);
-            ColumnPage page = columns.apply(predicate.columnIndex);
-            if (page instanceof PackedColumn packed && predicate.tryFilterBits(packed, rowBits)) {
-                count = countBits(rowBits);
-            } else {
-                undecidedPages[index] = page;
-            }
-        }
-        boolean isDense = !isOrdered && count > rowBits.length * Long.SIZE / 2;
-        int[] selection = buffers.getSelection(isDense ? rowBits.length * Long.SIZE : count);
-        if (isDense) {
-            removeClearedRows(rowBits, selection);
-        } else {
-            listSetBits(rowBits, selection);
-        }
-        for (int index = 0; index < predicates.size() && count > 0; index++) {
-            ColumnPage page = undecidedPages[index];
-            if (page != null) {
-                count = predicates.get(index).filterRows(page, selection, count, buffers);
-            }
-        }
-        return new RowWindow(columns, selection, count, buffers);
-    }
+    static RowWindow createEmpty(ScanBuffers buffers) {
+    return new RowWindow(columnIndex -> { throw new IllegalStateException("An empty window has no pages: columnIndex=" + columnIndex); }, buffers.getSelection(0), 0, buffers);
+}
+
+/**
+ * Returns the rows of {@code rowBits} that match {@code filter}, whose page has been started, and changes rowBits.
+ *
+ * @param isOrdered whether the selection must ascend
+ */
+static RowWindow selectRows(IntFunction<ColumnPage> columns, long[] rowBits, PageFilter filter, boolean isOrdered, ScanBuffers buffers) {
+    filter.filterBits(columns, rowBits);
+    int count = countBits(rowBits);
+    if (count == 0) { return createEmpty(buffers); }
+    boolean isDense = !isOrdered && count > rowBits.length * Long.SIZE / 2;
+    int[] selection = buffers.getSelection(isDense ? rowBits.length * Long.SIZE : count);
+    if (isDense) { removeClearedRows(rowBits, selection); } else { listSetBits(rowBits, selection); }
+    return new RowWindow(columns, selection, filter.filterRows(columns, selection, count), buffers);
+}
+
+public int getRowCount() { return selectedCount; }
 
     public static int countBits(long[] words) {
         int count = 0;
@@ -99,7 +79,7 @@ public final class RowWindow {
         }
     }
 
-    ColumnPage getPage(int columnIndex) {
+    public ColumnPage getPage(int columnIndex) {
         return columns.apply(columnIndex);
     }
 
@@ -108,11 +88,8 @@ public final class RowWindow {
         return getPage(columnIndex).gatherRows(selection, selectedCount, buffers);
     }
 
-    RowWindow applyPredicates(List<ColumnPredicate> predicates) {
-        for (int index = 0; index < predicates.size() && selectedCount > 0; index++) {
-            ColumnPredicate predicate = predicates.get(index);
-            selectedCount = predicate.filterRows(getPage(predicate.columnIndex), selection, selectedCount, buffers);
-        }
-        return this;
+    RowWindow applyFilter(PageFilter filter) {
+selectedCount = filter.startPage(null, 0) ? filter.filterRows(columns, selection, selectedCount) : 0;
+return this;
     }
 }

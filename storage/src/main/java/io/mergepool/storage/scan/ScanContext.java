@@ -1,43 +1,55 @@
 package io.mergepool.storage.scan;
 
 import io.mergepool.format.TableSchema;
-import io.mergepool.protocol.Aggregate;
 import io.mergepool.protocol.ScanRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
 
-/** What the readers of one scan's files and chunks share. For one thread at a time. */
-final class ScanContext {
+/** The filter and the buffers of one thread's part of a scan. */
+public final class ScanContext {
     final ScanRequest request;
-    final List<ColumnPredicate> predicates;
+    final PageFilter filter;
 
     /** The columns that a scan reads for a row before it goes on to the next window. */
     final List<Integer> windowColumnIndexes;
 
-    /** Receive a whole page while it is decoded. */
-    final ScanBuffers decodeBuffers = new ScanBuffers();
+    /** Hold the selection of the current window. */
+    final ScanBuffers buffers;
+
+    private final boolean cachesProjection;
+    private final LongConsumer reserveBytes;
+    private final Map<Integer, ScanBuffers> decodeBuffersByColumn = new HashMap<>();
 
     ScanContext(ScanRequest request, TableSchema schema) {
+        this(request, request.getFiltersCount() == 0 ? PageFilter.NONE : new PredicateFilter(request, schema), request.getIsAggregation(), _ -> {});
+    }
+
+    /**
+     * @param cachesProjection whether the page cache takes the projected columns besides the filtered ones. An export must not fill it
+     * @param reserveBytes is called before a buffer grows
+     */
+    public ScanContext(ScanRequest request, PageFilter filter, boolean cachesProjection, LongConsumer reserveBytes) {
         this.request = request;
-        this.predicates = request.getFiltersList().stream()
-                .map(filter -> new ColumnPredicate(filter, schema))
-                .toList();
-        this.windowColumnIndexes = new ArrayList<>();
-        predicates.forEach(predicate -> windowColumnIndexes.add(predicate.columnIndex));
+        this.filter = filter;
+        this.cachesProjection = cachesProjection;
+        this.reserveBytes = reserveBytes;
+        this.buffers = new ScanBuffers(reserveBytes);
+        this.windowColumnIndexes = new ArrayList<>(filter.getColumnIndexes());
         // An ordered scan reads its projection later, and only for the rows that it returns.
         if (!request.getIsOrdered() || request.getKeysCount() > 0) {
             windowColumnIndexes.addAll(request.getColumnIndexesList());
-            for (Aggregate aggregate : request.getAggregatesList()) {
-                if (aggregate.getFunction() != Aggregate.Function.COUNT_ROWS) {
-                    windowColumnIndexes.add(aggregate.getColumnIndex());
-                }
-            }
         }
     }
 
-    /** Returns whether the scan filters or aggregates a column that it reads. An export must not fill the page cache. */
-    boolean isEvaluatedColumn(int columnIndex) {
-        return request.getIsAggregation()
-                || predicates.stream().anyMatch(predicate -> predicate.columnIndex == columnIndex);
+    boolean shouldCacheColumn(int columnIndex) {
+        return cachesProjection || filter.getColumnIndexes().contains(columnIndex);
+    }
+
+    /** Returns the buffers that receive a whole page of a column while it is decoded. */
+    ScanBuffers getDecodeBuffers(int columnIndex) {
+        return decodeBuffersByColumn.computeIfAbsent(columnIndex, _ -> new ScanBuffers(reserveBytes));
     }
 }

@@ -48,7 +48,15 @@ public final class Scans {
         };
     }
 
-    private static ResultIterator createResult(List<ShardSnapshot> snapshots, ScanRequest request) {
+    /**
+ * Returns the rows of the key ranges of {@code context} in key order. A batch may be empty. The caller keeps the
+ * snapshots.
+ */
+public static BatchIterator scanInKeyOrder(List<ShardSnapshot> snapshots, ScanContext context) {
+    return new OrderedResult(snapshots, context, () -> {});
+}
+
+private static ResultIterator createResult(List<ShardSnapshot> snapshots, ScanRequest request) {
         Runnable closeInputs = () -> snapshots.forEach(ShardSnapshot::close);
         try {
             TableSchema schema = snapshots.getFirst().schema;

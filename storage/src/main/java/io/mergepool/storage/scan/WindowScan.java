@@ -92,7 +92,7 @@ final class WindowScan {
                 }
                 return Iterators.singletonIterator(((MemoryChunk) row.segment())
                         .selectRow(row.rowIndex(), buffers)
-                        .applyPredicates(context.predicates));
+                        .applyFilter(context.filter));
             }
             return Collections.emptyIterator();
         });
@@ -149,7 +149,7 @@ final class WindowScan {
                         && sequences[nextIndex] < chunk.firstLocation + MemoryChunk.ROW_CAPACITY) {
                     selection[count++] = MemoryChunk.getRowIndex(sequences[nextIndex++]);
                 }
-                return new RowWindow(chunk, selection, count, buffers).applyPredicates(context.predicates);
+                return new RowWindow(chunk, selection, count, buffers).applyFilter(context.filter);
             }
         };
     }

@@ -1,0 +1,110 @@
+package io.mergepool.storage.scan;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.mergepool.protocol.ScanRequest;
+import io.mergepool.storage.ShardSnapshot;
+import io.mergepool.storage.file.BaseFile;
+import io.mergepool.storage.file.SortedRun;
+import io.mergepool.storage.memtable.ClusteredRun;
+import io.mergepool.storage.memtable.MemoryChunk;
+import io.mergepool.storage.visibility.RowReference;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Divides the keys or key ranges of a request into splits. */
+public final class ScanSplits {
+    /** Below this fraction of the unclustered keys, reading a range through the key index beats reading every chunk. */
+    private static final double MAX_INDEX_SCAN_FRACTION = 0.04;
+
+    private static final int KEYS_PER_SPLIT = 1024;
+
+    private ScanSplits() {}
+
+    /** May block to search files for the bounds. The splits of whole keys, and their windows, are in key order. */
+    public static List<ScanSplit> listSplits(List<ShardSnapshot> snapshots, ScanRequest request) {
+        List<ScanSplit> splits = new ArrayList<>();
+        if (request.getKeysCount() > 0) {
+            Lists.partition(request.getKeysList(), KEYS_PER_SPLIT).forEach(keys -> splits.add(new KeySplit(snapshots, keys)));
+            return splits;
+        }
+        ScanContext context = new ScanContext(request, PageFilter.NONE, false, _ -> {});
+        for (KeyBounds bounds : KeyBounds.fromRequest(request)) {
+            snapshots.forEach(snapshot -> splits.addAll(listRangeSplits(snapshot, bounds, context)));
+        }
+        return splits;
+    }
+
+    private static List<ScanSplit> listRangeSplits(ShardSnapshot snapshot, KeyBounds bounds, ScanContext context) {
+        List<ScanSplit> splits = new ArrayList<>();
+        for (SortedRun run : snapshot.fileSet.runs) {
+            for (BaseFile file : run.findFiles(bounds)) {
+                splits.addAll(new FileScanner(snapshot, file, context, context.buffers).listBlocks(bounds));
+            }
+        }
+        for (ClusteredRun run : snapshot.memtable.clusteredRuns) {
+            splits.addAll(new ClusteredScanner(snapshot, run, context, context.buffers).listBlocks(bounds));
+        }
+        long sortedRowCount = splits.stream().mapToLong(ScanSplit::getRowCount).sum();
+        // After that many rows, reading every chunk adds little, and searching the index could cost more.
+        if (sortedRowCount < snapshot.memtable.getUnclusteredSequences().countSequences()
+                && snapshot.memtable.estimateFraction(bounds) < MAX_INDEX_SCAN_FRACTION) {
+            splits.add(new SequenceSplit(snapshot, MemoryKeyCursor.listSequences(snapshot, bounds)));
+        } else {
+            splits.addAll(ChunkScanner.listBlocks(snapshot, bounds, context, context.buffers));
+        }
+        return splits;
+    }
+
+    private record KeySplit(List<ShardSnapshot> snapshots, List<ByteString> keys) implements ScanSplit {
+        @Override
+        public int getRowCount() { return keys.size(); }
+
+        @Override
+        public Iterator<RowWindow> readWindows(ScanContext context) {
+            return Iterators.transform(keys.iterator(), key -> readKey(key.toByteArray(), context));
+        }
+
+        private RowWindow readKey(byte[] key, ScanContext context) {
+            for (ShardSnapshot snapshot : snapshots) {
+                RowReference row = snapshot.findVisibleRow(key);
+                if (row != null) {
+                    return row.segment() instanceof BaseFile file
+                            ? new FileScanner(snapshot, file, context, context.buffers).readWindow(row.rowIndex(), row.rowIndex() + 1)
+                            : ((MemoryChunk) row.segment()).selectRow(row.rowIndex(), context.buffers).applyFilter(context.filter);
+                }
+            }
+            return RowWindow.createEmpty(context.buffers);
+        }
+    }
+
+    /** Visible in-memory rows, by ascending sequence. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record SequenceSplit(ShardSnapshot snapshot, long[] sequences) implements ScanSplit {
+        @Override
+        public int getRowCount() { return sequences.length; }
+
+        @Override
+        public Iterator<RowWindow> readWindows(ScanContext context) {
+            return new AbstractIterator<>() {
+                private int nextIndex;
+
+                @Override
+                protected @Nullable RowWindow computeNext() {
+                    if (nextIndex == sequences.length) { return endOfData(); }
+                    MemoryChunk chunk = snapshot.memtable.getChunk(sequences[nextIndex]);
+                    int[] selection = context.buffers.getSelection(Math.min(sequences.length, MemoryChunk.ROW_CAPACITY));
+                    int count = 0;
+                    while (nextIndex < sequences.length && sequences[nextIndex] < chunk.firstLocation + MemoryChunk.ROW_CAPACITY) {
+                        selection[count++] = MemoryChunk.getRowIndex(sequences[nextIndex++]);
+                    }
+                    return new RowWindow(chunk, selection, count, context.buffers).applyFilter(context.filter);
+                }
+            };
+        }
+    }
+}
