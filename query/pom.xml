@@ -16,7 +16,8 @@
     </dependency>
     <dependency>
       <groupId>io.mergepool</groupId>
-      <artifactId>mergepool-format</artifactId>
+      <artifactId>mergepool-storage</artifactId>
     </dependency>
+    
   </dependencies>
 </project>

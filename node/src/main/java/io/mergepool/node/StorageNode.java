@@ -19,6 +19,8 @@ import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.Tables;
 import io.mergepool.node.catalog.Tenants;
 import io.mergepool.node.membership.Membership;
+import io.mergepool.node.query.GroupQueryCluster;
+import io.mergepool.node.query.QueryGrpcService;
 import io.mergepool.node.routing.GroupWarehouse;
 import io.mergepool.node.routing.LocalShardOwner;
 import io.mergepool.node.routing.Peers;
@@ -35,6 +37,7 @@ import io.mergepool.protocol.GroupMember;
 import io.mergepool.protocol.JobServiceGrpc;
 import io.mergepool.protocol.PeerServiceGrpc;
 import io.mergepool.query.TableDefinition;
+import io.mergepool.query.execution.QueryEngine;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.ShardHost;
 import io.mergepool.shard.ShardHostConfiguration;
@@ -84,6 +87,8 @@ final class StorageNode implements AutoCloseable {
     private final Membership membership;
     private final FlightSqlService sql;
     private final PeerGrpcService peerService;
+    private final QueryEngine queryEngine;
+    private final QueryGrpcService queryService;
     private final Server server;
     private final String address;
 
@@ -152,6 +157,19 @@ final class StorageNode implements AutoCloseable {
         Tables tables = new Tables(catalog, peers, host);
         ShardOwner localOwner = new LocalShardOwner(host, catalog, this::decodeMutation, requestThreads);
         ShardRouter router = new ShardRouter(catalog, peers, host.getNodeId(), localOwner, requestThreads);
+        queryEngine = new GroupQueryCluster(
+                        address,
+                        host,
+                        catalog,
+                        peers,
+                        cluster -> new QueryEngine(
+                                cluster,
+                                memory,
+                                requestThreads,
+                                Runtime.getRuntime().availableProcessors(),
+                                registry))
+                .getEngine();
+        queryService = new QueryGrpcService(queryEngine);
         StatementStore statements = new StatementStore(store, BucketLayout.getStatementPrefix(settings.groupName()));
         new StatementSweeper(statements, host, controlLoop, backgroundThreads).scheduleSweep();
         sql = new FlightSqlService(
@@ -177,6 +195,7 @@ final class StorageNode implements AutoCloseable {
                 .addService(ServerInterceptors.intercept(admin, new AdminAuthorization(settings.secrets(), tenants)))
                 .addService(
                         GrpcServers.requireToken(new JobGrpcService(host), settings.secrets()::acceptsClusterSecret))
+                .addService(GrpcServers.requireToken(queryService, settings.secrets()::acceptsClusterSecret))
                 .addService(GrpcServers.requireToken(peerService, settings.secrets()::acceptsClusterSecret))
                 .build();
     }
@@ -211,6 +230,7 @@ final class StorageNode implements AutoCloseable {
             Futures.awaitResult(membership.leaveGroup(), SHUTDOWN_STEP_TIMEOUT, "hand over the shards");
             server.shutdown();
             peerService.endStreams();
+            queryService.endStreams();
             server.awaitTermination(SHUTDOWN_STEP_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
             server.shutdownNow();
             Futures.awaitResult(host.stop(), SHUTDOWN_STEP_TIMEOUT, "end the node lease");
@@ -230,6 +250,7 @@ final class StorageNode implements AutoCloseable {
         jobQueue.close();
         schedulerChannels.forEach(ManagedChannel::shutdownNow);
         sql.close();
+        queryEngine.close();
         shardLoop.close();
         controlLoop.close();
         // The next incarnation binds the same port.

@@ -38,6 +38,7 @@ public final class CatalogSnapshot {
     private final @Nullable String etag;
     private final BrokenLinks brokenLinks;
     private final Map<ByteString, String> tenantNamesByTokenHash = new HashMap<>();
+    private final Map<String, Double> weightsByTenantName = new HashMap<>();
     private final Map<Long, Table> tablesById = new HashMap<>();
     private final Map<TableName, Table> tablesByName = new HashMap<>();
     private final Map<String, GroupMember> membersByName = new HashMap<>();
@@ -48,6 +49,8 @@ public final class CatalogSnapshot {
         this.etag = etag;
         this.brokenLinks = new BrokenLinks(message);
         for (CatalogTenant tenant : message.getTenantsList()) {
+            weightsByTenantName.put(
+                    tenant.getPolicy().getTenantName(), tenant.getPolicy().getWeight());
             tenantNamesByTokenHash.put(tenant.getTokenHash(), tenant.getPolicy().getTenantName());
         }
         for (CatalogTable entry : message.getTablesList()) {
@@ -83,6 +86,11 @@ public final class CatalogSnapshot {
 
     public BrokenLinks getBrokenLinks() {
         return brokenLinks;
+    }
+
+    /** Returns 1 for a tenant that this snapshot lacks. */
+    public double getTenantWeight(String tenantName) {
+        return weightsByTenantName.getOrDefault(tenantName, 1.0);
     }
 
     public Optional<String> findTenantName(ByteString tokenHash) {

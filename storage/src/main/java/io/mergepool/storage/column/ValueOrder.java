@@ -20,4 +20,9 @@ public final class ValueOrder {
         long bits = normalizeDouble(value);
         return bits ^ ((bits >> 63) >>> 1);
     }
+
+    /** Returns the value, normalized if it is a DOUBLE, whose sort key is {@code key}. */
+    public static long fromSortKey(long key, boolean isDouble) {
+        return isDouble ? key ^ ((key >> 63) >>> 1) : key;
+    }
 }

@@ -16,13 +16,20 @@ public record BlockVersion(long nextSequence, int endRow, int visibleRowCount) {
      * {@code block}, or null if they are unknown.
      */
     public int @Nullable [] listChangedRows(RowBlock block) {
-        if (block.endRow() < endRow) { return null; }
+        if (block.endRow() < endRow) {
+            return null;
+        }
         long firstLocation = block.source().getFirstLocation();
         ImmutableIntArray.Builder hiddenRows = ImmutableIntArray.builder();
-        if (block.source().getSnapshot().hiddenRowLog.readLocations(
-                Math.min(nextSequence, block.getNextSequence()), Math.max(nextSequence, block.getNextSequence()),
-                firstLocation + block.startRow(), firstLocation + endRow,
-                location -> hiddenRows.add((int) (location - firstLocation)))) {
+        if (block.source()
+                .getSnapshot()
+                .hiddenRowLog
+                .readLocations(
+                        Math.min(nextSequence, block.getNextSequence()),
+                        Math.max(nextSequence, block.getNextSequence()),
+                        firstLocation + block.startRow(),
+                        firstLocation + endRow,
+                        location -> hiddenRows.add((int) (location - firstLocation)))) {
             int[] rows = hiddenRows.build().toArray();
             Arrays.sort(rows);
             return rows;

@@ -4,6 +4,7 @@ import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.memtable.ClusteredRows;
 import io.mergepool.storage.memtable.ClusteredRun;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** Reads one clustered run of a snapshot for one scan. */
 final class ClusteredScanner implements RowSource {
@@ -36,17 +37,29 @@ final class ClusteredScanner implements RowSource {
     RowWindow readWindow(int startRow, int endRow) {
         int pageIndex = findPageOfRow(startRow);
         long[] rowBits = readVisibleBits(pageIndex, startRow, endRow);
-        return selectRows(pageIndex, rowBits, true); }
+        return selectRows(pageIndex, rowBits, true);
+    }
 
-private RowWindow selectRows(int pageIndex, long[] rowBits, boolean isOrdered) {
-    return context.filter.startPage(null, 0) ? RowWindow.selectRows(run.rows().getPage(pageIndex), rowBits, context.filter, isOrdered, buffers) : RowWindow.createEmpty(buffers);
-}
+    private RowWindow selectRows(int pageIndex, long[] rowBits, boolean isOrdered) {
+        return context.filter.startPage(null, 0)
+                ? RowWindow.selectRows(run.rows().getPage(pageIndex), rowBits, context.filter, isOrdered, buffers)
+                : RowWindow.createEmpty(buffers);
+    }
 
-@Override
-public ShardSnapshot getSnapshot() { return snapshot; }
+    @Override
+    public void readBounds(int pageIndex, int columnIndex, LongConsumer consumer) {
+        run.rows().getPage(pageIndex).apply(columnIndex).readBounds(consumer);
+    }
 
-@Override
-public RowSource withContext(ScanContext otherContext) { return new ClusteredScanner(snapshot, run, otherContext, otherContext.buffers); }
+    @Override
+    public ShardSnapshot getSnapshot() {
+        return snapshot;
+    }
+
+    @Override
+    public RowSource withContext(ScanContext otherContext) {
+        return new ClusteredScanner(snapshot, run, otherContext, otherContext.buffers);
+    }
 
     @Override
     public int findPageOfRow(int rowIndex) {

@@ -1,13 +1,18 @@
 package io.mergepool.storage.scan;
 
+import io.mergepool.format.parquet.ColumnStatistics;
 import io.mergepool.format.vector.ColumnVector;
+import io.mergepool.protocol.ScalarValue;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.column.ColumnPage;
 import io.mergepool.storage.column.PackedColumn;
 import io.mergepool.storage.file.BaseFile;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the visible, matching rows of one base file for one scan. */
@@ -27,13 +32,27 @@ final class FileScanner implements RowSource {
         this.file = file;
         this.context = context;
         this.buffers = buffers;
-        this.loader = new PageLoader(file, context::getDecodeBuffers); }
+        this.loader = new PageLoader(file, context::getDecodeBuffers);
+    }
 
-@Override
-public ShardSnapshot getSnapshot() { return snapshot; }
+    @Override
+    public void readBounds(int pageIndex, int columnIndex, LongConsumer consumer) {
+        ColumnStatistics statistics = file.readWithRetry(() -> file.reader.getPageStatistics(columnIndex, pageIndex));
+        Stream.of(statistics.min(), statistics.max())
+                .filter(Objects::nonNull)
+                .mapToLong(ScalarValue::getLongValue)
+                .forEach(consumer);
+    }
 
-@Override
-public RowSource withContext(ScanContext otherContext) { return new FileScanner(snapshot, file, otherContext, otherContext.buffers); }
+    @Override
+    public ShardSnapshot getSnapshot() {
+        return snapshot;
+    }
+
+    @Override
+    public RowSource withContext(ScanContext otherContext) {
+        return new FileScanner(snapshot, file, otherContext, otherContext.buffers);
+    }
 
     /** Returns the rows within {@code bounds}. */
     List<RowBlock> listBlocks(KeyBounds bounds) {
@@ -76,9 +95,9 @@ public RowSource withContext(ScanContext otherContext) { return new FileScanner(
     @Override
     public RowWindow selectRows(int pageIndex, int[] rowsInPage) {
         IntFunction<ColumnPage> columns = columnIndex -> {
-    ColumnPage page = ColumnPageCache.findPage(file, columnIndex, pageIndex);
-    return page != null ? page : new LazyPage(columnIndex, pageIndex, file.prefetcher.isLocal());
-};
+            ColumnPage page = ColumnPageCache.findPage(file, columnIndex, pageIndex);
+            return page != null ? page : new LazyPage(columnIndex, pageIndex, file.prefetcher.isLocal());
+        };
         return new RowWindow(columns, rowsInPage, rowsInPage.length, buffers).applyFilter(context.filter);
     }
 
@@ -98,51 +117,65 @@ public RowSource withContext(ScanContext otherContext) { return new FileScanner(
     }
 
     private RowWindow selectRows(int pageIndex, long[] rowBits, boolean isSparse, boolean isOrdered) {
-        if (RowWindow.countBits(rowBits) == 0 || !context.filter.startPage(
-        columnIndex -> file.readWithRetry(() -> file.reader.getPageStatistics(columnIndex, pageIndex)), file.getPageRowCount(pageIndex))) {
-    return RowWindow.createEmpty(buffers);
-}
-if (isSparse) { file.prefetcher.prefetchPage(context.windowColumnIndexes, pageIndex); }
-ColumnPage[] pages = new ColumnPage[file.schema.columns().size()];
-IntFunction<ColumnPage> columns = columnIndex -> {
-    if (pages[columnIndex] == null) { pages[columnIndex] = new LazyPage(columnIndex, pageIndex, isSparse); }
-    return pages[columnIndex];
-};
-return RowWindow.selectRows(columns, rowBits, context.filter, isOrdered || isSparse, buffers);
-}
-
-/** A page that is decoded on first use. Unless it is to be cached, a few ascending rows are decoded by themselves. */
-private final class LazyPage implements ColumnPage {
-    private final int columnIndex;
-    private final int pageIndex;
-    private final boolean shouldCache;
-    private @Nullable ColumnPage wholePage;
-
-    LazyPage(int columnIndex, int pageIndex, boolean isSparse) {
-        this.columnIndex = columnIndex;
-        this.pageIndex = pageIndex;
-        this.shouldCache = !isSparse && context.shouldCacheColumn(columnIndex);
+        if (RowWindow.countBits(rowBits) == 0
+                || !context.filter.startPage(
+                        columnIndex -> file.readWithRetry(() -> file.reader.getPageStatistics(columnIndex, pageIndex)),
+                        file.getPageRowCount(pageIndex))) {
+            return RowWindow.createEmpty(buffers);
+        }
+        if (isSparse) {
+            file.prefetcher.prefetchPage(context.windowColumnIndexes, pageIndex);
+        }
+        ColumnPage[] pages = new ColumnPage[file.schema.columns().size()];
+        IntFunction<ColumnPage> columns = columnIndex -> {
+            if (pages[columnIndex] == null) {
+                pages[columnIndex] = new LazyPage(columnIndex, pageIndex, isSparse);
+            }
+            return pages[columnIndex];
+        };
+        return RowWindow.selectRows(columns, rowBits, context.filter, isOrdered || isSparse, buffers);
     }
 
-    private ColumnPage getWholePage() {
-        if (wholePage == null) { wholePage = loader.getPage(columnIndex, pageIndex, shouldCache); }
-        return wholePage;
-    }
+    /** A page that is decoded on first use. Unless it is to be cached, a few ascending rows are decoded by themselves. */
+    private final class LazyPage implements ColumnPage {
+        private final int columnIndex;
+        private final int pageIndex;
+        private final boolean shouldCache;
+        private @Nullable ColumnPage wholePage;
 
-    @Override
-    public @Nullable PackedColumn findPackedColumn() { return shouldCache ? getWholePage().findPackedColumn() : null; }
+        LazyPage(int columnIndex, int pageIndex, boolean isSparse) {
+            this.columnIndex = columnIndex;
+            this.pageIndex = pageIndex;
+            this.shouldCache = !isSparse && context.shouldCacheColumn(columnIndex);
+        }
 
-    @Override
-    public ColumnVector gatherRows(int[] selection, int count, ScanBuffers target) {
-        boolean isSparse = wholePage == null && !shouldCache && count <= 2 * MAX_SPARSE_ROW_COUNT;
-        for (int index = 1; isSparse && index < count; index++) { isSparse = selection[index - 1] < selection[index]; }
-        if (!isSparse) { return getWholePage().gatherRows(selection, count, target); }
-        int pageStartRow = getPageStartRow(pageIndex);
-        int[] rowIndexes = new int[count];
-        Arrays.setAll(rowIndexes, index -> pageStartRow + selection[index]);
-        return readRows(columnIndex, rowIndexes, count);
+        private ColumnPage getWholePage() {
+            if (wholePage == null) {
+                wholePage = loader.getPage(columnIndex, pageIndex, shouldCache);
+            }
+            return wholePage;
+        }
+
+        @Override
+        public @Nullable PackedColumn findPackedColumn() {
+            return shouldCache ? getWholePage().findPackedColumn() : null;
+        }
+
+        @Override
+        public ColumnVector gatherRows(int[] selection, int count, ScanBuffers target) {
+            boolean isSparse = wholePage == null && !shouldCache && count <= 2 * MAX_SPARSE_ROW_COUNT;
+            for (int index = 1; isSparse && index < count; index++) {
+                isSparse = selection[index - 1] < selection[index];
+            }
+            if (!isSparse) {
+                return getWholePage().gatherRows(selection, count, target);
+            }
+            int pageStartRow = getPageStartRow(pageIndex);
+            int[] rowIndexes = new int[count];
+            Arrays.setAll(rowIndexes, index -> pageStartRow + selection[index]);
+            return readRows(columnIndex, rowIndexes, count);
+        }
     }
-}
 
     /** Returns a new vector with the first {@code count} of {@code ascendingRowIndexes}. */
     ColumnVector readRows(int columnIndex, int[] ascendingRowIndexes, int count) {

@@ -232,9 +232,7 @@ final class OrderedResult extends ResultIterator {
 
         private boolean matchesPredicates() {
             MemoryChunk chunk = snapshot.memoryRows.getChunk(sequence);
-            return chunk.selectRow(MemoryChunk.getRowIndex(sequence), buffers)
-                            .applyFilter(context.filter)
-                            .selectedCount
+            return chunk.selectRow(MemoryChunk.getRowIndex(sequence), buffers).applyFilter(context.filter).selectedCount
                     > 0;
         }
 

@@ -11,16 +11,22 @@ public interface PageFilter {
     /** Matches every row. */
     PageFilter NONE = new PageFilter() {
         @Override
-        public List<Integer> getColumnIndexes() { return List.of(); }
+        public List<Integer> getColumnIndexes() {
+            return List.of();
+        }
 
         @Override
-        public boolean startPage(@Nullable IntFunction<ColumnStatistics> statistics, int rowCount) { return true; }
+        public boolean startPage(@Nullable IntFunction<ColumnStatistics> statistics, int rowCount) {
+            return true;
+        }
 
         @Override
         public void filterBits(IntFunction<ColumnPage> columns, long[] rowBits) {}
 
         @Override
-        public int filterRows(IntFunction<ColumnPage> columns, int[] selection, int count) { return count; }
+        public int filterRows(IntFunction<ColumnPage> columns, int[] selection, int count) {
+            return count;
+        }
     };
 
     List<Integer> getColumnIndexes();

@@ -20,7 +20,7 @@ public final class PageLoader {
     private final int[] prefetchedEndPages;
 
     /** @param decodeBuffers by column: receive a page while it is decoded */
-PageLoader(BaseFile file, IntFunction<ScanBuffers> decodeBuffers) {
+    PageLoader(BaseFile file, IntFunction<ScanBuffers> decodeBuffers) {
         this.file = file;
         this.decodeBuffers = decodeBuffers;
         this.cursors = new ColumnCursor[file.schema.columns().size()];

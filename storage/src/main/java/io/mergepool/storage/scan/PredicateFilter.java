@@ -16,33 +16,48 @@ final class PredicateFilter implements PageFilter {
     private final List<ColumnPredicate> undecidedPredicates = new ArrayList<>();
 
     PredicateFilter(ScanRequest request, TableSchema schema) {
-        predicates = request.getFiltersList().stream().map(filter -> new ColumnPredicate(filter, schema)).toList();
+        predicates = request.getFiltersList().stream()
+                .map(filter -> new ColumnPredicate(filter, schema))
+                .toList();
     }
 
     @Override
-    public List<Integer> getColumnIndexes() { return predicates.stream().map(predicate -> predicate.columnIndex).toList(); }
+    public List<Integer> getColumnIndexes() {
+        return predicates.stream().map(predicate -> predicate.columnIndex).toList();
+    }
 
     @Override
     public boolean startPage(@Nullable IntFunction<ColumnStatistics> statistics, int rowCount) {
         undecidedPredicates.clear();
         for (ColumnPredicate predicate : predicates) {
-            ColumnPredicate.Coverage coverage = statistics == null ? ColumnPredicate.Coverage.SOME : predicate.evaluateStatistics(statistics.apply(predicate.columnIndex), rowCount);
-            if (coverage == ColumnPredicate.Coverage.NONE) { return false; }
-            if (coverage == ColumnPredicate.Coverage.SOME) { undecidedPredicates.add(predicate); }
+            ColumnPredicate.Coverage coverage = statistics == null
+                    ? ColumnPredicate.Coverage.SOME
+                    : predicate.evaluateStatistics(statistics.apply(predicate.columnIndex), rowCount);
+            if (coverage == ColumnPredicate.Coverage.NONE) {
+                return false;
+            }
+            if (coverage == ColumnPredicate.Coverage.SOME) {
+                undecidedPredicates.add(predicate);
+            }
         }
         return true;
     }
 
     @Override
     public void filterBits(IntFunction<ColumnPage> columns, long[] rowBits) {
-        undecidedPredicates.removeIf(predicate -> columns.apply(predicate.columnIndex).findPackedColumn() instanceof PackedColumn packed && predicate.tryFilterBits(packed, rowBits));
+        undecidedPredicates.removeIf(
+                predicate -> columns.apply(predicate.columnIndex).findPackedColumn() instanceof PackedColumn packed
+                        && predicate.tryFilterBits(packed, rowBits));
     }
 
     @Override
     public int filterRows(IntFunction<ColumnPage> columns, int[] selection, int count) {
         int keptCount = count;
         for (ColumnPredicate predicate : undecidedPredicates) {
-            keptCount = keptCount == 0 ? 0 : predicate.filterRows(columns.apply(predicate.columnIndex), selection, keptCount, new ScanBuffers());
+            keptCount = keptCount == 0
+                    ? 0
+                    : predicate.filterRows(
+                            columns.apply(predicate.columnIndex), selection, keptCount, new ScanBuffers());
         }
         return keptCount;
     }

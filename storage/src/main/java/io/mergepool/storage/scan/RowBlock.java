@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,56 +53,72 @@ public record RowBlock(Object id, RowSource source, int startRow, int endRow) im
     }
 
     /** Returns the sequence of the first write that the block's snapshot excludes. */
-public long getNextSequence() { return source.getSnapshot().memtable.lastSequence + 1; }
-
-/** Returns the rows [firstRow, rangeEndRow) of this block. */
-public ScanSplit sliceRows(int firstRow, int rangeEndRow) { return new RowBlock(id, source, firstRow, rangeEndRow); }
-
-/** Divides the block at page boundaries into splits of about {@code rowCount} rows. */
-public List<ScanSplit> divideRows(int rowCount) {
-    List<ScanSplit> splits = new ArrayList<>();
-    for (int start = startRow, end; start < endRow; start = end) {
-        end = Math.min(endRow, source.getPageStartRow(source.findPageOfRow(Math.min(endRow, start + rowCount) - 1) + 1));
-        splits.add(sliceRows(start, end));
+    public long getNextSequence() {
+        return source.getSnapshot().getLastSequence() + 1;
     }
-    return splits;
-}
 
-public int countVisibleRows(int firstRow, int rangeEndRow) {
-    int visibleRowCount = 0;
-    for (PageRange page : listPages(firstRow, rangeEndRow)) {
-        visibleRowCount += RowWindow.countBits(page.readVisibleBits());
+    /** Returns the rows [firstRow, rangeEndRow) of this block. */
+    public ScanSplit sliceRows(int firstRow, int rangeEndRow) {
+        return new RowBlock(id, source, firstRow, rangeEndRow);
     }
-    return visibleRowCount;
-}
 
-@Override
-public Iterator<RowWindow> readWindows(ScanContext context) {
-    return new RowBlock(id, source.withContext(context), startRow, endRow).readWindows();
-}
-
-/** Returns those of {@code ascendingRows} that match the filter, whether they are visible or not. */
-public Iterator<RowWindow> readRows(int[] ascendingRows, ScanContext context) {
-    RowSource reader = source.withContext(context);
-    return new AbstractIterator<>() {
-        private int nextIndex;
-
-        @Override
-        protected @Nullable RowWindow computeNext() {
-            if (nextIndex == ascendingRows.length) { return endOfData(); }
-            int firstIndex = nextIndex;
-            int pageIndex = reader.findPageOfRow(ascendingRows[firstIndex]);
-            int pageStartRow = reader.getPageStartRow(pageIndex);
-            while (nextIndex < ascendingRows.length && ascendingRows[nextIndex] < reader.getPageStartRow(pageIndex + 1)) { nextIndex++; }
-            int[] rowsInPage = new int[nextIndex - firstIndex];
-            Arrays.setAll(rowsInPage, index -> ascendingRows[firstIndex + index] - pageStartRow);
-            return reader.selectRows(pageIndex, rowsInPage);
+    /** Divides the block at page boundaries into splits of about {@code rowCount} rows. */
+    public List<ScanSplit> divideRows(int rowCount) {
+        List<ScanSplit> splits = new ArrayList<>();
+        for (int start = startRow, end; start < endRow; start = end) {
+            end = Math.min(
+                    endRow, source.getPageStartRow(source.findPageOfRow(Math.min(endRow, start + rowCount) - 1) + 1));
+            splits.add(sliceRows(start, end));
         }
-    };
-}
+        return splits;
+    }
 
-@Override
-public int getRowCount() {
+    /** Passes on the bounds of a fixed-width column in the first and the last page, where those have statistics. */
+    public void sampleBounds(int columnIndex, LongConsumer consumer) {
+        source.readBounds(source.findPageOfRow(startRow), columnIndex, consumer);
+        source.readBounds(source.findPageOfRow(endRow - 1), columnIndex, consumer);
+    }
+
+    public int countVisibleRows(int firstRow, int rangeEndRow) {
+        int visibleRowCount = 0;
+        for (PageRange page : listPages(firstRow, rangeEndRow)) {
+            visibleRowCount += RowWindow.countBits(page.readVisibleBits());
+        }
+        return visibleRowCount;
+    }
+
+    @Override
+    public Iterator<RowWindow> readWindows(ScanContext context) {
+        return new RowBlock(id, source.withContext(context), startRow, endRow).readWindows();
+    }
+
+    /** Returns those of {@code ascendingRows} that match the filter, whether they are visible or not. */
+    public Iterator<RowWindow> readRows(int[] ascendingRows, ScanContext context) {
+        RowSource reader = source.withContext(context);
+        return new AbstractIterator<>() {
+            private int nextIndex;
+
+            @Override
+            protected @Nullable RowWindow computeNext() {
+                if (nextIndex == ascendingRows.length) {
+                    return endOfData();
+                }
+                int firstIndex = nextIndex;
+                int pageIndex = reader.findPageOfRow(ascendingRows[firstIndex]);
+                int pageStartRow = reader.getPageStartRow(pageIndex);
+                while (nextIndex < ascendingRows.length
+                        && ascendingRows[nextIndex] < reader.getPageStartRow(pageIndex + 1)) {
+                    nextIndex++;
+                }
+                int[] rowsInPage = new int[nextIndex - firstIndex];
+                Arrays.setAll(rowsInPage, index -> ascendingRows[firstIndex + index] - pageStartRow);
+                return reader.selectRows(pageIndex, rowsInPage);
+            }
+        };
+    }
+
+    @Override
+    public int getRowCount() {
         return endRow - startRow;
     }
 

@@ -1,16 +1,20 @@
 package io.mergepool.storage.scan;
 
 import io.mergepool.storage.ShardSnapshot;
+import java.util.function.LongConsumer;
 
 /**
  * Pages of consecutively numbered rows, as one scan of one snapshot reads them: those of a base file, of clustered rows
  * or of chunks. Rows never change, and a hidden row never becomes visible. A returned window has only matching rows.
  */
 public interface RowSource {
-ShardSnapshot getSnapshot();
+    ShardSnapshot getSnapshot();
 
-/** Returns a reader of the same rows that uses the filter and the buffers of {@code otherContext}. */
-RowSource withContext(ScanContext otherContext);
+    /** Returns a reader of the same rows that uses the filter and the buffers of {@code otherContext}. */
+    RowSource withContext(ScanContext otherContext);
+    /** Passes on the minimum and the maximum of a page of a fixed-width column, if they are known without reading it. */
+    void readBounds(int pageIndex, int columnIndex, LongConsumer consumer);
+
     int findPageOfRow(int rowIndex);
 
     /** {@code pageIndex} may be the page count. */

@@ -26,25 +26,44 @@ public final class RowWindow {
     }
 
     static RowWindow createEmpty(ScanBuffers buffers) {
-    return new RowWindow(columnIndex -> { throw new IllegalStateException("An empty window has no pages: columnIndex=" + columnIndex); }, buffers.getSelection(0), 0, buffers);
-}
+        return new RowWindow(
+                columnIndex -> {
+                    throw new IllegalStateException("An empty window has no pages: columnIndex=" + columnIndex);
+                },
+                buffers.getSelection(0),
+                0,
+                buffers);
+    }
 
-/**
- * Returns the rows of {@code rowBits} that match {@code filter}, whose page has been started, and changes rowBits.
- *
- * @param isOrdered whether the selection must ascend
- */
-static RowWindow selectRows(IntFunction<ColumnPage> columns, long[] rowBits, PageFilter filter, boolean isOrdered, ScanBuffers buffers) {
-    filter.filterBits(columns, rowBits);
-    int count = countBits(rowBits);
-    if (count == 0) { return createEmpty(buffers); }
-    boolean isDense = !isOrdered && count > rowBits.length * Long.SIZE / 2;
-    int[] selection = buffers.getSelection(isDense ? rowBits.length * Long.SIZE : count);
-    if (isDense) { removeClearedRows(rowBits, selection); } else { listSetBits(rowBits, selection); }
-    return new RowWindow(columns, selection, filter.filterRows(columns, selection, count), buffers);
-}
+    /**
+     * Returns the rows of {@code rowBits} that match {@code filter}, whose page has been started, and changes rowBits.
+     *
+     * @param isOrdered whether the selection must ascend
+     */
+    static RowWindow selectRows(
+            IntFunction<ColumnPage> columns,
+            long[] rowBits,
+            PageFilter filter,
+            boolean isOrdered,
+            ScanBuffers buffers) {
+        filter.filterBits(columns, rowBits);
+        int count = countBits(rowBits);
+        if (count == 0) {
+            return createEmpty(buffers);
+        }
+        boolean isDense = !isOrdered && count > rowBits.length * Long.SIZE / 2;
+        int[] selection = buffers.getSelection(isDense ? rowBits.length * Long.SIZE : count);
+        if (isDense) {
+            removeClearedRows(rowBits, selection);
+        } else {
+            listSetBits(rowBits, selection);
+        }
+        return new RowWindow(columns, selection, filter.filterRows(columns, selection, count), buffers);
+    }
 
-public int getRowCount() { return selectedCount; }
+    public int getRowCount() {
+        return selectedCount;
+    }
 
     public static int countBits(long[] words) {
         int count = 0;
@@ -89,7 +108,7 @@ public int getRowCount() { return selectedCount; }
     }
 
     RowWindow applyFilter(PageFilter filter) {
-selectedCount = filter.startPage(null, 0) ? filter.filterRows(columns, selection, selectedCount) : 0;
-return this;
+        selectedCount = filter.startPage(null, 0) ? filter.filterRows(columns, selection, selectedCount) : 0;
+        return this;
     }
 }

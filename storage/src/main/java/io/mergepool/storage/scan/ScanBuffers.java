@@ -17,36 +17,50 @@ public final class ScanBuffers {
     private int[] codes = NO_INTS;
     private boolean[] nulls = NO_BOOLEANS;
 
-    public ScanBuffers() { this(_ -> {}); }
+    public ScanBuffers() {
+        this(_ -> {});
+    }
 
     /** @param reserveBytes is called before an array grows, and may throw */
-    public ScanBuffers(LongConsumer reserveBytes) { this.reserveBytes = reserveBytes; }
+    public ScanBuffers(LongConsumer reserveBytes) {
+        this.reserveBytes = reserveBytes;
+    }
 
     /** Rounds up to a power of two, so that batches of rising sizes cause few allocations. */
     private int reserveCapacity(int length, int previousCapacity, int elementBytes) {
         int capacity = Math.max(length, Integer.highestOneBit(length - 1) << 1);
         long addedBytes = (long) (capacity - previousCapacity) * elementBytes;
-        if (addedBytes >= MIN_RESERVED_BYTES) { reserveBytes.accept(addedBytes); }
+        if (addedBytes >= MIN_RESERVED_BYTES) {
+            reserveBytes.accept(addedBytes);
+        }
         return capacity;
     }
 
     public int[] getSelection(int length) {
-        if (selection.length < length) { selection = new int[reserveCapacity(length, selection.length, Integer.BYTES)]; }
+        if (selection.length < length) {
+            selection = new int[reserveCapacity(length, selection.length, Integer.BYTES)];
+        }
         return selection;
     }
 
     public long[] getValues(int length) {
-        if (values.length < length) { values = new long[reserveCapacity(length, values.length, Long.BYTES)]; }
+        if (values.length < length) {
+            values = new long[reserveCapacity(length, values.length, Long.BYTES)];
+        }
         return values;
     }
 
     public int[] getCodes(int length) {
-        if (codes.length < length) { codes = new int[reserveCapacity(length, codes.length, Integer.BYTES)]; }
+        if (codes.length < length) {
+            codes = new int[reserveCapacity(length, codes.length, Integer.BYTES)];
+        }
         return codes;
     }
 
     public boolean[] getNulls(int length) {
-        if (nulls.length < length) { nulls = new boolean[reserveCapacity(length, nulls.length, 1)]; }
+        if (nulls.length < length) {
+            nulls = new boolean[reserveCapacity(length, nulls.length, 1)];
+        }
         return nulls;
     }
 }

@@ -24,7 +24,11 @@ public final class ScanContext {
     private final Map<Integer, ScanBuffers> decodeBuffersByColumn = new HashMap<>();
 
     ScanContext(ScanRequest request, TableSchema schema) {
-        this(request, request.getFiltersCount() == 0 ? PageFilter.NONE : new PredicateFilter(request, schema), request.getIsAggregation(), _ -> {});
+        this(
+                request,
+                request.getFiltersCount() == 0 ? PageFilter.NONE : new PredicateFilter(request, schema),
+                request.getIsAggregation(),
+                _ -> {});
     }
 
     /**

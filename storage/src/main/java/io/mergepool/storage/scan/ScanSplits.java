@@ -29,7 +29,8 @@ public final class ScanSplits {
     public static List<ScanSplit> listSplits(List<ShardSnapshot> snapshots, ScanRequest request) {
         List<ScanSplit> splits = new ArrayList<>();
         if (request.getKeysCount() > 0) {
-            Lists.partition(request.getKeysList(), KEYS_PER_SPLIT).forEach(keys -> splits.add(new KeySplit(snapshots, keys)));
+            Lists.partition(request.getKeysList(), KEYS_PER_SPLIT)
+                    .forEach(keys -> splits.add(new KeySplit(snapshots, keys)));
             return splits;
         }
         ScanContext context = new ScanContext(request, PageFilter.NONE, false, _ -> {});
@@ -46,13 +47,13 @@ public final class ScanSplits {
                 splits.addAll(new FileScanner(snapshot, file, context, context.buffers).listBlocks(bounds));
             }
         }
-        for (ClusteredRun run : snapshot.memtable.clusteredRuns) {
+        for (ClusteredRun run : snapshot.memoryRows.clusteredRuns) {
             splits.addAll(new ClusteredScanner(snapshot, run, context, context.buffers).listBlocks(bounds));
         }
         long sortedRowCount = splits.stream().mapToLong(ScanSplit::getRowCount).sum();
         // After that many rows, reading every chunk adds little, and searching the index could cost more.
-        if (sortedRowCount < snapshot.memtable.getUnclusteredSequences().countSequences()
-                && snapshot.memtable.estimateFraction(bounds) < MAX_INDEX_SCAN_FRACTION) {
+        if (sortedRowCount < snapshot.memoryRows.getUnclusteredSequences().countSequences()
+                && snapshot.memoryRows.estimateFraction(bounds) < MAX_INDEX_SCAN_FRACTION) {
             splits.add(new SequenceSplit(snapshot, MemoryKeyCursor.listSequences(snapshot, bounds)));
         } else {
             splits.addAll(ChunkScanner.listBlocks(snapshot, bounds, context, context.buffers));
@@ -62,7 +63,9 @@ public final class ScanSplits {
 
     private record KeySplit(List<ShardSnapshot> snapshots, List<ByteString> keys) implements ScanSplit {
         @Override
-        public int getRowCount() { return keys.size(); }
+        public int getRowCount() {
+            return keys.size();
+        }
 
         @Override
         public Iterator<RowWindow> readWindows(ScanContext context) {
@@ -74,8 +77,11 @@ public final class ScanSplits {
                 RowReference row = snapshot.findVisibleRow(key);
                 if (row != null) {
                     return row.segment() instanceof BaseFile file
-                            ? new FileScanner(snapshot, file, context, context.buffers).readWindow(row.rowIndex(), row.rowIndex() + 1)
-                            : ((MemoryChunk) row.segment()).selectRow(row.rowIndex(), context.buffers).applyFilter(context.filter);
+                            ? new FileScanner(snapshot, file, context, context.buffers)
+                                    .readWindow(row.rowIndex(), row.rowIndex() + 1)
+                            : ((MemoryChunk) row.segment())
+                                    .selectRow(row.rowIndex(), context.buffers)
+                                    .applyFilter(context.filter);
                 }
             }
             return RowWindow.createEmpty(context.buffers);
@@ -86,7 +92,9 @@ public final class ScanSplits {
     @SuppressWarnings("ArrayRecordComponent")
     private record SequenceSplit(ShardSnapshot snapshot, long[] sequences) implements ScanSplit {
         @Override
-        public int getRowCount() { return sequences.length; }
+        public int getRowCount() {
+            return sequences.length;
+        }
 
         @Override
         public Iterator<RowWindow> readWindows(ScanContext context) {
@@ -95,11 +103,15 @@ public final class ScanSplits {
 
                 @Override
                 protected @Nullable RowWindow computeNext() {
-                    if (nextIndex == sequences.length) { return endOfData(); }
-                    MemoryChunk chunk = snapshot.memtable.getChunk(sequences[nextIndex]);
-                    int[] selection = context.buffers.getSelection(Math.min(sequences.length, MemoryChunk.ROW_CAPACITY));
+                    if (nextIndex == sequences.length) {
+                        return endOfData();
+                    }
+                    MemoryChunk chunk = snapshot.memoryRows.getChunk(sequences[nextIndex]);
+                    int[] selection =
+                            context.buffers.getSelection(Math.min(sequences.length, MemoryChunk.ROW_CAPACITY));
                     int count = 0;
-                    while (nextIndex < sequences.length && sequences[nextIndex] < chunk.firstLocation + MemoryChunk.ROW_CAPACITY) {
+                    while (nextIndex < sequences.length
+                            && sequences[nextIndex] < chunk.firstLocation + MemoryChunk.ROW_CAPACITY) {
                         selection[count++] = MemoryChunk.getRowIndex(sequences[nextIndex++]);
                     }
                     return new RowWindow(chunk, selection, count, context.buffers).applyFilter(context.filter);

@@ -49,14 +49,14 @@ public final class Scans {
     }
 
     /**
- * Returns the rows of the key ranges of {@code context} in key order. A batch may be empty. The caller keeps the
- * snapshots.
- */
-public static BatchIterator scanInKeyOrder(List<ShardSnapshot> snapshots, ScanContext context) {
-    return new OrderedResult(snapshots, context, () -> {});
-}
+     * Returns the rows of the key ranges of {@code context} in key order. A batch may be empty. The caller keeps the
+     * snapshots.
+     */
+    public static BatchIterator scanInKeyOrder(List<ShardSnapshot> snapshots, ScanContext context) {
+        return new OrderedResult(snapshots, context, () -> {});
+    }
 
-private static ResultIterator createResult(List<ShardSnapshot> snapshots, ScanRequest request) {
+    private static ResultIterator createResult(List<ShardSnapshot> snapshots, ScanRequest request) {
         Runnable closeInputs = () -> snapshots.forEach(ShardSnapshot::close);
         try {
             TableSchema schema = snapshots.getFirst().schema;

@@ -11,6 +11,7 @@ import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.format.batch.RowBatches;
 import io.mergepool.protocol.Aggregate;
 import io.mergepool.protocol.ScanRequest;
+import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.column.ColumnPage;
 import io.mergepool.storage.column.VectorColumn;
 import io.mergepool.storage.visibility.HiddenRowLog;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +85,19 @@ final class BlockSummaryTest {
                 columnIndex -> new VectorColumn(rows.columns().get(columnIndex));
         RowSource source = new RowSource() {
             @Override
+            public ShardSnapshot getSnapshot() {
+                throw new UnsupportedOperationException();
+            }
+
+            @Override
+            public RowSource withContext(ScanContext context) {
+                return this;
+            }
+
+            @Override
+            public void readBounds(int pageIndex, int columnIndex, LongConsumer consumer) {}
+
+            @Override
             public int findPageOfRow(int rowIndex) {
                 return 0;
             }
@@ -103,7 +118,7 @@ final class BlockSummaryTest {
             @Override
             public RowWindow selectRows(int pageIndex, long[] rowBits) {
                 readRowCount += RowWindow.countBits(rowBits);
-                return RowWindow.selectRows(columns, rowBits, List.of(), false, new ScanBuffers());
+                return RowWindow.selectRows(columns, rowBits, PageFilter.NONE, false, new ScanBuffers());
             }
 
             @Override

@@ -1,0 +1,120 @@
+package io.mergepool.node.query;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.node.catalog.Catalog;
+import io.mergepool.node.catalog.CatalogSnapshot;
+import io.mergepool.node.routing.Peers;
+import io.mergepool.protocol.QueryNode;
+import io.mergepool.protocol.QueryServiceGrpc;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.query.exchange.QueryLink;
+import io.mergepool.query.execution.QueryCluster;
+import io.mergepool.query.execution.QueryEngine;
+import io.mergepool.shard.ShardHost;
+import io.mergepool.storage.ShardSnapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+
+/** Gives the query engine this node's shards, the placement and the links to the other members. */
+public final class GroupQueryCluster implements QueryCluster {
+    private record LinkId(String nodeId, boolean isBulk) {}
+
+    private final QueryNode localNode;
+    private final ShardHost host;
+    private final Catalog catalog;
+    private final Peers peers;
+    private final QueryEngine engine;
+    private final Map<LinkId, StreamLink> links = new ConcurrentHashMap<>();
+
+    public GroupQueryCluster(
+            String address,
+            ShardHost host,
+            Catalog catalog,
+            Peers peers,
+            Function<QueryCluster, QueryEngine> engineFactory) {
+        this.localNode = QueryNode.newBuilder()
+                .setNodeId(host.getNodeId())
+                .setAddress(address)
+                .build();
+        this.host = host;
+        this.catalog = catalog;
+        this.peers = peers;
+        this.engine = engineFactory.apply(this);
+    }
+
+    public QueryEngine getEngine() {
+        return engine;
+    }
+
+    @Override
+    public QueryNode getLocalNode() {
+        return localNode;
+    }
+
+    @Override
+    public IntFunction<QueryNode> getOwners(TableDefinition definition) {
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+        CatalogSnapshot.Table table = snapshot.getActiveTable(definition);
+        // Without a member to ask, this node answers NOT_OWNER and the query is repeated.
+        return shardIndex -> snapshot.findMember(table.entry().getNodeNames(shardIndex))
+                .map(member -> QueryNode.newBuilder()
+                        .setNodeId(member.getNodeId())
+                        .setAddress(member.getAddress())
+                        .build())
+                .orElse(localNode);
+    }
+
+    @Override
+    public TableDefinition getTable(long tableId) {
+        return catalog.getSnapshot()
+                .findTable(tableId)
+                .orElseThrow(() ->
+                        new MergepoolException(ErrorCode.NOT_OWNER, "This node has no table with table_id=" + tableId))
+                .definition();
+    }
+
+    @Override
+    public List<ShardSnapshot> acquireSnapshots(List<ShardId> shards) {
+        List<ShardSnapshot> snapshots = new ArrayList<>();
+        try {
+            shards.forEach(shard -> snapshots.add(host.acquireSnapshot(shard)));
+            return snapshots;
+        } catch (RuntimeException error) {
+            snapshots.forEach(ShardSnapshot::close);
+            throw error;
+        }
+    }
+
+    @Override
+    public QueryLink getLink(QueryNode node, boolean isBulk) {
+        if (catalog.getSnapshot().getBrokenLinks().isBroken(localNode.getNodeId(), node.getNodeId())) {
+            throw new MergepoolException(
+                    ErrorCode.UNAVAILABLE,
+                    "This node's link to the shard's owner is broken; use another node: owner=" + node.getAddress(),
+                    new BrokenLinkException());
+        }
+        LinkId id = new LinkId(node.getNodeId(), isBulk);
+        StreamLink link = links.computeIfAbsent(id, _ -> new StreamLink(engine, ended -> links.remove(id, ended)));
+        link.openStream(responses -> QueryServiceGrpc.newStub(peers.getConnection(node.getNodeId(), node.getAddress())
+                        .createStub(Peers.CALL_TIMEOUT)
+                        .getChannel())
+                .exchangeMessages(responses));
+        return link;
+    }
+
+    @Override
+    public double getTenantWeight(String tenantName) {
+        return catalog.getSnapshot().getTenantWeight(tenantName);
+    }
+
+    /** Marks an error after which the client should change nodes at once. Every owner reaches all the others. */
+    static final class BrokenLinkException extends Exception {
+        private static final long serialVersionUID = 1;
+    }
+}

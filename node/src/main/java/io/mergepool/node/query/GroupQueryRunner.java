@@ -1,0 +1,100 @@
+package io.mergepool.node.query;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Expiry;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.Context;
+import io.mergepool.common.Backoff;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.batch.BatchIterator;
+import io.mergepool.node.catalog.Catalog;
+import io.mergepool.node.rpc.Futures;
+import io.mergepool.query.QueryOptions;
+import io.mergepool.query.QueryRunner;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.query.execution.QueryEngine;
+import io.mergepool.query.plan.PlanNode;
+import io.mergepool.query.plan.TableStatistics;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+
+/**
+ * Runs queries on the group. While a shard is moving or its owner is unreachable, it reads the placement again and
+ * repeats a query that has returned no row, for up to {@link Futures#REQUEST_TIMEOUT}.
+ */
+public final class GroupQueryRunner implements QueryRunner {
+    private static final Backoff BACKOFF = Backoff.ofMillis(5, 200);
+
+    /** Limits the node's repeated attempts to about 500 a second, however many queries wait for an owner. */
+    private static final Duration BACKOFF_PER_WAITING_QUERY = Duration.ofMillis(2);
+
+    private static final int MAX_CACHED_TABLE_COUNT = 1000;
+
+    /** Statistics last a millisecond for this many rows, so a small table's growth is noticed at once. */
+    private static final int ROWS_PER_CACHED_MILLISECOND = 200;
+
+    private static final int MAX_CACHED_MILLIS = 60_000;
+
+    private final QueryEngine engine;
+    private final Catalog catalog;
+    private final AtomicInteger waitingQueryCount = new AtomicInteger();
+    private final Cache<Long, TableStatistics> statisticsByTableId = Caffeine.newBuilder()
+            .maximumSize(MAX_CACHED_TABLE_COUNT)
+            .expireAfter(Expiry.<Long, TableStatistics>writing((_, statistics) -> Duration.ofMillis(
+                    Math.clamp(statistics.rowCount() / ROWS_PER_CACHED_MILLISECOND, 2000, MAX_CACHED_MILLIS))))
+            .executor(Runnable::run)
+            .build();
+
+    public GroupQueryRunner(QueryEngine engine, Catalog catalog) {
+        this.engine = engine;
+        this.catalog = catalog;
+    }
+
+    @Override
+    public BatchIterator executeQuery(PlanNode plan, QueryOptions options) {
+        return runOnOwners(() -> engine.executeQuery(plan, options));
+    }
+
+    @Override
+    public TableStatistics getStatistics(TableDefinition table) {
+        TableStatistics statistics = statisticsByTableId.getIfPresent(table.tableId());
+        if (statistics == null) {
+            statistics = runOnOwners(() -> engine.readStatistics(table, Futures.REQUEST_TIMEOUT));
+            statisticsByTableId.put(table.tableId(), statistics);
+        }
+        return statistics;
+    }
+
+    private <T> T runOnOwners(Supplier<T> attempt) {
+        long deadlineNanos = System.nanoTime() + Futures.REQUEST_TIMEOUT.toNanos();
+        for (int retryIndex = 0; ; retryIndex++) {
+            try {
+                return attempt.get();
+            } catch (MergepoolException error) {
+                boolean isRetryable = error.getCode() == ErrorCode.NOT_OWNER
+                        || (error.getCode() == ErrorCode.UNAVAILABLE
+                                && !(error.getCause() instanceof GroupQueryCluster.BrokenLinkException));
+                if (!isRetryable || Context.current().isCancelled()) {
+                    throw error;
+                }
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    throw new MergepoolException(
+                            ErrorCode.UNAVAILABLE,
+                            "A shard of the query was unavailable for %d s: %s"
+                                    .formatted(Futures.REQUEST_TIMEOUT.toSeconds(), error.getMessage()),
+                            error);
+                }
+                // The refresh is not awaited, so the deadline applies even while the store is unreachable.
+                var _ = catalog.refreshSnapshot();
+                Uninterruptibles.sleepUninterruptibly(BACKOFF.withMinLimit(
+                                BACKOFF_PER_WAITING_QUERY.multipliedBy(waitingQueryCount.getAndIncrement()))
+                        .computeDelay(retryIndex, ThreadLocalRandom.current()));
+                waitingQueryCount.decrementAndGet();
+            }
+        }
+    }
+}

@@ -1,0 +1,17 @@
+package io.mergepool.query;
+
+import io.mergepool.format.batch.BatchIterator;
+import io.mergepool.query.plan.PlanNode;
+import io.mergepool.query.plan.TableStatistics;
+
+/** Runs plans on a node group's tables, wherever their shards are. Thread-safe. Errors are MergepoolExceptions. */
+public interface QueryRunner {
+    /**
+     * Blocks until the first batch exists. All scans of a shard read one snapshot. Cancelling the current gRPC context,
+     * or closing the result from any thread, stops the work on all nodes.
+     */
+    BatchIterator executeQuery(PlanNode plan, QueryOptions options);
+
+    /** Returns estimates, which may be a few seconds old. */
+    TableStatistics getStatistics(TableDefinition table);
+}

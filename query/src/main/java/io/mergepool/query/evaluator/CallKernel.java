@@ -1,0 +1,123 @@
+package io.mergepool.query.evaluator;
+
+import com.google.common.math.LongMath;
+import io.mergepool.format.ColumnType;
+import io.mergepool.format.vector.ColumnVector;
+import io.mergepool.format.vector.LongVector;
+import io.mergepool.format.vector.Values;
+import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.ScalarFunctions;
+import io.mergepool.query.value.SqlValues;
+import io.mergepool.query.vector.Batch;
+import io.mergepool.query.vector.ColumnAppender;
+import io.mergepool.storage.scan.ScanBuffers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes a function of all its arguments, one row at a time, with {@link ScalarFunctions}. A subclass has faster loops
+ * for common cases, and leaves the others and the errors to this class.
+ */
+abstract class CallKernel implements VectorExpression {
+    final Expression.Call call;
+    final ScanBuffers buffers;
+    final ColumnAppender bytesResult;
+    private final VectorExpression[] argumentKernels;
+    private final ColumnVector[] argumentVectors;
+
+    CallKernel(Expression.Call call, VectorCompiler compiler) {
+        this.call = call;
+        this.buffers = compiler.createBuffers();
+        this.bytesResult = new ColumnAppender(call.type(), compiler.getReservation());
+        this.argumentKernels = new VectorExpression[call.arguments().size()];
+        for (int index = 0; index < argumentKernels.length; index++) {
+            argumentKernels[index] = compiler.compileExpression(call.arguments().get(index));
+        }
+        this.argumentVectors = new ColumnVector[argumentKernels.length];
+    }
+
+    /** Returns null if the rows must be computed one at a time. */
+    abstract @Nullable ColumnVector tryComputeVector(ColumnVector[] arguments, int count);
+
+    final ColumnVector[] evaluateArguments(Batch batch, int[] rows, int count) {
+        for (int index = 0; index < argumentKernels.length; index++) {
+            argumentVectors[index] = argumentKernels[index].evaluateRows(batch, rows, count);
+        }
+        return argumentVectors;
+    }
+
+    @Override
+    public final ColumnVector evaluateRows(Batch batch, int[] rows, int count) {
+        ColumnVector[] arguments = evaluateArguments(batch, rows, count);
+        ColumnVector result = tryComputeVector(arguments, count);
+        return result != null ? result : computeEachRow(arguments, count);
+    }
+
+    private ColumnVector computeEachRow(ColumnVector[] arguments, int count) {
+        ColumnType type = call.type();
+        long[] results = buffers.getValues(type.isBytes() ? 0 : count);
+        boolean[] nulls = buffers.getNulls(count);
+        boolean hasNull = false;
+        bytesResult.clearRows(false);
+        @Nullable Object[] values = new Object[arguments.length];
+        for (int rowIndex = 0; rowIndex < count; rowIndex++) {
+            for (int index = 0; index < values.length; index++) {
+                Expression argument = call.arguments().get(index);
+                values[index] = argument instanceof Expression.Constant constant
+                        ? constant.value()
+                        : SqlValues.readValue(argument.type(), arguments[index], rowIndex);
+            }
+            Object result = ScalarFunctions.evaluateCall(call, values);
+            if (type.isBytes()) {
+                byte[] bytes = result == null ? null : Values.toBytes(type, result);
+                bytesResult.appendBytes(bytes, 0, bytes == null ? 0 : bytes.length);
+            } else {
+                results[rowIndex] = result == null ? 0 : Values.toLong(type, result);
+                nulls[rowIndex] = result == null;
+                hasNull |= result == null;
+            }
+        }
+        return type.isBytes() ? bytesResult.getVector() : new LongVector(results, hasNull ? nulls : null);
+    }
+
+    /** Returns the flags of the rows in which either vector is NULL. */
+    final boolean @Nullable [] combineNulls(ColumnVector left, ColumnVector right, int count) {
+        boolean[] leftNulls = left.nulls();
+        boolean[] rightNulls = right.nulls();
+        if (leftNulls == null || rightNulls == null) {
+            return leftNulls == null ? rightNulls : leftNulls;
+        }
+        boolean[] nulls = buffers.getNulls(count);
+        for (int index = 0; index < count; index++) {
+            nulls[index] = leftNulls[index] || rightNulls[index];
+        }
+        return nulls;
+    }
+
+    /** Returns an upper bound on the magnitude of the values, those of NULL rows included. */
+    static double computeMagnitudeBound(long[] values, int count) {
+        long bits = 0;
+        for (int index = 0; index < count; index++) {
+            bits |= values[index] ^ (values[index] >> 63);
+        }
+        return bits + 1.0;
+    }
+
+    /** Returns the greatest unscaled value of an exact type that a long holds. */
+    static long getMaxValue(ColumnType type) {
+        return switch (type.kind()) {
+            case INT -> Integer.MAX_VALUE;
+            case DECIMAL -> type.isWideDecimal() ? Long.MAX_VALUE : LongMath.pow(10, type.precision()) - 1;
+            default -> Long.MAX_VALUE;
+        };
+    }
+
+    /** Returns whether results of at most {@code magnitude} fit, with a margin for the rounding of that bound. */
+    static boolean isWithinRange(double magnitude, long maxValue) {
+        return magnitude * 1.000001 < (double) maxValue;
+    }
+
+    /** Returns 10 to the power {@code exponent}, or 0 if that is not a long. */
+    static long findPowerOfTen(int exponent) {
+        return exponent < 0 || exponent > ColumnType.MAX_LONG_PRECISION ? 0 : LongMath.pow(10, exponent);
+    }
+}

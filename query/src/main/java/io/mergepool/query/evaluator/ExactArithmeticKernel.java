@@ -1,0 +1,136 @@
+package io.mergepool.query.evaluator;
+
+import com.google.common.math.LongMath;
+import io.mergepool.format.vector.ColumnVector;
+import io.mergepool.format.vector.LongVector;
+import io.mergepool.protocol.TypeKind;
+import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.ScalarFunction;
+import io.mergepool.query.vector.WideDecimals;
+import io.mergepool.storage.scan.ScanBuffers;
+import java.math.RoundingMode;
+import org.jspecify.annotations.Nullable;
+
+/** The five arithmetic operators on integers and on decimals whose unscaled values fit in a long. */
+final class ExactArithmeticKernel extends CallKernel {
+    private final ScalarFunction function;
+    private final long maxValue;
+    private final ScanBuffers leftBuffers;
+    private final ScanBuffers rightBuffers;
+
+    /** These bring the operands to the scales that give the result's. 0 if that takes rounding or more than a long. */
+    private final long leftFactor;
+
+    private final long rightFactor;
+
+    ExactArithmeticKernel(Expression.Call call, VectorCompiler compiler) {
+        super(call, compiler);
+        function = call.function();
+        maxValue = getMaxValue(call.type());
+        leftBuffers = compiler.createBuffers();
+        rightBuffers = compiler.createBuffers();
+        int rightScale = call.arguments().getLast().type().scale();
+        int missingScale =
+                call.type().scale() - call.arguments().getFirst().type().scale();
+        leftFactor = findPowerOfTen(
+                switch (function) {
+                    case MULTIPLY -> missingScale - rightScale;
+                    case DIVIDE -> missingScale + rightScale;
+                    default -> missingScale;
+                });
+        rightFactor = function == ScalarFunction.MULTIPLY || function == ScalarFunction.DIVIDE
+                ? 1
+                : findPowerOfTen(call.type().scale() - rightScale);
+    }
+
+    @Override
+    @Nullable
+    ColumnVector tryComputeVector(ColumnVector[] arguments, int count) {
+        LongVector left = WideDecimals.narrowVector(arguments[0], count, leftBuffers);
+        LongVector right = WideDecimals.narrowVector(arguments[1], count, rightBuffers);
+        if (left == null || right == null || leftFactor == 0 || rightFactor == 0) {
+            return null;
+        }
+        long[] results = buffers.getValues(count);
+        boolean[] nulls = combineNulls(left, right, count);
+        return tryComputeUnchecked(left.values(), right.values(), results, count)
+                        || tryComputeChecked(left.values(), right.values(), nulls, results, count)
+                ? new LongVector(results, nulls)
+                : null;
+    }
+
+    /** Succeeds if the magnitudes of the operands exclude an overflow. */
+    private boolean tryComputeUnchecked(long[] left, long[] right, long[] results, int count) {
+        if (function == ScalarFunction.DIVIDE || function == ScalarFunction.REMAINDER) {
+            return false;
+        }
+        double leftBound =
+                computeMagnitudeBound(left, call.arguments().getFirst() instanceof Expression.Constant ? 1 : count)
+                        * (double) leftFactor;
+        double rightBound =
+                computeMagnitudeBound(right, call.arguments().getLast() instanceof Expression.Constant ? 1 : count)
+                        * (double) rightFactor;
+        if (!isWithinRange(
+                function == ScalarFunction.MULTIPLY ? leftBound * rightBound : leftBound + rightBound, maxValue)) {
+            return false;
+        }
+        if (function == ScalarFunction.MULTIPLY) {
+            multiplyValues(left, right, leftFactor, results, count);
+        } else {
+            addValues(
+                    left,
+                    leftFactor,
+                    right,
+                    function == ScalarFunction.ADD ? rightFactor : -rightFactor,
+                    results,
+                    count);
+        }
+        return true;
+    }
+
+    private static void addValues(
+            long[] left, long leftFactor, long[] right, long rightFactor, long[] results, int count) {
+        for (int index = 0; index < count; index++) {
+            results[index] = left[index] * leftFactor + right[index] * rightFactor;
+        }
+    }
+
+    private static void multiplyValues(long[] left, long[] right, long factor, long[] results, int count) {
+        for (int index = 0; index < count; index++) {
+            results[index] = left[index] * right[index] * factor;
+        }
+    }
+
+    private boolean tryComputeChecked(
+            long[] left, long[] right, boolean @Nullable [] nulls, long[] results, int count) {
+        try {
+            for (int index = 0; index < count; index++) {
+                long result = nulls != null && nulls[index]
+                        ? 0
+                        : computeExactly(
+                                Math.multiplyExact(left[index], leftFactor),
+                                Math.multiplyExact(right[index], rightFactor));
+                if (result > maxValue || result < -maxValue) {
+                    return false;
+                }
+                results[index] = result;
+            }
+            return true;
+        } catch (ArithmeticException _) {
+            return false;
+        }
+    }
+
+    private long computeExactly(long left, long right) {
+        return switch (function) {
+            case ADD -> Math.addExact(left, right);
+            case SUBTRACT -> Math.subtractExact(left, right);
+            case MULTIPLY -> Math.multiplyExact(left, right);
+            case DIVIDE ->
+                call.type().kind() == TypeKind.DECIMAL && right != -1
+                        ? LongMath.divide(left, right, RoundingMode.HALF_UP)
+                        : Math.divideExact(left, right);
+            default -> left % right;
+        };
+    }
+}

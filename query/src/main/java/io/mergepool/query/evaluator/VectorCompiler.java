@@ -1,0 +1,150 @@
+package io.mergepool.query.evaluator;
+
+import io.mergepool.format.ColumnType;
+import io.mergepool.protocol.TypeKind;
+import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.Expressions;
+import io.mergepool.query.expression.ScalarFunction;
+import io.mergepool.query.vector.Batch;
+import io.mergepool.storage.scan.ScanBuffers;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses a kernel for each node of an expression. {@link CallKernel} computes what has no faster one. */
+public final class VectorCompiler {
+    private final LongConsumer reserveBytes;
+    private final boolean usesDictionaries;
+
+    /** @param reserveBytes is called before a kernel's buffers grow */
+    public VectorCompiler(LongConsumer reserveBytes) {
+        this(reserveBytes, true);
+    }
+
+    private VectorCompiler(LongConsumer reserveBytes, boolean usesDictionaries) {
+        this.reserveBytes = reserveBytes;
+        this.usesDictionaries = usesDictionaries;
+    }
+
+    LongConsumer getReservation() {
+        return reserveBytes;
+    }
+
+    ScanBuffers createBuffers() {
+        return new ScanBuffers(reserveBytes);
+    }
+
+    public VectorExpression compileExpression(Expression expression) {
+        return switch (expression) {
+            case Expression.ColumnReference column -> compileColumn(column.index());
+            case Expression.Constant constant -> new ConstantKernel(constant, createBuffers());
+            case Expression.Call call -> compileCall(call);
+        };
+    }
+
+    private VectorExpression compileColumn(int columnIndex) {
+        ScanBuffers buffers = createBuffers();
+        return (batch, rows, count) -> count == batch.getRowCount()
+                ? batch.getCompactColumn(columnIndex)
+                : batch.gatherRows(columnIndex, rows, count, buffers);
+    }
+
+    private VectorExpression compileCall(Expression.Call call) {
+        ValueTests.TestedValue tested = ValueTests.findTest(call, reserveBytes);
+        if (tested != null) {
+            return new TestKernel(compileExpression(tested.value()), tested.test(), createBuffers());
+        }
+        if (usesDictionaries && findOnlyTextColumn(call) instanceof Expression.ColumnReference column) {
+            Expression ofEntry =
+                    Expressions.replaceColumns(call, _ -> new Expression.ColumnReference(0, column.type()));
+            return new DictionaryKernel(
+                    compileColumn(column.index()),
+                    new VectorCompiler(reserveBytes, false).compileExpression(ofEntry),
+                    call.type(),
+                    this);
+        }
+        ColumnType firstType = call.arguments().getFirst().type();
+        return switch (call.function()) {
+            case AND, OR -> new ConnectiveKernel(call, this);
+            case CASE, COALESCE -> new ConditionalKernel(call, this);
+            case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> new ComparisonKernel(call, this);
+            case ADD, SUBTRACT, MULTIPLY, DIVIDE, REMAINDER ->
+                call.type().kind() == TypeKind.DOUBLE
+                        ? new DoubleArithmeticKernel(call, this)
+                        : new ExactArithmeticKernel(call, this);
+            default ->
+                firstType.kind() == TypeKind.VARCHAR ? new TextKernel(call, this) : new LongFunctionKernel(call, this);
+        };
+    }
+
+    private static Expression.@Nullable ColumnReference findOnlyTextColumn(Expression expression) {
+        Set<Expression.ColumnReference> columns = new HashSet<>();
+        Expressions.visitColumns(expression, columns::add);
+        return columns.size() == 1 && columns.iterator().next().type().kind() == TypeKind.VARCHAR
+                ? columns.iterator().next()
+                : null;
+    }
+
+    public VectorPredicate compilePredicate(Expression condition) {
+        if (condition instanceof Expression.Call call
+                && (call.function() == ScalarFunction.AND || call.function() == ScalarFunction.OR)) {
+            List<VectorPredicate> operands =
+                    call.arguments().stream().map(this::compilePredicate).toList();
+            return call.function() == ScalarFunction.AND
+                    ? new Conjunction(operands)
+                    : new Disjunction(operands, createBuffers());
+        }
+        VectorExpression kernel = compileExpression(condition);
+        if (kernel instanceof VectorPredicate predicate) {
+            return predicate;
+        }
+        return new TestKernel(kernel, new RangeTest(1, 1, false, false), createBuffers());
+    }
+
+    private record Conjunction(List<VectorPredicate> operands) implements VectorPredicate {
+        @Override
+        public int selectRows(Batch batch, int[] rows, int count, int[] target) {
+            int keptCount = operands.getFirst().selectRows(batch, rows, count, target);
+            for (int index = 1; index < operands.size() && keptCount > 0; index++) {
+                keptCount = operands.get(index).selectRows(batch, target, keptCount, target);
+            }
+            return keptCount;
+        }
+    }
+
+    private record Disjunction(List<VectorPredicate> operands, ScanBuffers buffers) implements VectorPredicate {
+        @Override
+        public int selectRows(Batch batch, int[] rows, int count, int[] target) {
+            boolean[] isMatched = buffers.getNulls(batch.getRowCount());
+            Arrays.fill(isMatched, false);
+            int[] matchedRows = buffers.getCodes(count);
+            int[] remainingRows = buffers.getSelection(count);
+            System.arraycopy(rows, 0, remainingRows, 0, count);
+            int remainingCount = count;
+            for (int operandIndex = 0; operandIndex < operands.size() && remainingCount > 0; operandIndex++) {
+                int matchedCount =
+                        operands.get(operandIndex).selectRows(batch, remainingRows, remainingCount, matchedRows);
+                for (int index = 0; index < matchedCount; index++) {
+                    isMatched[matchedRows[index]] = true;
+                }
+                if (matchedCount > 0 && operandIndex < operands.size() - 1) {
+                    remainingCount = selectByMatch(isMatched, false, remainingRows, remainingCount, remainingRows);
+                }
+            }
+            return selectByMatch(isMatched, true, rows, count, target);
+        }
+
+        private static int selectByMatch(boolean[] isMatched, boolean keptValue, int[] rows, int count, int[] target) {
+            int keptCount = 0;
+            for (int index = 0; index < count; index++) {
+                int row = rows[index];
+                target[keptCount] = row;
+                keptCount += isMatched[row] == keptValue ? 1 : 0;
+            }
+            return keptCount;
+        }
+    }
+}

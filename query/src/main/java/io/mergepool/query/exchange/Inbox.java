@@ -1,0 +1,126 @@
+package io.mergepool.query.exchange;
+
+import com.google.common.collect.Iterables;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.protocol.ExchangeCredit;
+import io.mergepool.query.task.Worker;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The parcels of one exchange that this node has received and not yet read. Thread-safe. */
+final class Inbox {
+    static final int ANY_SENDER = -1;
+
+    private final Mailboxes mailboxes;
+    private final int exchangeId;
+    private final List<Parcel> parcels = new ArrayList<>();
+    private final BitSet finishedSenders = new BitSet();
+
+    /** By sender: the bytes that were read and not yet returned to its window. */
+    private final long[] readBytes;
+
+    private final Waiters waiters = new Waiters();
+    private boolean isClosed;
+
+    Inbox(Mailboxes mailboxes, int exchangeId) {
+        this.mailboxes = mailboxes;
+        this.exchangeId = exchangeId;
+        this.readBytes = new long[mailboxes.getNodeCount()];
+    }
+
+    void addParcel(int senderIndex, @Nullable Parcel parcel, boolean isLast) {
+        synchronized (this) {
+            if (parcel != null && !isClosed) {
+                // The senders' windows bound these bytes.
+                mailboxes.memory.forceReserveBytes(parcel.sizeBytes());
+                parcels.add(parcel);
+            }
+            finishedSenders.set(senderIndex, isLast);
+        }
+        waiters.wakeAll();
+    }
+
+    /** Returns whether {@code senderIndex}, which may be ANY_SENDER, has nothing more to be read. */
+    synchronized boolean isExhausted(int senderIndex) {
+        return findParcel(senderIndex) < 0
+                && (senderIndex == ANY_SENDER
+                        ? finishedSenders.cardinality() == readBytes.length
+                        : finishedSenders.get(senderIndex));
+    }
+
+    synchronized boolean hasFinished(int senderIndex) {
+        return finishedSenders.get(senderIndex);
+    }
+
+    private int findParcel(int senderIndex) {
+        return Iterables.indexOf(parcels, parcel -> senderIndex == ANY_SENDER || parcel.senderIndex() == senderIndex);
+    }
+
+    /** Returns the next batch of {@code senderIndex}, which may be ANY_SENDER, or null if none has arrived. */
+    @Nullable
+    RowBatch pollRows(int senderIndex) {
+        Parcel parcel;
+        long creditBytes = 0;
+        synchronized (this) {
+            int position = findParcel(senderIndex);
+            if (position < 0) {
+                return null;
+            }
+            parcel = parcels.remove(position);
+            int sender = parcel.senderIndex();
+            readBytes[sender] += parcel.sizeBytes();
+            if (readBytes[sender] >= mailboxes.getWindowBytes() / 4 && !finishedSenders.get(sender)) {
+                creditBytes = readBytes[sender];
+                readBytes[sender] = 0;
+            }
+        }
+        mailboxes.memory.releaseBytes(parcel.sizeBytes());
+        if (creditBytes > 0) {
+            mailboxes.sendCredit(
+                    parcel.senderIndex(),
+                    ExchangeCredit.newBuilder()
+                            .setExchangeId(exchangeId)
+                            .setSizeBytes(creditBytes)
+                            .build());
+        }
+        return parcel.rows().get();
+    }
+
+    /** Suspends {@code worker} until {@code senderIndex} has a batch or is exhausted. */
+    void suspendWorker(Worker worker, int senderIndex) {
+        waiters.addWorker(worker);
+        boolean isReady;
+        synchronized (this) {
+            isReady = findParcel(senderIndex) >= 0 || isExhausted(senderIndex);
+        }
+        if (isReady) {
+            waiters.wakeAll();
+        }
+    }
+
+    /** Discards the unread and all later parcels, and returns the senders that have not finished. */
+    synchronized int[] discardParcels() {
+        isClosed = true;
+        parcels.forEach(parcel -> mailboxes.memory.releaseBytes(parcel.sizeBytes()));
+        parcels.clear();
+        waiters.removeAll();
+        return IntStream.range(0, readBytes.length)
+                .filter(sender -> !finishedSenders.get(sender))
+                .toArray();
+    }
+
+    /** Tells the senders that no more rows are needed. */
+    void closeInbox() {
+        for (int sender : discardParcels()) {
+            mailboxes.sendCredit(
+                    sender,
+                    ExchangeCredit.newBuilder()
+                            .setExchangeId(exchangeId)
+                            .setIsClosed(true)
+                            .build());
+        }
+    }
+}

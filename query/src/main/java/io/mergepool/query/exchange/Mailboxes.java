@@ -1,0 +1,150 @@
+package io.mergepool.query.exchange;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.protocol.ExchangeCredit;
+import io.mergepool.protocol.ExchangeRows;
+import io.mergepool.protocol.QueryMessage;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Routes the messages of one query between this node's inboxes and outboxes and the other nodes. Thread-safe. */
+public final class Mailboxes {
+    public static final int COORDINATOR = 0;
+
+    /** Below gRPC's limit, whose violation would end the stream for every query. */
+    private static final int MAX_MESSAGE_BYTES = 60 << 20;
+
+    /** The senders of an exchange share this much of a receiver's memory. Each worker can exceed it by one batch. */
+    private static final int INBOX_BYTES = 8 << 20;
+
+    private static final int MAX_WINDOW_BYTES = 2 << 20;
+
+    final long queryId;
+    final int nodeIndex;
+    final MemoryReservation memory;
+    private final IntFunction<QueryLink> connector;
+    private final AtomicReferenceArray<QueryLink> links;
+    private final Map<Integer, Inbox> inboxes = new ConcurrentHashMap<>();
+    private final Map<Integer, Outbox> outboxes = new ConcurrentHashMap<>();
+    private final BitSet respondingNodes = new BitSet();
+    private final CompletableFuture<Void> responseOfAllNodes = new CompletableFuture<>();
+
+    /** @param connector returns the link to a node by its index */
+    public Mailboxes(
+            long queryId, int nodeIndex, int nodeCount, IntFunction<QueryLink> connector, MemoryReservation memory) {
+        this.queryId = queryId;
+        this.nodeIndex = nodeIndex;
+        this.connector = connector;
+        this.memory = memory;
+        this.links = new AtomicReferenceArray<>(nodeCount);
+        recordResponse(nodeIndex);
+    }
+
+    public int getNodeCount() {
+        return links.length();
+    }
+
+    int getWindowBytes() {
+        return Math.min(MAX_WINDOW_BYTES, INBOX_BYTES / getNodeCount());
+    }
+
+    /** Completes when every other node has sent rows, which it does only after it has taken its snapshots. */
+    public CompletableFuture<Void> getResponseOfAllNodes() {
+        return responseOfAllNodes;
+    }
+
+    private synchronized void recordResponse(int senderIndex) {
+        respondingNodes.set(senderIndex);
+        if (respondingNodes.cardinality() == getNodeCount()) {
+            responseOfAllNodes.complete(null);
+        }
+    }
+
+    /** The query keeps its first link to a node, so it cannot lose a message without failing. */
+    public QueryLink getLink(int receiverIndex) {
+        return links.updateAndGet(receiverIndex, link -> link != null ? link : connector.apply(receiverIndex));
+    }
+
+    public boolean usesLink(QueryLink link) {
+        return IntStream.range(0, links.length()).anyMatch(index -> link.equals(links.get(index)));
+    }
+
+    public void sendMessage(int receiverIndex, QueryMessage.Builder content) {
+        QueryMessage message =
+                content.setQueryId(queryId).setSenderIndex(nodeIndex).build();
+        if (message.getSerializedSize() > MAX_MESSAGE_BYTES) {
+            throw new MergepoolException(
+                    ErrorCode.QUERY_LIMIT_EXCEEDED,
+                    "The query's plan, or one of its rows, has %d bytes; the limit between nodes is %d"
+                            .formatted(message.getSerializedSize(), MAX_MESSAGE_BYTES));
+        }
+        getLink(receiverIndex).sendMessage(message);
+    }
+
+    /** Takes rows or a credit. Does not block. */
+    public void receiveMessage(QueryMessage message) {
+        int sender = message.getSenderIndex();
+        if (message.hasCredit()) {
+            receiveCredit(sender, message.getCredit());
+            return;
+        }
+        ExchangeRows rows = message.getRows();
+        Parcel parcel = rows.getBatch().isEmpty()
+                ? null
+                : new Parcel(
+                        sender,
+                        rows.getSizeBytes(),
+                        () -> BatchCodec.decode(rows.getBatch().toByteArray()));
+        getInbox(rows.getExchangeId()).addParcel(sender, parcel, rows.getIsLast());
+        recordResponse(sender);
+    }
+
+    Inbox getInbox(int exchangeId) {
+        return inboxes.computeIfAbsent(exchangeId, _ -> new Inbox(this, exchangeId));
+    }
+
+    /** A receiver may close an exchange before this node has reached it. */
+    Outbox getOutbox(int exchangeId) {
+        return outboxes.computeIfAbsent(exchangeId, _ -> new Outbox(this, exchangeId));
+    }
+
+    void sendRows(int receiverIndex, ExchangeRows message, @Nullable RowBatch rows) {
+        if (receiverIndex == nodeIndex) {
+            getInbox(message.getExchangeId())
+                    .addParcel(
+                            nodeIndex,
+                            rows == null ? null : new Parcel(nodeIndex, message.getSizeBytes(), () -> rows),
+                            message.getIsLast());
+        } else {
+            sendMessage(receiverIndex, QueryMessage.newBuilder().setRows(message));
+        }
+    }
+
+    void sendCredit(int senderIndex, ExchangeCredit credit) {
+        if (senderIndex == nodeIndex) {
+            receiveCredit(nodeIndex, credit);
+        } else {
+            sendMessage(senderIndex, QueryMessage.newBuilder().setCredit(credit));
+        }
+    }
+
+    private void receiveCredit(int receiverIndex, ExchangeCredit credit) {
+        getOutbox(credit.getExchangeId()).addCredit(receiverIndex, credit);
+    }
+
+    /** Drops the unread rows and the suspended workers of a query that has ended. */
+    public void discardContents() {
+        inboxes.values().forEach(Inbox::discardParcels);
+        outboxes.clear();
+    }
+}

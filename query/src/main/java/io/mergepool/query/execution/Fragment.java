@@ -1,0 +1,125 @@
+package io.mergepool.query.execution;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.PlanFragment;
+import io.mergepool.protocol.QueryEnd;
+import io.mergepool.protocol.QueryMessage;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.query.aggregation.SummaryCache;
+import io.mergepool.query.exchange.Exchanges;
+import io.mergepool.query.exchange.Mailboxes;
+import io.mergepool.query.pipeline.Pipeline;
+import io.mergepool.query.plan.PlanNode;
+import io.mergepool.query.task.TaskGroup;
+import io.mergepool.storage.ShardSnapshot;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** One node's part of a running query. */
+final class Fragment {
+    final PlanFragment message;
+    final TaskGroup tasks;
+    final Mailboxes mailboxes;
+    final Exchanges exchanges;
+    final ScanPlans scanPlans;
+    final SummaryCache summaries;
+
+    /** By node index. Only the coordinator knows them. */
+    private final List<List<ShardId>> shardsOfNodes;
+
+    private final ListMultimap<Long, ShardSnapshot> snapshotsByTableId = ArrayListMultimap.create(1, 1);
+    private volatile boolean hasRunPlan;
+
+    Fragment(
+            PlanFragment message,
+            List<List<ShardId>> shardsOfNodes,
+            ScanPlans scanPlans,
+            SummaryCache summaries,
+            TaskGroup tasks,
+            Mailboxes mailboxes) {
+        this.message = message;
+        this.shardsOfNodes = shardsOfNodes;
+        this.scanPlans = scanPlans;
+        this.summaries = summaries;
+        this.tasks = tasks;
+        this.mailboxes = mailboxes;
+        this.exchanges = new Exchanges(mailboxes, tasks);
+        tasks.addCloseAction(() -> {
+            mailboxes.discardContents();
+            snapshotsByTableId.values().forEach(ShardSnapshot::close);
+            snapshotsByTableId.clear();
+        });
+    }
+
+    List<ShardSnapshot> getSnapshots(TableDefinition table) {
+        return List.copyOf(snapshotsByTableId.get(table.tableId()));
+    }
+
+    int countShards(int nodeIndex, TableDefinition table) {
+        return (int) shardsOfNodes.get(nodeIndex).stream()
+                .filter(shard -> shard.getTableId() == table.tableId())
+                .count();
+    }
+
+    /** Takes the snapshots and runs {@code plan}, from inside the task group. The coordinator gets all its rows. */
+    Pipeline runPlan(PlanNode plan, QueryCluster cluster) {
+        List<ShardSnapshot> snapshots =
+                message.getShardsCount() == 0 ? List.of() : cluster.acquireSnapshots(message.getShardsList());
+        for (int index = 0; index < snapshots.size(); index++) {
+            snapshotsByTableId.put(message.getShards(index).getTableId(), snapshots.get(index));
+            snapshots.get(index).setRevocationHandler(tasks::failGroup);
+        }
+        Relation result = message.getReadsStatistics()
+                ? StatisticsRows.measureTable(((PlanNode.Scan) plan).table().schema(), snapshots)
+                : new PlanExecutor(this).executeNode(plan, List.of());
+        Pipeline rows = result.gatherRows(exchanges).rows();
+        hasRunPlan = true;
+        return rows;
+    }
+
+    /** Tells the nodes that must know of the end: the coordinator stops the others, and they report an error to it. */
+    void announceEnd(Optional<MergepoolException> error) {
+        if (exchanges.isCoordinator()) {
+            for (int nodeIndex = 1; nodeIndex < exchanges.getNodeCount(); nodeIndex++) {
+                if (!hasRunPlan || !exchanges.hasNodeFinished(nodeIndex)) {
+                    sendEnd(nodeIndex, QueryEnd.newBuilder());
+                }
+            }
+        } else if (error.isPresent()) {
+            sendEnd(
+                    Mailboxes.COORDINATOR,
+                    QueryEnd.newBuilder()
+                            .setErrorCode(error.get().getCode().name())
+                            .setErrorMessage(String.valueOf(error.get().getMessage()))
+                            .setRetryAfterMillis(error.get().getRetryAfter().toMillis()));
+        }
+    }
+
+    private void sendEnd(int nodeIndex, QueryEnd.Builder end) {
+        try {
+            mailboxes.sendMessage(nodeIndex, QueryMessage.newBuilder().setEnd(end));
+        } catch (MergepoolException _) {
+            // The failure of the link ends the query on its other side too.
+        }
+    }
+
+    void receiveMessage(QueryMessage received) {
+        QueryEnd end = received.getEnd();
+        if (!received.hasEnd()) {
+            mailboxes.receiveMessage(received);
+        } else if (end.getErrorCode().isEmpty()) {
+            tasks.finishGroup();
+        } else {
+            tasks.failGroup(new MergepoolException(
+                    ErrorCode.valueOf(end.getErrorCode()),
+                    end.getErrorMessage(),
+                    null,
+                    Duration.ofMillis(end.getRetryAfterMillis())));
+        }
+    }
+}

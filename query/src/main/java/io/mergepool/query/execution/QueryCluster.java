@@ -1,0 +1,29 @@
+package io.mergepool.query.execution;
+
+import io.mergepool.protocol.QueryNode;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.query.exchange.QueryLink;
+import io.mergepool.storage.ShardSnapshot;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/** What the query engine needs from its node and that node's group. Thread-safe. */
+public interface QueryCluster {
+    QueryNode getLocalNode();
+
+    /** Returns the presumed owner of each shard index, or throws NOT_FOUND if {@code table} has been dropped. */
+    IntFunction<QueryNode> getOwners(TableDefinition table);
+
+    /** Throws NOT_OWNER if this node does not know the table. */
+    TableDefinition getTable(long tableId);
+
+    /** Blocks until the snapshots include every acknowledged write. Throws NOT_OWNER if this node lacks a shard. */
+    List<ShardSnapshot> acquireSnapshots(List<ShardId> shards);
+
+    /** Does not block. Queries that move many rows have a link of their own, so that they do not delay lookups. */
+    QueryLink getLink(QueryNode node, boolean isBulk);
+
+    /** Does not block. */
+    double getTenantWeight(String tenantName);
+}

@@ -1,0 +1,271 @@
+package io.mergepool.query.execution;
+
+import com.google.common.base.Ascii;
+import io.grpc.Context;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.batch.BatchIterator;
+import io.mergepool.memory.MemoryManager;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
+import io.mergepool.protocol.PlanFragment;
+import io.mergepool.protocol.QueryEnd;
+import io.mergepool.protocol.QueryList;
+import io.mergepool.protocol.QueryMessage;
+import io.mergepool.protocol.QueryNode;
+import io.mergepool.protocol.QuerySelection;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.query.QueryOptions;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.query.aggregation.SummaryCache;
+import io.mergepool.query.exchange.Mailboxes;
+import io.mergepool.query.exchange.QueryLink;
+import io.mergepool.query.expression.Expression;
+import io.mergepool.query.plan.PlanNode;
+import io.mergepool.query.plan.TableStatistics;
+import io.mergepool.query.task.TaskGroup;
+import io.mergepool.query.task.TaskScheduler;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs plans on the owners of their shards. The node that receives a query is its coordinator: it sends each other owner
+ * a fragment, runs one itself and returns the result. Thread-safe.
+ */
+public final class QueryEngine implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(QueryEngine.class);
+
+    private static final int MAX_LISTED_SQL_LENGTH = 1000;
+
+    private record Registration(Fragment fragment, @Nullable QueryOptions options, long startNanos) {}
+
+    private final QueryCluster cluster;
+    private final MemoryManager memory;
+    private final Executor planExecutor;
+    private final TaskScheduler scheduler;
+    private final SummaryCache summaries;
+    private final QueryMetrics metrics;
+    private final Map<Long, Registration> registrationsByQueryId = new ConcurrentHashMap<>();
+
+    /** @param planExecutor gives each fragment from another node a thread that may block */
+    public QueryEngine(
+            QueryCluster cluster,
+            MemoryManager memory,
+            Executor planExecutor,
+            int threadCount,
+            MeterRegistry registry) {
+        this.cluster = cluster;
+        this.memory = memory;
+        this.planExecutor = planExecutor;
+        this.scheduler = new TaskScheduler(threadCount);
+        this.summaries = new SummaryCache(memory);
+        this.metrics = new QueryMetrics(registry, registrationsByQueryId::size);
+    }
+
+    /**
+     * Blocks until the first batch exists, after which no shard's owner can turn out to be wrong. Cancelling the current
+     * gRPC context, or closing the result from any thread, stops the work on all nodes.
+     *
+     * @throws MergepoolException NOT_OWNER or UNAVAILABLE if the query may be run again
+     */
+    @SuppressWarnings("ReferenceEquality")
+    public BatchIterator executeQuery(PlanNode plan, QueryOptions options) {
+        try {
+            return coordinateQuery(plan, options, PlanFragment.newBuilder().setSplitsRowLimit(true));
+        } catch (MergepoolException error) {
+            if (error != SortExecutor.SHARE_EXCEEDED) {
+                throw error;
+            }
+            return coordinateQuery(plan, options, PlanFragment.newBuilder());
+        }
+    }
+
+    /** Reads metadata only. Fails as {@link #executeQuery} does. */
+    public TableStatistics readStatistics(TableDefinition table, Duration timeout) {
+        QueryOptions options =
+                new QueryOptions(table.tenantName(), "(statistics of " + table.name() + ")", Long.MAX_VALUE, timeout);
+        try (BatchIterator rows = coordinateQuery(
+                new PlanNode.Scan(table, List.of(), Expression.TRUE),
+                options,
+                PlanFragment.newBuilder().setReadsStatistics(true))) {
+            return StatisticsRows.readStatistics(rows);
+        }
+    }
+
+    private BatchIterator coordinateQuery(PlanNode plan, QueryOptions options, PlanFragment.Builder message) {
+        long startNanos = System.nanoTime();
+        ScanPlans scanPlans = new ScanPlans();
+        SequencedMap<QueryNode, List<ShardId>> shardsByNode = scanPlans.assignShards(plan, cluster);
+        List<QueryNode> nodes = List.copyOf(shardsByNode.keySet());
+        List<List<ShardId>> shards = List.copyOf(shardsByNode.values());
+        boolean isBulk = !scanPlans.movesFewRows(plan);
+        message.addAllNodes(nodes)
+                .addAllShards(shards.getFirst())
+                .setTenantName(options.tenantName())
+                .setMemoryLimitBytes(options.memoryLimitBytes());
+        Fragment fragment = registerFragment(
+                ThreadLocalRandom.current().nextLong(),
+                message.build(),
+                shards,
+                scanPlans,
+                options,
+                index -> cluster.getLink(nodes.get(index), isBulk));
+        TaskGroup tasks = fragment.tasks;
+        tasks.setTimeout(options.timeout());
+        Context call = Context.current();
+        Context.CancellationListener listener =
+                _ -> tasks.failGroup(new MergepoolException(ErrorCode.UNAVAILABLE, "The client cancelled the query"));
+        call.addListener(listener, Runnable::run);
+        var _ = tasks.getOutcome().thenAccept(error -> {
+            call.removeListener(listener);
+            metrics.recordQuery(options.tenantName(), System.nanoTime() - startNanos, error);
+        });
+        return tasks.callInside(() -> {
+            if (nodes.size() > 1) {
+                message.setPlan(PlanEncoder.encodePlan(plan));
+            }
+            for (int index = 1; index < nodes.size(); index++) {
+                fragment.mailboxes.sendMessage(
+                        index,
+                        QueryMessage.newBuilder()
+                                .setFragment(message.setNodeIndex(index)
+                                        .clearShards()
+                                        .addAllShards(shards.get(index))));
+            }
+            return new ResultBatches(fragment, fragment.exchanges.openResult(fragment.runPlan(plan, cluster)));
+        });
+    }
+
+    private Fragment registerFragment(
+            long queryId,
+            PlanFragment message,
+            List<List<ShardId>> shards,
+            ScanPlans scanPlans,
+            @Nullable QueryOptions options,
+            IntFunction<QueryLink> connector) {
+        String tenantName = message.getTenantName();
+        MemoryReservation reservation =
+                memory.createReservation(tenantName, MemoryUse.STATEMENT, message.getMemoryLimitBytes());
+        TaskGroup tasks = new TaskGroup(
+                scheduler,
+                tenantName,
+                cluster.getTenantWeight(tenantName),
+                reservation,
+                metrics.getCpuRecorder(tenantName));
+        Fragment fragment = new Fragment(
+                message,
+                shards,
+                scanPlans,
+                summaries,
+                tasks,
+                new Mailboxes(queryId, message.getNodeIndex(), message.getNodesCount(), connector, reservation));
+        registrationsByQueryId.put(queryId, new Registration(fragment, options, System.nanoTime()));
+        var _ = tasks.getOutcome().thenAccept(error -> {
+            registrationsByQueryId.remove(queryId);
+            fragment.announceEnd(error);
+            error.filter(cause -> options == null && cause.getCode() == ErrorCode.INTERNAL)
+                    .ifPresent(cause -> LOGGER.error("A query fragment failed", cause));
+        });
+        reservation.setCancellationHandler(tasks::failGroup);
+        return fragment;
+    }
+
+    /** Takes a message that arrived on {@code link}. Does not block. */
+    public void receiveMessage(QueryMessage message, QueryLink link) {
+        if (message.hasFragment()) {
+            startFragment(message.getQueryId(), message.getFragment(), link);
+        } else if (registrationsByQueryId.get(message.getQueryId()) instanceof Registration registration) {
+            registration.fragment.receiveMessage(message);
+        }
+    }
+
+    private void startFragment(long queryId, PlanFragment message, QueryLink coordinatorLink) {
+        if (!message.getNodes(message.getNodeIndex()).equals(cluster.getLocalNode())) {
+            // The sender meant an earlier process at this address. This one may have a fragment of its own.
+            coordinatorLink.sendMessage(QueryMessage.newBuilder()
+                    .setQueryId(queryId)
+                    .setSenderIndex(message.getNodeIndex())
+                    .setEnd(QueryEnd.newBuilder()
+                            .setErrorCode(ErrorCode.NOT_OWNER.name())
+                            .setErrorMessage("The shard's owner has restarted"))
+                    .build());
+            return;
+        }
+        Fragment fragment = registerFragment(
+                queryId,
+                message,
+                List.of(),
+                new ScanPlans(),
+                null,
+                index -> index == Mailboxes.COORDINATOR
+                        ? coordinatorLink
+                        : cluster.getLink(message.getNodes(index), true));
+        fragment.mailboxes.getLink(Mailboxes.COORDINATOR);
+        // The task group passes a failure on to the coordinator.
+        var _ = CompletableFuture.supplyAsync(
+                () -> fragment.tasks.callInside(() -> {
+                    fragment.runPlan(PlanDecoder.decodePlan(message.getPlan(), cluster::getTable), cluster);
+                    return fragment.exchanges.getSendCompletion().thenRun(fragment.tasks::finishGroup);
+                }),
+                planExecutor);
+    }
+
+    /** Fails every query that has used {@code link}, which must refuse further messages already. */
+    public void failLink(QueryLink link, MergepoolException error) {
+        registrationsByQueryId.values().stream()
+                .map(Registration::fragment)
+                .filter(fragment -> fragment.mailboxes.usesLink(link))
+                .forEach(fragment -> fragment.tasks.failGroup(error));
+    }
+
+    /** Returns this node's part of the selected queries, and cancels them if asked. Only a coordinator has the SQL text. */
+    public QueryList selectQueries(QuerySelection selection) {
+        QueryList.Builder queries = QueryList.newBuilder();
+        registrationsByQueryId.forEach((queryId, registration) -> {
+            String tenantName = registration.fragment.message.getTenantName();
+            TaskGroup tasks = registration.fragment.tasks;
+            if ((selection.hasQueryId() && selection.getQueryId() != queryId)
+                    || !(selection.getTenantName().isEmpty()
+                            || selection.getTenantName().equals(tenantName))) {
+                return;
+            }
+            queries.addQueriesBuilder()
+                    .setQueryId(queryId)
+                    .setTenantName(tenantName)
+                    .setSql(
+                            registration.options == null
+                                    ? ""
+                                    : Ascii.truncate(registration.options.sql(), MAX_LISTED_SQL_LENGTH, "..."))
+                    .setElapsedMillis(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - registration.startNanos))
+                    .setCpuMillis(tasks.getCpuTime().toMillis())
+                    .setMemoryBytes(tasks.getMemory().getUsedBytes())
+                    .setNodeCount(1);
+            if (selection.getCancels()) {
+                tasks.failGroup(new MergepoolException(
+                        ErrorCode.QUERY_LIMIT_EXCEEDED, "The query was cancelled with `mergepool query cancel`"));
+            }
+        });
+        return queries.build();
+    }
+
+    @Override
+    public void close() {
+        registrationsByQueryId
+                .values()
+                .forEach(registration -> registration.fragment.tasks.failGroup(
+                        new MergepoolException(ErrorCode.UNAVAILABLE, "The storage node is stopping")));
+        scheduler.close();
+    }
+}

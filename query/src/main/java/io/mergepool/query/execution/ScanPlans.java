@@ -1,0 +1,69 @@
+package io.mergepool.query.execution;
+
+import io.mergepool.protocol.QueryNode;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.query.plan.PlanNode;
+import io.mergepool.query.scan.ScanPlan;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.IntFunction;
+
+/** The {@link ScanPlan} of each scan of one query, computed once. For one thread. */
+final class ScanPlans {
+    private static final int MAX_FEW_ROW_COUNT = 1024;
+
+    private final IdentityHashMap<PlanNode.Scan, ScanPlan> plans = new IdentityHashMap<>(2);
+
+    ScanPlan getPlan(PlanNode.Scan scan) {
+        return plans.computeIfAbsent(scan, _ -> ScanPlan.create(scan.table().schema(), scan.filter()));
+    }
+
+    /** Returns the shards that {@code plan} reads by their owner, starting with this node, which may have none. */
+    SequencedMap<QueryNode, List<ShardId>> assignShards(PlanNode plan, QueryCluster cluster) {
+        SequencedMap<QueryNode, List<ShardId>> shardsByNode = new LinkedHashMap<>();
+        shardsByNode.put(cluster.getLocalNode(), new ArrayList<>());
+        addShards(plan, cluster, new HashSet<>(), shardsByNode);
+        return shardsByNode;
+    }
+
+    /** Returns whether {@code plan} is a lookup of a few keys or the first few rows of one table. */
+    boolean movesFewRows(PlanNode plan) {
+        return switch (plan) {
+            case PlanNode.Scan scan ->
+                getPlan(scan).request().getKeysCount() > 0
+                        && getPlan(scan).request().getKeysCount() <= MAX_FEW_ROW_COUNT;
+            case PlanNode.Sort sort
+            when sort.rowLimit() <= MAX_FEW_ROW_COUNT && PlanExecutor.findScan(sort.input()) != null -> true;
+            default ->
+                plan.getInputs().size() == 1 && movesFewRows(plan.getInputs().getFirst());
+        };
+    }
+
+    private void addShards(
+            PlanNode node,
+            QueryCluster cluster,
+            Set<ShardId> assignedShards,
+            Map<QueryNode, List<ShardId>> shardsByNode) {
+        if (node instanceof PlanNode.Scan scan) {
+            IntFunction<QueryNode> owners = cluster.getOwners(scan.table());
+            for (int shardIndex : getPlan(scan).selectShards(scan.table().shardCount())) {
+                ShardId shard = ShardId.newBuilder()
+                        .setTableId(scan.table().tableId())
+                        .setShardIndex(shardIndex)
+                        .build();
+                if (assignedShards.add(shard)) {
+                    shardsByNode
+                            .computeIfAbsent(owners.apply(shardIndex), _ -> new ArrayList<>())
+                            .add(shard);
+                }
+            }
+        }
+        node.getInputs().forEach(input -> addShards(input, cluster, assignedShards, shardsByNode));
+    }
+}

@@ -1,0 +1,55 @@
+package io.mergepool.query.scan;
+
+import io.mergepool.format.TableSchema;
+import io.mergepool.format.key.KeyCodec;
+import io.mergepool.protocol.ScanRequest;
+import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.Expressions;
+import io.mergepool.storage.scan.PageFilter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * A condition on a table, divided into the keys to read and what remains to be tested.
+ *
+ * @param request has only keys or key ranges
+ * @param isEmpty whether no row can match; {@code request} is then meaningless
+ */
+public record ScanPlan(TableSchema schema, ScanRequest request, List<Expression> conjuncts, boolean isEmpty) {
+    public static ScanPlan create(TableSchema schema, Expression condition) {
+        List<Expression> conjuncts = Expressions.splitConjuncts(condition);
+        List<Expression> otherConjuncts = new ArrayList<>();
+        KeySelection keys = new KeySelection(schema);
+        for (Expression conjunct : conjuncts) {
+            if (keys.isKeyCondition(conjunct)) {
+                keys.addCondition(conjunct);
+            } else {
+                otherConjuncts.add(conjunct);
+            }
+        }
+        ScanRequest.Builder request = ScanRequest.newBuilder();
+        boolean isExact = keys.applyTo(request);
+        return new ScanPlan(schema, request.build(), isExact ? otherConjuncts : conjuncts, keys.isEmpty());
+    }
+
+    /** Returns the shards that can hold a matching row. */
+    public List<Integer> selectShards(int shardCount) {
+        if (isEmpty || request.getKeysCount() == 0) {
+            return IntStream.range(0, isEmpty ? 0 : shardCount).boxed().toList();
+        }
+        Set<Integer> shardIndexes = new TreeSet<>();
+        request.getKeysList().forEach(key -> shardIndexes.add(KeyCodec.getShardIndex(key.toByteArray(), shardCount)));
+        return List.copyOf(shardIndexes);
+    }
+
+    /** Returns the filter that completes {@link #request}, for one thread. */
+    public PageFilter createFilter(List<RuntimeFilter> runtimeFilters, LongConsumer reserveBytes) {
+        return conjuncts.isEmpty() && runtimeFilters.isEmpty()
+                ? PageFilter.NONE
+                : new ScanFilter(schema, conjuncts, runtimeFilters, reserveBytes);
+    }
+}

@@ -1,0 +1,134 @@
+package io.mergepool.query.task;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Shares a fixed number of threads among tenants by weight. The next slice goes to the tenant that has used the least
+ * CPU time per weight, and rotates among that tenant's tasks. Thread-safe.
+ *
+ * <p>Writes and lookups do not pass through this pool. A thread yields its processor after every slice, so that their
+ * threads wait for one slice and not for the operating system's time slice.
+ */
+public final class TaskScheduler implements AutoCloseable {
+    static final long SLICE_NANOS = 250_000;
+
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+    /** The pool replaces this many threads while they wait for the object store. */
+    private static final int MAX_BLOCKED_THREAD_COUNT = 64;
+
+    /** The schedulable form of a task. */
+    interface SlicedTask {
+        /** Returns whether the task can run another slice at once. */
+        boolean runSlice();
+
+        void addCpuNanos(long cpuNanos);
+    }
+
+    /** One tenant's runnable tasks. The scheduler's monitor guards the fields. */
+    static final class TenantQueue {
+        private final Queue<SlicedTask> tasks = new ArrayDeque<>();
+
+        /** CPU nanoseconds divided by the weight. */
+        private double virtualTime;
+
+        private volatile double weight = 1;
+    }
+
+    private final ForkJoinPool pool;
+    private final Map<String, TenantQueue> queuesByTenantName = new ConcurrentHashMap<>();
+    private final List<TenantQueue> runnableQueues = new ArrayList<>();
+
+    /** The virtual time of the latest slice. An idle tenant resumes from here, so it saves up no CPU time. */
+    private double currentVirtualTime;
+
+    public TaskScheduler(int threadCount) {
+        pool = new ForkJoinPool(
+                threadCount,
+                TaskScheduler::createThread,
+                null,
+                true,
+                threadCount,
+                threadCount + MAX_BLOCKED_THREAD_COUNT,
+                threadCount,
+                _ -> true,
+                1,
+                TimeUnit.MINUTES);
+    }
+
+    private static ForkJoinWorkerThread createThread(ForkJoinPool pool) {
+        ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
+        thread.setName("query-" + thread.threadId());
+        return thread;
+    }
+
+    public int getThreadCount() {
+        return pool.getParallelism();
+    }
+
+    public static long readThreadCpuNanos() {
+        return THREADS.getCurrentThreadCpuTime();
+    }
+
+    TenantQueue getQueue(String tenantName, double weight) {
+        TenantQueue queue = queuesByTenantName.computeIfAbsent(tenantName, _ -> new TenantQueue());
+        queue.weight = weight;
+        return queue;
+    }
+
+    void scheduleTask(TenantQueue queue, SlicedTask task) {
+        addTask(queue, task);
+        // The pool holds one anonymous entry for each runnable task.
+        pool.execute(this::runNextSlice);
+    }
+
+    private synchronized void addTask(TenantQueue queue, SlicedTask task) {
+        if (queue.tasks.isEmpty()) {
+            queue.virtualTime = Math.max(queue.virtualTime, currentVirtualTime);
+            runnableQueues.add(queue);
+        }
+        queue.tasks.add(task);
+    }
+
+    @SuppressWarnings("ThreadPriorityCheck") // Yielding affects only latency.
+    private void runNextSlice() {
+        TenantQueue queue;
+        SlicedTask task;
+        synchronized (this) {
+            queue = Collections.min(runnableQueues, Comparator.comparingDouble(candidate -> candidate.virtualTime));
+            task = queue.tasks.remove();
+            if (queue.tasks.isEmpty()) {
+                runnableQueues.remove(queue);
+            }
+            currentVirtualTime = Math.max(currentVirtualTime, queue.virtualTime);
+        }
+        long startCpuNanos = readThreadCpuNanos();
+        boolean isRunnable = task.runSlice();
+        long cpuNanos = readThreadCpuNanos() - startCpuNanos;
+        task.addCpuNanos(cpuNanos);
+        synchronized (this) {
+            queue.virtualTime += (double) cpuNanos / queue.weight;
+        }
+        if (isRunnable) {
+            Thread.yield();
+            scheduleTask(queue, task);
+        }
+    }
+
+    @Override
+    public void close() {
+        pool.shutdown();
+    }
+}

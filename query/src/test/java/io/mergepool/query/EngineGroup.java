@@ -1,0 +1,233 @@
+package io.mergepool.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.ColumnType;
+import io.mergepool.format.TableSchema;
+import io.mergepool.format.batch.BatchIterator;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.key.KeyCodec;
+import io.mergepool.format.vector.BytesVector;
+import io.mergepool.memory.MemoryManager;
+import io.mergepool.memory.MemoryUse;
+import io.mergepool.protocol.QueryMessage;
+import io.mergepool.protocol.QueryNode;
+import io.mergepool.protocol.QuerySelection;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.query.exchange.QueryLink;
+import io.mergepool.query.execution.QueryCluster;
+import io.mergepool.query.execution.QueryEngine;
+import io.mergepool.query.plan.PlanNode;
+import io.mergepool.query.value.SqlValues;
+import io.mergepool.storage.ShardSnapshot;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Query engines in one process, with real shards. Shard {@code i} belongs to node {@code i % nodeCount}. */
+final class EngineGroup implements AutoCloseable {
+    static final QueryOptions OPTIONS = new QueryOptions("tenant", "", Long.MAX_VALUE, Duration.ofSeconds(60));
+
+    final List<Member> members = new ArrayList<>();
+    final AtomicInteger messageCount = new AtomicInteger();
+
+    /** Runs on a node after it has taken its snapshots. */
+    volatile Runnable snapshotListener = () -> {};
+
+    private final ExecutorService threads = Executors.newCachedThreadPool();
+    private final List<TableDefinition> tables = new CopyOnWriteArrayList<>();
+    private final List<List<TestShard>> shardsByTable = new CopyOnWriteArrayList<>();
+    private final List<TreeMap<byte[], Object[]>> rowsByTable = new ArrayList<>();
+
+    EngineGroup(int nodeCount, long memoryBytes) {
+        for (int index = 0; index < nodeCount; index++) {
+            members.add(new Member(index, memoryBytes));
+        }
+    }
+
+    TableDefinition createTable(TableSchema schema, int shardCount) {
+        tables.add(new TableDefinition("tenant", "table" + tables.size(), tables.size(), schema, shardCount));
+        shardsByTable.add(
+                Stream.generate(() -> new TestShard(schema)).limit(shardCount).toList());
+        rowsByTable.add(new TreeMap<>(Arrays::compareUnsigned));
+        return tables.getLast();
+    }
+
+    List<TestShard> getShards(TableDefinition table) {
+        return shardsByTable.get((int) table.tableId());
+    }
+
+    /** Returns the expected rows, in key order. */
+    List<Object[]> getRows(TableDefinition table) {
+        return List.copyOf(rowsByTable.get((int) table.tableId()).values());
+    }
+
+    void writeRows(TableDefinition table, List<Object[]> rows, boolean isDelete) {
+        Map<Integer, List<Object[]>> rowsByShard = new TreeMap<>();
+        for (Object[] row : rows) {
+            byte[] key = TestShard.encodeKey(table.schema(), row);
+            rowsByTable.get((int) table.tableId()).compute(key, (_, _) -> isDelete ? null : row);
+            rowsByShard
+                    .computeIfAbsent(KeyCodec.getShardIndex(key, table.shardCount()), _ -> new ArrayList<>())
+                    .add(row);
+        }
+        rowsByShard.forEach(
+                (shardIndex, shardRows) -> getShards(table).get(shardIndex).writeRows(shardRows, isDelete));
+    }
+
+    List<Object[]> runPlan(PlanNode plan) {
+        return runPlan(plan, 0, OPTIONS);
+    }
+
+    List<Object[]> runPlan(PlanNode plan, int nodeIndex, QueryOptions options) {
+        List<ColumnType> types = plan.getColumnTypes();
+        List<Object[]> rows = new ArrayList<>();
+        try (BatchIterator batches = members.get(nodeIndex).engine.executeQuery(plan, options)) {
+            while (batches.readBatch() instanceof RowBatch batch) {
+                IntStream.range(0, types.size())
+                        .forEach(column -> assertThat(batch.columns().get(column) instanceof BytesVector)
+                                .isEqualTo(types.get(column).isBytes()));
+                IntStream.range(0, batch.rowCount())
+                        .forEach(row -> rows.add(IntStream.range(0, types.size())
+                                .mapToObj(column -> SqlValues.readValue(
+                                        types.get(column), batch.columns().get(column), row))
+                                .toArray()));
+            }
+        }
+        return rows;
+    }
+
+    /** Waits until no node has a part of a query, or memory of one. */
+    void waitUntilIdle() {
+        waitUntil(() -> members.stream()
+                .allMatch(member ->
+                        member.countQueries() == 0 && member.memory.getReservedBytes(MemoryUse.STATEMENT) == 0));
+    }
+
+    static void waitUntil(BooleanSupplier condition) {
+        long deadlineNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+        while (!condition.getAsBoolean()) {
+            assertThat(System.nanoTime() - deadlineNanos)
+                    .as("time beyond the deadline")
+                    .isNegative();
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+        }
+    }
+
+    @Override
+    public void close() {
+        members.forEach(member -> member.engine.close());
+        threads.shutdown();
+    }
+
+    /** One end of a stream. */
+    final class Link implements QueryLink {
+        private final Executor delivery = MoreExecutors.newSequentialExecutor(threads);
+        private final Member owner;
+        private Link otherEnd;
+        private volatile MergepoolException failure;
+
+        Link(Member owner) {
+            this.owner = owner;
+        }
+
+        @Override
+        public void sendMessage(QueryMessage message) {
+            if (failure != null) {
+                throw failure;
+            }
+            messageCount.incrementAndGet();
+            delivery.execute(() -> {
+                if (failure == null) {
+                    otherEnd.owner.engine.receiveMessage(message, otherEnd);
+                }
+            });
+        }
+
+        void breakLink() {
+            for (Link end : List.of(this, otherEnd)) {
+                end.failure = new MergepoolException(ErrorCode.UNAVAILABLE, "The link is broken");
+                end.owner.engine.failLink(end, end.failure);
+            }
+        }
+    }
+
+    final class Member implements QueryCluster {
+        final MemoryManager memory;
+        final MeterRegistry registry = new SimpleMeterRegistry();
+        final QueryEngine engine;
+        final Map<Integer, Link> links = new ConcurrentHashMap<>();
+        private final QueryNode node;
+
+        Member(int index, long memoryBytes) {
+            node = QueryNode.newBuilder().setNodeId(Integer.toString(index)).build();
+            memory = new MemoryManager(memoryBytes, memoryBytes, threads);
+            engine = new QueryEngine(this, memory, threads, 3, registry);
+        }
+
+        int countQueries() {
+            return engine.selectQueries(QuerySelection.getDefaultInstance()).getQueriesCount();
+        }
+
+        @Override
+        public QueryNode getLocalNode() {
+            return node;
+        }
+
+        @Override
+        public IntFunction<QueryNode> getOwners(TableDefinition table) {
+            return shardIndex -> members.get(shardIndex % members.size()).node;
+        }
+
+        @Override
+        public TableDefinition getTable(long tableId) {
+            return tables.get((int) tableId);
+        }
+
+        @Override
+        public List<ShardSnapshot> acquireSnapshots(List<ShardId> shards) {
+            List<ShardSnapshot> snapshots = shards.stream()
+                    .map(shard -> getShards(getTable(shard.getTableId()))
+                            .get(shard.getShardIndex())
+                            .table
+                            .acquireSnapshot())
+                    .toList();
+            snapshotListener.run();
+            return snapshots;
+        }
+
+        @Override
+        public QueryLink getLink(QueryNode target, boolean isBulk) {
+            return links.computeIfAbsent(Integer.parseInt(target.getNodeId()), index -> {
+                Link link = new Link(this);
+                link.otherEnd = new Link(members.get(index));
+                link.otherEnd.otherEnd = link;
+                return link;
+            });
+        }
+
+        @Override
+        public double getTenantWeight(String tenantName) {
+            return 1;
+        }
+    }
+}
