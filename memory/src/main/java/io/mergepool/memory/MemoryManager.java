@@ -2,6 +2,7 @@ package io.mergepool.memory;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.mergepool.common.MergepoolException;
+import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -24,11 +25,14 @@ public final class MemoryManager {
     /** The rest is for garbage, which a concurrent collector frees while requests keep allocating. */
     private static final double HEAP_CAPACITY_FRACTION = 0.7;
 
-    /** The rest is for transfers with the object store and for the unused parts of Netty's chunks. */
-    private static final double DIRECT_CAPACITY_FRACTION = 0.5;
+    /** The rest is for transfers with the object store and with other nodes, which cannot be refused. */
+    private static final double DIRECT_CAPACITY_FRACTION = 0.6;
 
     /** The live heap of a node without shards. */
-    private static final long PROCESS_BYTES = 32L << 20;
+    private static final long PROCESS_HEAP_BYTES = 40L << 20;
+
+    /** The chunks that Netty keeps while no message is in transit. */
+    private static final long PROCESS_DIRECT_BYTES = 48L << 20;
 
     record Cache(String name, long maxBytes, LongSupplier getUsedBytes, LongConsumer setLimitBytes) {}
 
@@ -42,8 +46,24 @@ public final class MemoryManager {
 
     /** @param arbitrationExecutor resizes caches and calls cancellation handlers */
     public MemoryManager(long heapCapacityBytes, long directCapacityBytes, Executor arbitrationExecutor) {
-        this.heap = new MemoryPool("heap", heapCapacityBytes, this::requestArbitration);
-        this.direct = new MemoryPool("direct", directCapacityBytes, this::requestArbitration);
+        this(heapCapacityBytes, directCapacityBytes, () -> 0, arbitrationExecutor);
+    }
+
+    /**
+     * @param measureDirectBytes returns the allocated direct memory. A received frame keeps its whole read buffer
+     *     allocated, so that can be several times the size of the messages
+     */
+    MemoryManager(
+            long heapCapacityBytes,
+            long directCapacityBytes,
+            LongSupplier measureDirectBytes,
+            Executor arbitrationExecutor) {
+        this.heap = new MemoryPool("heap", heapCapacityBytes, () -> Long.MAX_VALUE, this::requestArbitration);
+        this.direct = new MemoryPool(
+                "direct",
+                directCapacityBytes,
+                () -> directCapacityBytes - measureDirectBytes.getAsLong(),
+                this::requestArbitration);
         this.arbitrationExecutor = arbitrationExecutor;
         this.caches = new CopyOnWriteArrayList<>();
         this.cancellationHandler = null;
@@ -68,13 +88,20 @@ public final class MemoryManager {
         long directBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .getVMOption("MaxDirectMemorySize")
                 .getValue());
+        BufferPoolMXBean directBuffers = ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
+                .filter(pool -> pool.getName().equals("direct"))
+                .findFirst()
+                .orElseThrow();
         MemoryManager manager = new MemoryManager(
                 (long) (HEAP_CAPACITY_FRACTION * heapBytes),
                 // The JVM's default of 0 stands for the heap limit.
                 (long) (DIRECT_CAPACITY_FRACTION * (directBytes == 0 ? heapBytes : directBytes)),
+                directBuffers::getTotalCapacity,
                 Executors.newSingleThreadExecutor(
                         Thread.ofPlatform().name("memory-arbitrator").daemon().factory()));
-        manager.createReservation(NO_TENANT, MemoryUse.METADATA).forceReserveBytes(PROCESS_BYTES);
+        manager.createReservation(NO_TENANT, MemoryUse.METADATA).forceReserveBytes(PROCESS_HEAP_BYTES);
+        manager.createReservation(NO_TENANT, MemoryUse.NETWORK)
+                .forceReserveBytes(Math.min(PROCESS_DIRECT_BYTES, manager.direct.capacityBytes / 8));
         return manager;
     }
 

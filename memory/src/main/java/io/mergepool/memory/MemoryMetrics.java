@@ -3,7 +3,6 @@ package io.mergepool.memory;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.netty.util.internal.PlatformDependent;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,15 +27,14 @@ public final class MemoryMetrics {
                 () -> manager.caches.stream()
                         .mapToLong(cache -> cache.getUsedBytes().getAsLong())
                         .sum());
-        Gauge.builder("mergepool.memory.direct.used.bytes", PlatformDependent::usedDirectMemory)
-                .register(registry);
+
         for (MemoryPool pool : List.of(manager.heap, manager.direct)) {
             Gauge.builder("mergepool.memory.capacity.bytes", () -> pool.capacityBytes)
                     .tag("pool", pool.name)
                     .register(registry);
-            FunctionCounter.builder("mergepool.memory.refusals", pool.refusalCount, AtomicLong::get)
-                    .tag("pool", pool.name)
-                    .register(registry);
+            pool.refusalListener = tenantName -> registry.counter(
+                            "mergepool.tenant.refusals", "tenant", tenantName, "cause", pool.name + "_memory")
+                    .increment();
             FunctionCounter.builder("mergepool.memory.cancellations", pool.cancellationCount, AtomicLong::get)
                     .tag("pool", pool.name)
                     .register(registry);

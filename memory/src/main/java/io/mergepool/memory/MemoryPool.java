@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * A node's heap or its direct memory, divided between tenants. Thread-safe.
@@ -33,9 +35,13 @@ final class MemoryPool {
     final String name;
     final long capacityBytes;
     final long stepBytes;
-    final AtomicLong refusalCount = new AtomicLong();
+
     final AtomicLong cancellationCount = new AtomicLong();
 
+    /** Receives the name of each refused tenant. */
+    volatile Consumer<String> refusalListener = _ -> {};
+
+    private final LongSupplier measureFreeBytes;
     private final Runnable requestArbitration;
     private final Map<String, TenantMemory> tenants = new ConcurrentHashMap<>();
     private final AtomicLong reservedBytes = new AtomicLong();
@@ -45,12 +51,14 @@ final class MemoryPool {
 
     private volatile long arbitratedBytes;
 
-    MemoryPool(String name, long capacityBytes, Runnable requestArbitration) {
+    /** @param measureFreeBytes limits the free memory where allocations can exceed their reservations */
+    MemoryPool(String name, long capacityBytes, LongSupplier measureFreeBytes, Runnable requestArbitration) {
         if (capacityBytes <= 0) {
             throw new IllegalArgumentException(
                     "Expected a positive capacity: pool=%s, capacityBytes=%d".formatted(name, capacityBytes));
         }
         this.name = name;
+        this.measureFreeBytes = measureFreeBytes;
         this.capacityBytes = capacityBytes;
         this.stepBytes = capacityBytes / STEP_DIVISOR;
         this.requestArbitration = requestArbitration;
@@ -77,10 +85,11 @@ final class MemoryPool {
     boolean tryAddBytes(TenantMemory tenant, MemoryUse use, long sizeBytes) {
         while (true) {
             long currentBytes = reservedBytes.get();
-            long freeBytes = capacityBytes - currentBytes - sizeBytes;
+            long freeBytes = Math.min(capacityBytes - currentBytes, measureFreeBytes.getAsLong()) - sizeBytes;
             long shareBytes = tenant.getShareBytes() + sizeBytes;
             // Bytes that cannot be refused may fill the pool. Small requests then use the memory outside it.
-            boolean isSmall = shareBytes <= stepBytes / 4 && freeBytes >= -capacityBytes / OVERDRAFT_DIVISOR;
+            boolean isSmall = shareBytes <= stepBytes / 4
+                    && currentBytes + sizeBytes <= capacityBytes + capacityBytes / OVERDRAFT_DIVISOR;
             if (!isSmall && freeBytes < Math.ceilDiv(shareBytes, SHARE_TO_FREE_RATIO)) {
                 return false;
             }
@@ -109,7 +118,7 @@ final class MemoryPool {
         MergepoolException error = createError(
                 "Tenant %s is at its share of the storage node's %s memory: it holds %d bytes and needs %d more"
                         .formatted(tenant.tenantName, name, shareBytes, sizeBytes));
-        refusalCount.incrementAndGet();
+        refusalListener.accept(tenant.tenantName);
         minRefusedShareBytes.accumulateAndGet(shareBytes + sizeBytes, Math::min);
         requestArbitration.run();
         return error;
@@ -157,8 +166,13 @@ final class MemoryPool {
     private MergepoolException createError(String cause) {
         return new MergepoolException(
                 ErrorCode.RETRY_LATER,
-                "%s, with %d of %d bytes reserved. Retry after %d ms"
-                        .formatted(cause, reservedBytes.get(), capacityBytes, RETRY_AFTER.toMillis()),
+                "%s, with %d of %d bytes free. Retry after %d ms"
+                        .formatted(
+                                cause,
+                                Math.max(
+                                        0, Math.min(capacityBytes - reservedBytes.get(), measureFreeBytes.getAsLong())),
+                                capacityBytes,
+                                RETRY_AFTER.toMillis()),
                 null,
                 RETRY_AFTER);
     }

@@ -57,6 +57,22 @@ class MemoryManagerTest {
     }
 
     @Test
+    void refusesDirectMemoryThatIsAllocatedWithoutReservation() {
+        MemoryReservation reservation = new MemoryManager(MIB, 96 * MIB, () -> 90 * MIB, Runnable::run)
+                .createReservation("a", MemoryUse.NETWORK);
+        assertThat(reservation.tryReserveBytes(5 * MIB)).isFalse();
+        assertThat(reservation.tryReserveBytes(4 * MIB)).isTrue();
+    }
+
+    @Test
+    void admitsSmallTenantWhenAcknowledgedRowsFillPool() {
+        manager.createReservation("large", MemoryUse.MEMTABLE).setBytes(CAPACITY_BYTES);
+        MemoryReservation reservation = manager.createReservation("small", MemoryUse.STATEMENT);
+        assertThat(reservation.tryReserveBytes(3 * MIB)).isTrue();
+        assertThat(reservation.tryReserveBytes(MIB)).isFalse();
+    }
+
+    @Test
     void appliesLimitToChildrenAndReleasesThemWithParent() {
         MemoryReservation parent = manager.createReservation("a", MemoryUse.STATEMENT, 10 * MIB);
         MemoryReservation child = parent.createChild();

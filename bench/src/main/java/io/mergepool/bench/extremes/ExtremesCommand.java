@@ -31,6 +31,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -99,6 +100,7 @@ public final class ExtremesCommand implements Callable<Integer> {
             int unplannedExitCount,
             Neighbor.Result neighbor,
             MemoryComparison memory,
+            MemoryComparison heap,
             Map<String, Map<String, Integer>> outcomes,
             List<MemorySample> memorySamples) {}
 
@@ -218,21 +220,7 @@ public final class ExtremesCommand implements Callable<Integer> {
                     .filter(outcome -> outcome.startsWith("INTERNAL") || outcome.startsWith("CORRUPT_DATA"))
                     .forEach(outcome -> failures.add(scenario + " failed with " + outcome));
         });
-        double[] ratios = memorySamples.stream()
-                .mapToDouble(MemorySample::computeReservedToMeasuredRatio)
-                .sorted()
-                .toArray();
-        MemoryComparison memory = ratios.length == 0
-                ? new MemoryComparison(0, 0, 0, 0, 0)
-                : new MemoryComparison(
-                        ratios.length,
-                        ratios[0],
-                        ratios[ratios.length / 2],
-                        ratios[ratios.length - 1],
-                        (double) Arrays.stream(ratios)
-                                        .filter(ratio -> Math.abs(ratio - 1) <= MAX_MEMORY_ERROR)
-                                        .count()
-                                / ratios.length);
+        MemoryComparison memory = compareMemory(MemorySample::computeTotalRatio);
         if (Math.abs(memory.medianRatio() - 1) > MAX_MEMORY_ERROR) {
             failures.add("The median ratio of reserved to measured memory is %.2f".formatted(memory.medianRatio()));
         }
@@ -245,8 +233,26 @@ public final class ExtremesCommand implements Callable<Integer> {
                 killer.unplannedExits.size(),
                 neighbor,
                 memory,
+                compareMemory(MemorySample::computeHeapRatio),
                 counts,
                 memorySamples);
+    }
+
+    private MemoryComparison compareMemory(ToDoubleFunction<MemorySample> computeRatio) {
+        double[] ratios =
+                memorySamples.stream().mapToDouble(computeRatio).sorted().toArray();
+        if (ratios.length == 0) {
+            return new MemoryComparison(0, 0, 0, 0, 0);
+        }
+        long accurateCount = Arrays.stream(ratios)
+                .filter(ratio -> Math.abs(ratio - 1) <= MAX_MEMORY_ERROR)
+                .count();
+        return new MemoryComparison(
+                ratios.length,
+                ratios[0],
+                ratios[ratios.length / 2],
+                ratios[ratios.length - 1],
+                (double) accurateCount / ratios.length);
     }
 
     static Map<String, Integer> toCounts(Multiset<String> values) {

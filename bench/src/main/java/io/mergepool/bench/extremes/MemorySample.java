@@ -20,13 +20,14 @@ import java.util.regex.Pattern;
  *
  * @param reservedBytes by use, as the mean of the values before and after the measurement
  * @param liveHeapBytes the size of the reachable objects
- * @param directBytes the direct memory that buffers use
+ * @param directBytes the direct memory that is allocated, with the unused parts of Netty's chunks
  */
 record MemorySample(
         String time, String nodeName, Map<String, Long> reservedBytes, long liveHeapBytes, long directBytes) {
     private static final Pattern RESERVED_BYTES =
             Pattern.compile("mergepool_memory_reserved_bytes\\{.*use=\"(\\w+)\"} (\\S+)");
-    private static final Pattern DIRECT_BYTES = Pattern.compile("(?m)^mergepool_memory_direct_used_bytes (\\S+)");
+    private static final Pattern DIRECT_BYTES =
+            Pattern.compile("jvm_buffer_total_capacity_bytes\\{id=\"direct\"} (\\S+)");
     private static final Pattern HISTOGRAM_BYTES = Pattern.compile("(?m)^Total +\\d+ +(\\d+)");
 
     /** Fails if the node is not running. The node pauses while the JVM visits its objects. */
@@ -72,10 +73,15 @@ record MemorySample(
         return (long) Double.parseDouble(matcher.group(1));
     }
 
-    double computeReservedToMeasuredRatio() {
-        return (double) reservedBytes.values().stream()
-                        .mapToLong(Long::longValue)
-                        .sum()
-                / (liveHeapBytes + directBytes);
+    private long sumReservedBytes() {
+        return reservedBytes.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    double computeTotalRatio() {
+        return (double) sumReservedBytes() / (liveHeapBytes + directBytes);
+    }
+
+    double computeHeapRatio() {
+        return (double) (sumReservedBytes() - reservedBytes.getOrDefault("network", 0L)) / liveHeapBytes;
     }
 }

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.arrow.vector.VectorSchemaRoot;
 
@@ -25,6 +27,7 @@ enum Scenario {
     OPEN_DICTIONARIES(Scenario::leaveDictionariesOpen),
     UNREAD_SELECTS(Scenario::leaveSelectsUnread),
     HALF_READ_SORTS(Scenario::leaveSortsHalfRead),
+    LARGE_STATEMENTS(Scenario::sendLargeStatements),
     LARGE_GROUPS(Scenario::groupByKey),
     LARGE_MUTATIONS(Scenario::mutateAllRows);
 
@@ -161,6 +164,25 @@ enum Scenario {
         Table table = context.createTable(1, context.drawShardCount(4));
         context.loadRows(table, context.drawSize(50_000, 1_000_000), 150);
         context.repeatStep(2, _ -> context.openQuery("SELECT * FROM " + table.name() + " ORDER BY c0"));
+    }
+
+    /** No two statements have the same text, so each is planned and cached. */
+    private static void sendLargeStatements(ScenarioContext context) throws InterruptedException {
+        Table table = context.createTable(1, context.drawShardCount(4));
+        int valueCount = context.drawSize(100, 4000);
+        context.repeatStep(context.drawSize(2, 16), number -> {
+            String format = List.of("k + %d", "%d", "(%d, 'text')").get((int) (number % 3));
+            String values = LongStream.range(number, number + (number % 3 == 2 ? 25L : 1L) * valueCount)
+                    .mapToObj(format::formatted)
+                    .collect(Collectors.joining(", "));
+            readResult(
+                    context,
+                    List.of(
+                                    "SELECT %2$s FROM %1$s LIMIT 5000",
+                                    "SELECT * FROM %s WHERE k IN (%s)", "INSERT INTO %s VALUES %s")
+                            .get((int) (number % 3))
+                            .formatted(table.name(), values));
+        });
     }
 
     private static void groupByKey(ScenarioContext context) throws InterruptedException {

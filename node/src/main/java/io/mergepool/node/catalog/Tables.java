@@ -4,6 +4,9 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
+import io.mergepool.memory.MemoryManager;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
 import io.mergepool.node.routing.Peers;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.CatalogTable;
@@ -32,6 +35,9 @@ public final class Tables {
     /** Every node holds the schema of every table. */
     private static final int MAX_COLUMNS_PER_TENANT = 65_536;
 
+    /** A column in the catalog, in the manifests and in the decoded schema. */
+    private static final long COLUMN_BYTES = 512;
+
     private static final Duration DROP_POLL_INTERVAL = Duration.ofMillis(20);
 
     private final Catalog catalog;
@@ -42,6 +48,16 @@ public final class Tables {
         this.catalog = catalog;
         this.peers = peers;
         this.host = host;
+    }
+
+    /** Keeps the heap size of the tables' schemas reserved. */
+    public void reserveSchemas(MemoryManager memory) {
+        MemoryReservation reservation = memory.createReservation(MemoryManager.NO_TENANT, MemoryUse.METADATA);
+        catalog.addChangeListener(snapshot -> reservation.setBytes(COLUMN_BYTES
+                * snapshot.getMessage().getTablesList().stream()
+                        .mapToLong(table -> table.getSchema().getColumnsCount())
+                        .sum()));
+        var _ = host.getTermination().thenRun(reservation::close);
     }
 
     /**
