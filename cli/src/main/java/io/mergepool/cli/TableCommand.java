@@ -101,7 +101,9 @@ final class TableCommand {
                 entry -> describeFile(entry.getKey(), entry.getValue()));
     }
 
-    @Command(name = "verify", description = "Reads every live file and compares it with its manifest entry.")
+    @Command(
+            name = "verify",
+            description = "Checks every live file, and recomputes row visibility and the key indexes.")
     void verifyTable(@Mixin TableOptions table, @Mixin ConnectionOptions connection) throws IOException {
         VerificationResult result = connection.callNodes(AdminServiceGrpc.getVerifyTableMethod(), table.getReference());
         PrintWriter output = spec.commandLine().getOut();

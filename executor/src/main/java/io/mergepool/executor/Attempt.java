@@ -14,6 +14,7 @@ import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.JobDescriptor;
 import io.mergepool.protocol.RenewAttemptRequest;
 import io.mergepool.protocol.ReportAttemptRequest;
+import io.mergepool.store.StoredMessages;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -92,6 +93,7 @@ final class Attempt {
                 owner.beginAttempt(BeginAttemptRequest.newBuilder()
                         .setJobId(job.getJobId())
                         .setExecutorName(executorName)
+                        .setFormatVersion(StoredMessages.FORMAT_VERSION)
                         .build()),
                 newGrant -> startWork(newGrant, requestTime),
                 error -> {

@@ -7,6 +7,7 @@ import io.mergepool.common.GrpcErrors;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.node.admin.ShardVerifier;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.membership.Membership;
 import io.mergepool.node.routing.ShardOwner;
@@ -20,12 +21,14 @@ import io.mergepool.protocol.PeerServiceGrpc;
 import io.mergepool.protocol.RequestBatch;
 import io.mergepool.protocol.ResponseBatch;
 import io.mergepool.protocol.ScanChunk;
+import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.ShardOperations;
 import io.mergepool.protocol.ShardResult;
 import io.mergepool.protocol.ShardResults;
 import io.mergepool.protocol.ShardScan;
 import io.mergepool.protocol.ShardSelection;
 import io.mergepool.protocol.SnapshotReference;
+import io.mergepool.protocol.VerificationResult;
 import io.mergepool.shard.ShardHost;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +42,7 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
 
     private final ShardOwner localOwner;
     private final ShardHost host;
+    private final ShardVerifier shardVerifier;
     private final Catalog catalog;
     private final Membership membership;
     private final Executor executor;
@@ -47,6 +51,7 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
     PeerGrpcService(ShardOwner localOwner, ShardHost host, Catalog catalog, Membership membership, Executor executor) {
         this.localOwner = localOwner;
         this.host = host;
+        this.shardVerifier = new ShardVerifier(host, executor);
         this.catalog = catalog;
         this.membership = membership;
         this.executor = executor;
@@ -143,6 +148,11 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
     @Override
     public void getStatus(Empty request, StreamObserver<NodeStatus> observer) {
         Futures.respondLater(observer, host::readStatus);
+    }
+
+    @Override
+    public void verifyShard(ShardId shard, StreamObserver<VerificationResult> observer) {
+        Futures.respondLater(observer, () -> shardVerifier.verifyShard(shard));
     }
 
     @Override

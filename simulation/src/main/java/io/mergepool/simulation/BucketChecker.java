@@ -88,6 +88,9 @@ final class BucketChecker implements SimulatedBucket.Listener {
                     Invariant.NO_LIVE_FILE_DELETED,
                     () -> name + " is live but missing");
         }
+        boolean hasNewVisibility = !manifest.getVisibility().equals(history.manifest.getVisibility());
+        liveNames.remove(history.manifest.getVisibility().getName());
+        liveNames.add(manifest.getVisibility().getName());
         history.manifest = manifest;
         for (FileMetadata file : removed) {
             liveNames.remove(file.getName());
@@ -114,22 +117,25 @@ final class BucketChecker implements SimulatedBucket.Listener {
                                 .toList());
             }
         }
-        if (!manifest.getIsDropped() && !(added.isEmpty() && removed.isEmpty())) {
+        if (!manifest.getIsDropped() && (hasNewVisibility || !added.isEmpty() || !removed.isEmpty())) {
             // A flush may copy the rows of delta files into its own. checkFiles compares the rows.
             removed.removeIf(file -> file.getKind() == FileKind.DELTA
                     && added.stream()
                             .anyMatch(other -> other.getKind() == FileKind.DELTA
                                     && other.getMinSequence() <= file.getMinSequence()));
             installCount += cluster.attemptChecker.checkInstalls(removed, added);
-            checkFiles(history);
+            checkFiles(history, FileMetadata.getDefaultInstance());
+            if (manifest.hasVisibility()) {
+                checkFiles(history, manifest.getVisibility());
+            }
         }
     }
 
     /** Bitmaps can hide a wrongly dropped tombstone until the next restart, so this restarts after every swap. */
-    private void checkFiles(ShardHistory history) {
+    private void checkFiles(ShardHistory history, FileMetadata visibility) {
         Manifest manifest = history.manifest;
         try (ShardTable table = ShardTable.open(
-                cluster.table.schema(), manifest.getFilesList(), new BucketFileCache(bucket, _ -> {}))) {
+                cluster.table.schema(), manifest.getFilesList(), visibility, new BucketFileCache(bucket, _ -> {}))) {
             Map<Long, TestTable.Row> rows = TestTable.readRows(simulator, table.acquireSnapshot());
             simulator.checkInvariant(
                     rows.equals(history.rows),

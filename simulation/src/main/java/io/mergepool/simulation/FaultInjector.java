@@ -3,6 +3,7 @@ package io.mergepool.simulation;
 import static java.util.Objects.requireNonNull;
 
 import io.mergepool.protocol.ShardId;
+import io.mergepool.simulation.BucketFileCache.DerivedDataFault;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +32,7 @@ final class FaultInjector {
         CONTEND_FOR_SHARD,
         CANCEL_JOB,
         REQUEST_COMPACTION,
+        DISTURB_DERIVED_DATA,
         SUSPECT_NODES
     }
 
@@ -126,6 +128,7 @@ final class FaultInjector {
             case CONTEND_FOR_SHARD ->
                 cluster.getNodes().forEach(each -> callNode(each, () -> each.host.acquireShard(shard)));
             case SUSPECT_NODES -> suspectNodes(node, shard, simulator.random.nextInt(MAX_SUSPICION_COUNT));
+            case DISTURB_DERIVED_DATA -> cluster.getNodes().forEach(this::disturbDerivedData);
             case CANCEL_JOB ->
                 node.getStatus().getJobsList().stream()
                         .findFirst()
@@ -170,6 +173,18 @@ final class FaultInjector {
                 node.suspectOtherNodes(shard);
                 suspectNodes(node, shard, remainingCount - 1);
             }
+        });
+    }
+
+    /** A node keeps these faults until the next ones, so they also meet files that do not exist yet. */
+    private void disturbDerivedData(SimulatedNode node) {
+        long missingBits = simulator.random.nextLong();
+        long corruptBits = simulator.random.nextLong() & simulator.random.nextLong() & simulator.random.nextLong();
+        node.fileCache.setDerivedDataFaults(name -> {
+            long bit = isStopped ? 0 : 1L << name.hashCode();
+            return (corruptBits & bit) != 0
+                    ? DerivedDataFault.CORRUPT
+                    : (missingBits & bit) != 0 ? DerivedDataFault.MISSING : DerivedDataFault.NONE;
         });
     }
 

@@ -30,7 +30,7 @@ final class SimulatedNode {
 
     private final SimulatedCluster cluster;
     private final Simulator simulator;
-    private final BucketFileCache fileCache;
+    final BucketFileCache fileCache;
     private final Set<ShardId> prefetchedShards = new HashSet<>();
     private boolean hasChangedTable;
     private boolean wasLeaseValid;

@@ -13,6 +13,7 @@ import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
+import io.mergepool.protocol.VisibilityCheckpoint;
 import io.mergepool.storage.cache.FileCache;
 import io.mergepool.storage.file.BaseFile;
 import io.mergepool.storage.file.FilePins;
@@ -68,6 +69,8 @@ public final class ShardTable implements AutoCloseable {
     /** Clustering failed for rows below this sequence, and waits until they are merged. */
     private long unclusterableEndSequence;
 
+    private long restoredSequence;
+
     /** Guarded by pins. */
     private boolean isClosed;
 
@@ -95,10 +98,10 @@ public final class ShardTable implements AutoCloseable {
                 cache);
         try {
             FileSet fileSet = table.state.fileSet();
-            VisibilityRecovery recovery = new VisibilityRecovery(
-                    fileSet,
-                    VisibilityCheckpoints.restoreBitmaps(
-                            VisibilityCheckpoints.readCheckpoint(checkpoint, cache), fileSet.files));
+            VisibilityCheckpoint bitmaps = VisibilityCheckpoints.readCheckpoint(checkpoint, cache);
+            table.restoredSequence = bitmaps.getSequence();
+            VisibilityRecovery recovery =
+                    new VisibilityRecovery(fileSet, VisibilityCheckpoints.restoreBitmaps(bitmaps, fileSet.files));
             table.resolver.deferRecovery(recovery);
             table.readDeltaFiles(files, (rows, firstSequence) -> table.replayRows(rows, firstSequence, recovery));
             return table;
@@ -106,6 +109,11 @@ public final class ShardTable implements AutoCloseable {
             table.close();
             throw e;
         }
+    }
+
+    /** Returns the sequence of the checkpoint with which the table was opened, or 0 if none could be read. */
+    public long getRestoredSequence() {
+        return restoredSequence;
     }
 
     private void replayRows(RowBatch rows, long firstSequence, VisibilityRecovery recovery) {

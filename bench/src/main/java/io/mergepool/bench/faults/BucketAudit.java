@@ -18,6 +18,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Checks that a drained cluster's bucket holds intact live files, metadata and fences, and nothing else. */
 public final class BucketAudit {
@@ -72,6 +73,7 @@ public final class BucketAudit {
                         client.callAdmin(AdminServiceGrpc.getGetManifestsMethod(), table).getManifestsList().stream())
                 .flatMap(manifest -> Streams.concat(
                         manifest.getFilesList().stream().map(FileMetadata::getName),
+                        Stream.of(manifest.getVisibility().getName()),
                         manifest.getLedgerRunNamesList().stream()))
                 .collect(Collectors.toSet());
         return store.list("").join().stream()

@@ -26,6 +26,12 @@ public final class BaseFiles {
 
     /** Writes {@code rows}: at least one, with strictly ascending keys. */
     public static EncodedFile write(String name, TableSchema schema, RowBatch rows, long[] sequences) {
+        return write(name, schema, rows, sequences, /* isTemporary= */ false);
+    }
+
+    /** @param isTemporary omits compression and the key index */
+    public static EncodedFile write(
+            String name, TableSchema schema, RowBatch rows, long[] sequences, boolean isTemporary) {
         BaseFileLayout layout = BaseFileLayout.create(schema);
         long[] deletedFlags = new long[rows.rowCount()];
         Arrays.setAll(deletedFlags, rowIndex -> rows.isTombstone(rowIndex) ? 1 : 0);
@@ -40,7 +46,7 @@ public final class BaseFiles {
                 IntStream.range(0, Math.min(BATCH_ROW_COUNT, rows.rowCount())).toArray();
         long averageRowBytes = RowBatches.estimateSizeBytes(rows) / Math.max(1, rows.rowCount());
         try (PageScratch scratch = new PageScratch(BufferPool.UNPOOLED)) {
-            BaseFileWriter writer = new BaseFileWriter(layout, scratch, false);
+            BaseFileWriter writer = new BaseFileWriter(layout, scratch, isTemporary);
             for (int start = 0; start < rows.rowCount(); start += BATCH_ROW_COUNT) {
                 int rowCount = Math.min(BATCH_ROW_COUNT, rows.rowCount() - start);
                 for (int columnIndex = 0; columnIndex < buffers.size(); columnIndex++) {

@@ -101,7 +101,15 @@ public final class AdminGrpcService extends AdminServiceGrpc.AdminServiceImplBas
 
     @Override
     public void verifyTable(TableReference table, StreamObserver<VerificationResult> observer) {
-        Futures.respondNow(observer, () -> maintenance.verifyTable(getTable(table)));
+        Futures.respondNow(observer, () -> {
+            TableDefinition definition = getTable(table);
+            VerificationResult files = maintenance.verifyTable(definition);
+            return files.getProblemsCount() > 0
+                    ? files
+                    : files.toBuilder()
+                            .addAllProblems(new DerivedDataVerifier(peers, host).findProblems(definition))
+                            .build();
+        });
     }
 
     private TableDefinition getTable(TableReference table) {

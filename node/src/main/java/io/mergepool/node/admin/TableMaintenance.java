@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /** Operator actions on one table: requested compaction, manifest listing and file verification. */
@@ -98,6 +99,7 @@ public final class TableMaintenance {
                     .setOwnerName(manifest.getOwnerId().isEmpty() ? "" : manifest.getOwnerName())
                     .setFlushedSequence(manifest.getFlushedSequence())
                     .addAllFiles(manifest.getFilesList())
+                    .setVisibility(manifest.getVisibility())
                     .addAllLedgerRunNames(LedgerStates.listRunNames(manifest.getLedger()))
                     .build();
         });
@@ -122,8 +124,11 @@ public final class TableMaintenance {
     }
 
     private List<FileMetadata> listFiles(TableDefinition table, int shardIndex) {
-        return Futures.awaitResult(readManifest(table, shardIndex), "read a manifest of table " + table.name())
-                .getFilesList();
+        ManifestSummary manifest =
+                Futures.awaitResult(readManifest(table, shardIndex), "read a manifest of table " + table.name());
+        return Stream.concat(manifest.getFilesList().stream(), Stream.of(manifest.getVisibility()))
+                .filter(file -> !file.getName().isEmpty())
+                .toList();
     }
 
     private Optional<String> findProblem(FileMetadata file) {

@@ -68,6 +68,7 @@ public final class ShardCollector {
                 .filter(name -> !snapshotFileNames.contains(name))
                 .filter(name -> !shard.getJobs().isPinnedByAttempt(name))
                 .filter(name -> !shard.getFlusher().isUploading(name))
+                .filter(name -> !shard.getCheckpointer().isInUse(name))
                 .filter(name -> !shard.getLedger().isRunInUse(name))
                 .filter(name -> BucketLayout.parseEpoch(filePrefix, name) >= epoch || previousEpochPins.checkOpen())
                 .toList();

@@ -8,6 +8,7 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.compaction.ShardJobs;
+import io.mergepool.shard.compaction.VisibilityCheckpointer;
 import io.mergepool.shard.gc.ShardCollector;
 import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.ledger.RequestLedger;
@@ -46,6 +47,7 @@ public final class OwnedShard {
     private final ShardFlusher flusher;
     private final ShardJobs jobs;
     private final ShardCollector collector;
+    private final VisibilityCheckpointer checkpointer;
     private final CompletableFuture<Void> release = new CompletableFuture<>();
     private @Nullable Memtable measuredMemtable;
     private MemtableSize memtableSize = MemtableSize.ZERO;
@@ -70,6 +72,7 @@ public final class OwnedShard {
         this.mutationSequencer = new MutationSequencer(context, this, writer);
         this.flusher = new ShardFlusher(context, this, shardSet.flushPolicy);
         this.jobs = new ShardJobs(context, this, shardSet.jobDirectory, shardSet.backlog);
+        this.checkpointer = new VisibilityCheckpointer(context, this);
         this.collector = new ShardCollector(context, this, shardSet.membership);
     }
 
@@ -119,6 +122,10 @@ public final class OwnedShard {
 
     public ShardJobs getJobs() {
         return jobs;
+    }
+
+    public VisibilityCheckpointer getCheckpointer() {
+        return checkpointer;
     }
 
     public ShardCollector getCollector() {
@@ -186,6 +193,7 @@ public final class OwnedShard {
 
     void handleTick() {
         jobs.handleTick();
+        checkpointer.handleTick();
         if (isServing && backlog.isReadyToLoad()) {
             // Placement opens the shard again.
             var _ = releaseShard(false);

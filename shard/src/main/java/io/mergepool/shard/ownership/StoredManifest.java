@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import com.google.common.collect.Iterables;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.FileMetadata;
@@ -14,6 +15,7 @@ import io.mergepool.shard.BucketLayout;
 import io.mergepool.store.RetryingStore;
 import io.mergepool.store.StoredMessages;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -79,6 +81,7 @@ public record StoredManifest(Manifest manifest, String etag) {
             result.setIsDropped(true)
                     .clearSchema()
                     .clearFiles()
+                    .clearVisibility()
                     .clearLedger()
                     .clearProducers()
                     .clearExpiredProducerHashes();
@@ -98,7 +101,7 @@ public record StoredManifest(Manifest manifest, String etag) {
 
     private static void validateManifest(Manifest manifest) {
         Set<String> names = new HashSet<>();
-        for (FileMetadata file : manifest.getFilesList()) {
+        for (FileMetadata file : Iterables.concat(manifest.getFilesList(), List.of(manifest.getVisibility()))) {
             if (!names.add(file.getName()) || file.getMaxSequence() > manifest.getFlushedSequence()) {
                 throw new MergepoolException(
                         ErrorCode.CORRUPT_DATA,

@@ -156,6 +156,7 @@ final class TableOpener {
             return ShardTable.open(
                     TableSchema.fromMessage(manifest.getSchema()),
                     manifest.getFilesList(),
+                    manifest.getVisibility(),
                     context.environment.fileCache());
         } finally {
             replayKibibytes.release(kibibytes);

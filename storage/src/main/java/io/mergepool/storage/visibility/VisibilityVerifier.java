@@ -16,6 +16,7 @@ import io.mergepool.storage.scan.KeyCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recomputes a snapshot's derived data, its bitmaps and key indexes, from the key, sequence and tombstone columns. It
@@ -26,6 +27,7 @@ public final class VisibilityVerifier {
 
     private final ShardSnapshot snapshot;
     private long liveRowCount;
+    private volatile @Nullable MergepoolException revocation;
 
     private VisibilityVerifier(ShardSnapshot snapshot) {
         this.snapshot = snapshot;
@@ -41,6 +43,7 @@ public final class VisibilityVerifier {
     }
 
     private long verifyRows() {
+        snapshot.setRevocationHandler(error -> revocation = error);
         List<VersionCursor> cursors = new ArrayList<>();
         snapshot.fileSet.runs.forEach(run -> cursors.add(new FileCursor(run)));
         snapshot.memoryRows.sortRows((_, _) -> -1L).forEach(run -> cursors.add(new MemoryCursor(run)));
@@ -61,6 +64,10 @@ public final class VisibilityVerifier {
     }
 
     private void verifyVersions(List<Version> versions) {
+        MergepoolException error = revocation;
+        if (error != null) {
+            throw error;
+        }
         long newestSequence = Long.MIN_VALUE;
         for (Version version : versions) {
             newestSequence = Math.max(newestSequence, version.sequence);

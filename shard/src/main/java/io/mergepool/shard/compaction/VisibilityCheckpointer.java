@@ -1,0 +1,146 @@
+package io.mergepool.shard.compaction;
+
+import io.mergepool.protocol.FileKind;
+import io.mergepool.protocol.FileMetadata;
+import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.HostContext;
+import io.mergepool.shard.ownership.OwnedShard;
+import io.mergepool.shard.ownership.StoredManifest;
+import io.mergepool.storage.ShardSnapshot;
+import io.mergepool.storage.visibility.VisibilityCheckpoints;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Completes the visibility bitmaps of a newly opened shard, and from then on stores them as merges advance, so that the
+ * next owner resolves only later writes. See journal/key-index.md.
+ */
+public final class VisibilityCheckpointer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(VisibilityCheckpointer.class);
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
+
+    /** A checkpoint has a bit for each stored row, so this ratio costs at most one byte for each write. */
+    private static final int MAX_STORED_ROWS_PER_WRITE = 8;
+
+    /** Sets the fewest writes between checkpoints: 65,536 by default, which are resolved in milliseconds. */
+    private static final int TARGET_FILE_BYTES_PER_MIN_WRITE = 512;
+
+    private final HostContext context;
+    private final OwnedShard shard;
+
+    private boolean isResolved;
+    private boolean isBusy;
+    private long storedSequence;
+
+    /** The checkpoint that is being stored and that the manifest does not name yet, or an empty string. */
+    private String pendingName = "";
+
+    private @Nullable FileMetadata uploadedCheckpoint;
+
+    public VisibilityCheckpointer(HostContext context, OwnedShard shard) {
+        this.context = context;
+        this.shard = shard;
+        this.storedSequence = shard.getTable().getRestoredSequence();
+    }
+
+    /** Returns whether the object {@code name} is the shard's checkpoint or is about to be. */
+    public boolean isInUse(String name) {
+        return name.equals(pendingName)
+                || name.equals(shard.getManifest().getVisibility().getName());
+    }
+
+    public void handleTick() {
+        if (isBusy || !shard.isServing() || !shard.isLoaded()) {
+            return;
+        }
+        if (!isResolved) {
+            resolveVisibility();
+        } else if (uploadedCheckpoint != null) {
+            // Otherwise a reader of the manifest's files would miss a row together with the write that superseded it.
+            if (uploadedCheckpoint.getMaxSequence() <= shard.getManifest().getFlushedSequence()) {
+                publishCheckpoint(uploadedCheckpoint);
+            }
+        } else if (isCheckpointDue()) {
+            uploadCheckpoint();
+        }
+    }
+
+    private boolean isCheckpointDue() {
+        long minWriteCount = context.configuration.mergePolicy().targetFileBytes() / TARGET_FILE_BYTES_PER_MIN_WRITE;
+        List<FileMetadata> files = KeyRanges.selectFiles(shard.getManifest().getFilesList(), FileKind.BASE);
+        return files.stream()
+                        .anyMatch(file -> file.getRunId() != files.getFirst().getRunId())
+                && KeyRanges.findMaxSequence(files) - storedSequence
+                        > Math.max(minWriteCount, KeyRanges.sumRows(files) / MAX_STORED_ROWS_PER_WRITE);
+    }
+
+    private <T> CompletableFuture<T> readSnapshot(Function<ShardSnapshot, T> read) {
+        isBusy = true;
+        return context.continueOnLoop(context.computeInBackground(() -> {
+            try (ShardSnapshot snapshot = shard.getTable().acquireSnapshot()) {
+                return read.apply(snapshot);
+            }
+        }));
+    }
+
+    private void resolveVisibility() {
+        context.handleResult(
+                readSnapshot(ShardSnapshot::getLiveRowCount),
+                liveRowCount -> {
+                    LOGGER.debug(
+                            "{} has {} live rows", StoredManifest.describeShard(shard.getManifest()), liveRowCount);
+                    isResolved = true;
+                    isBusy = false;
+                },
+                this::retryLater);
+    }
+
+    private void uploadCheckpoint() {
+        String name = BucketLayout.getEpochPrefix(
+                        shard.getId(), shard.getManifest().getEpoch()) + context.createUniqueName() + ".visibility";
+        pendingName = name;
+        context.handleResult(
+                readSnapshot(snapshot -> VisibilityCheckpoints.encodeCheckpoint(name, snapshot))
+                        .thenCompose(
+                                file -> context.store.put(name, file.getBody()).thenApply(_ -> file.metadata())),
+                checkpoint -> {
+                    uploadedCheckpoint = checkpoint;
+                    isBusy = false;
+                },
+                this::retryLater);
+    }
+
+    private void retryLater(Throwable error) {
+        pendingName = "";
+        if (shard.isServing()) {
+            LOGGER.warn(
+                    "Cannot compute the visibility of {}: {}",
+                    StoredManifest.describeShard(shard.getManifest()),
+                    error.toString());
+            context.scheduleTask(RETRY_DELAY, () -> isBusy = false);
+        }
+    }
+
+    private void publishCheckpoint(FileMetadata checkpoint) {
+        isBusy = true;
+        String replacedName = shard.getManifest().getVisibility().getName();
+        shard.getManifestWriter()
+                .editManifest(
+                        manifest ->
+                                manifest.toBuilder().setVisibility(checkpoint).build(),
+                        () -> {
+                            storedSequence = checkpoint.getMaxSequence();
+                            uploadedCheckpoint = null;
+                            pendingName = "";
+                            isBusy = false;
+                            if (!replacedName.isEmpty()) {
+                                shard.getCollector().addCandidates(List.of(replacedName));
+                            }
+                        });
+    }
+}
