@@ -18,6 +18,7 @@ import picocli.CommandLine.Command;
             FaultsCommand.class,
             io.mergepool.bench.extremes.ExtremesCommand.class,
             ClickHouseCommand.class,
+            io.mergepool.bench.queries.QueriesCommand.class,
             io.mergepool.bench.isolation.IsolationCommand.class,
             io.mergepool.bench.blob.BlobCommand.class,
             io.mergepool.bench.merge.MergeCommand.class,

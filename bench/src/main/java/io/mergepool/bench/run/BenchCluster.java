@@ -122,8 +122,7 @@ public final class BenchCluster implements AutoCloseable {
         return configureLocal(customizer.apply(builder).build(), cpuSets, parentDirectory, keepsData);
     }
 
-    static BenchCluster configureLocal(
-            ClusterConfiguration configuration, Optional<CpuSets> cpuSets, Path parentDirectory, boolean keepsData)
+    public static BenchCluster configureLocal(ClusterConfiguration configuration, Optional<CpuSets> cpuSets, Path parentDirectory, boolean keepsData)
             throws IOException {
         Files.createDirectories(parentDirectory);
         LocalCluster cluster =

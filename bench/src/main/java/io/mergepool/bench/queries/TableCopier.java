@@ -1,0 +1,54 @@
+package io.mergepool.bench.queries;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import org.apache.arrow.vector.BaseIntVector;
+import io.mergepool.bench.load.TaskGroup;
+import java.sql.Statement;
+import java.sql.Connection;
+import io.mergepool.client.MergepoolClient;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.apache.arrow.vector.DateDayVector;
+import org.apache.arrow.vector.DecimalVector;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.VarCharVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.types.pojo.Schema;
+
+/** Copies a table without NULLs from DuckDB to Mergepool. */
+record TableCopier(DuckDb source, MergepoolClient target, String tableName) {
+    private static final int BATCH_ROW_COUNT = 61_440;
+    private static final int WRITER_COUNT = 4;
+
+    void copyRows() throws SQLException, InterruptedException {
+        long rowCount = (Long) requireNonNull(source.queryRows("SELECT count(*) FROM " + tableName).getFirst().getFirst());
+        Schema schema = target.getTableSchema(tableName);
+        TaskGroup.runAll(LongStream.iterate(0, start -> start < rowCount, start -> start + BATCH_ROW_COUNT).<TaskGroup.Task>mapToObj(start -> () -> copyBatch(schema, start)).toList(), WRITER_COUNT);
+    }
+
+    private void copyBatch(Schema schema, long firstRow) throws SQLException {
+        try (Connection connection = source.openConnection(); Statement statement = connection.createStatement();
+                ResultSet rows = statement.executeQuery("SELECT * FROM %s WHERE rowid >= %d AND rowid < %d".formatted(tableName, firstRow, firstRow + BATCH_ROW_COUNT));
+                VectorSchemaRoot batch = VectorSchemaRoot.create(schema, target.getAllocator())) {
+            List<FieldVector> vectors = batch.getFieldVectors();
+            int rowIndex = 0;
+            for (; rows.next(); rowIndex++) {
+                for (int column = 1; column <= vectors.size(); column++) {
+                    switch (vectors.get(column - 1)) {
+                        case BaseIntVector vector -> vector.setWithPossibleTruncate(rowIndex, rows.getLong(column));
+                        case DecimalVector vector -> vector.setSafe(rowIndex, rows.getBigDecimal(column).movePointRight(vector.getScale()).longValueExact());
+                        case DateDayVector vector -> vector.setSafe(rowIndex, (int) ((LocalDate) rows.getObject(column)).toEpochDay());
+                        case FieldVector vector -> ((VarCharVector) vector).setSafe(rowIndex, rows.getString(column).getBytes(UTF_8));
+                    }
+                }
+            }
+            batch.setRowCount(rowIndex);
+            target.ingest(tableName, batch);
+        }
+    }
+}
