@@ -39,6 +39,7 @@ public final class Main {
             .put("compact", "io.mergepool.cli.CompactCommand")
             .put("table", "io.mergepool.cli.TableCommand")
             .put("job", "io.mergepool.cli.JobCommand")
+            .put("query", "io.mergepool.cli.QueryCommand")
             .put("node", "io.mergepool.cli.NodeCommand")
             .put("pool", "io.mergepool.cli.PoolCommand")
             .put("secrets", "io.mergepool.cli.SecretsCommand")

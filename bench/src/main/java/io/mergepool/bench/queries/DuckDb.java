@@ -1,14 +1,14 @@
 package io.mergepool.bench.queries;
 
-import java.sql.Statement;
-import java.sql.Connection;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,10 +26,14 @@ final class DuckDb implements AutoCloseable {
         executeStatement("SET threads = " + threadCount);
     }
 
-    Connection openConnection() throws SQLException { return DriverManager.getConnection(url); }
+    Connection openConnection() throws SQLException {
+        return DriverManager.getConnection(url);
+    }
 
     private void executeStatement(String sql) throws SQLException {
-        try (Statement statement = connection.createStatement()) { statement.execute(sql); }
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
     }
 
     /** Returns the CREATE TABLE statement of each table, by its name. */
@@ -40,24 +44,30 @@ final class DuckDb implements AutoCloseable {
         for (Map.Entry<String, List<String>> table : sections.entrySet()) {
             // DuckDB's own TPC-H tables have no primary keys either.
             executeStatement(table.getValue().getFirst().replaceFirst(",\\s+PRIMARY KEY \\([^)]*\\)", ""));
-            executeStatement("INSERT INTO " + table.getKey() + " " + table.getValue().getLast());
+            executeStatement(
+                    "INSERT INTO " + table.getKey() + " " + table.getValue().getLast());
         }
         executeStatement("CHECKPOINT");
         return Maps.transformValues(sections, List::getFirst);
     }
 
     List<List<@Nullable Object>> queryRows(String sql) throws SQLException {
-        try (Statement statement = connection.createStatement(); ResultSet result = statement.executeQuery(sql)) {
+        try (Statement statement = connection.createStatement();
+                ResultSet result = statement.executeQuery(sql)) {
             List<List<@Nullable Object>> rows = new ArrayList<>();
             int columnCount = result.getMetaData().getColumnCount();
             while (result.next()) {
                 rows.add(new ArrayList<>(columnCount));
-                for (int column = 1; column <= columnCount; column++) { rows.getLast().add(result.getObject(column)); }
+                for (int column = 1; column <= columnCount; column++) {
+                    rows.getLast().add(result.getObject(column));
+                }
             }
             return rows;
         }
     }
 
     @Override
-    public void close() throws SQLException { connection.close(); }
+    public void close() throws SQLException {
+        connection.close();
+    }
 }

@@ -39,77 +39,146 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code bench queries}. */
-@Command(name = "queries", description = "Times TPC-H and dashboard queries alternately with DuckDB on the same CPUs, and checks each answer.", mixinStandardHelpOptions = true)
+@Command(
+        name = "queries",
+        description =
+                "Times TPC-H and dashboard queries alternately with DuckDB on the same CPUs, and checks each answer.",
+        mixinStandardHelpOptions = true)
 public final class QueriesCommand implements Callable<Integer> {
     private static final double MAX_MEAN_TIME_RATIO = 1.5;
     private static final double MAX_TIME_RATIO = 5;
     private static final double MAX_INTERFERENCE_RATIO = 2;
     private static final String TENANT_NAME = "bench-queries";
 
-    @Mixin private ReportOptions reportOptions;
+    @Mixin
+    private ReportOptions reportOptions;
 
-    @Option(names = "--scale", description = "TPC-H scale factor: lineitem has 6M rows at 1. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--scale",
+            description = "TPC-H scale factor: lineitem has 6M rows at 1. Default: ${DEFAULT-VALUE}.")
     private BigDecimal scale = BigDecimal.ONE;
 
-    @Option(names = "--cores", paramLabel = "N", description = "CPUs of DuckDB, and of all local storage nodes. Default: up to 4.")
+    @Option(
+            names = "--cores",
+            paramLabel = "N",
+            description = "CPUs of DuckDB, and of all local storage nodes. Default: up to 4.")
     private int coreCount = Math.min(4, Runtime.getRuntime().availableProcessors());
 
-    @Option(names = "--storage-nodes", paramLabel = "N", description = "Local storage nodes. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--storage-nodes",
+            paramLabel = "N",
+            description = "Local storage nodes. Default: ${DEFAULT-VALUE}.")
     private int storageNodeCount = 1;
 
     @Option(names = "--rounds", paramLabel = "N", description = "Timed runs of each query. Default: ${DEFAULT-VALUE}.")
     private int roundCount = 5;
 
-    @Option(names = "--warm-up-rounds", paramLabel = "N", description = "Untimed runs before them. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--warm-up-rounds",
+            paramLabel = "N",
+            description = "Untimed runs before them. Default: ${DEFAULT-VALUE}.")
     private int warmUpRoundCount = 3;
 
     @Option(names = "--query", paramLabel = "REGEX", description = "Only the queries whose name matches.")
     private Pattern namePattern = Pattern.compile(".*");
 
-    @Option(names = "--interference-seconds", paramLabel = "N", description = "Also time another tenant's lookups and writes beside 8 running queries, in 6 windows of this length.")
+    @Option(
+            names = "--interference-seconds",
+            paramLabel = "N",
+            description =
+                    "Also time another tenant's lookups and writes beside 8 running queries, in 6 windows of this length.")
     private int interferenceSeconds;
 
-    @Option(names = "--node", paramLabel = "HOST:PORT", split = ",", description = "Use these storage nodes, with the admin token in $$MERGEPOOL_TOKEN, instead of a local cluster.")
+    @Option(
+            names = "--node",
+            paramLabel = "HOST:PORT",
+            split = ",",
+            description =
+                    "Use these storage nodes, with the admin token in $$MERGEPOOL_TOKEN, instead of a local cluster.")
     private List<String> nodeAddresses = new ArrayList<>();
 
     @Option(names = "--skip-load", description = "With --node: the tables exist from an earlier run at this scale.")
     private boolean skipsLoad;
 
-    @Option(names = "--work-directory", paramLabel = "DIRECTORY", description = "For temporary data. Default: the system's.")
+    @Option(
+            names = "--work-directory",
+            paramLabel = "DIRECTORY",
+            description = "For temporary data. Default: the system's.")
     private Path workDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
     /** @param meanTimeRatio the geometric mean of the queries' ratios */
-    record Report(boolean passed, double meanTimeRatio, double worstTimeRatio, double totalTimeRatio, int failedQueryCount, double geometricMeanMs, BigDecimal scale, int coreCount, InterferenceTrial.@Nullable Result interference, List<String> failures, List<QueryComparison.Result> queries) {}
+    record Report(
+            boolean passed,
+            double meanTimeRatio,
+            double worstTimeRatio,
+            double totalTimeRatio,
+            int failedQueryCount,
+            double geometricMeanMs,
+            BigDecimal scale,
+            int coreCount,
+            InterferenceTrial.@Nullable Result interference,
+            List<String> failures,
+            List<QueryComparison.Result> queries) {}
 
     @Override
     public Integer call() throws Exception {
-        List<QueryTemplate> templates = QueryTemplate.readTemplates().stream().filter(template -> namePattern.matcher(template.name()).matches()).toList();
+        List<QueryTemplate> templates = QueryTemplate.readTemplates().stream()
+                .filter(template -> namePattern.matcher(template.name()).matches())
+                .toList();
         if (scale.signum() <= 0 || coreCount < 1 || roundCount < 1 || templates.isEmpty()) {
-            throw new IllegalArgumentException("Expected positive numbers and a matching query: --scale=%s, --cores=%d, --rounds=%d, --query=%s".formatted(scale, coreCount, roundCount, namePattern));
+            throw new IllegalArgumentException(
+                    "Expected positive numbers and a matching query: --scale=%s, --cores=%d, --rounds=%d, --query=%s"
+                            .formatted(scale, coreCount, roundCount, namePattern));
         }
         Path directory = Files.createTempDirectory(Files.createDirectories(workDirectory), "mergepool-queries-");
         List<Integer> cpus = CpuSets.listAllowedCpus().stream().limit(coreCount).toList();
-        try (BenchCluster cluster = openCluster(cpus, directory); DuckDb duckDb = new DuckDb(directory.resolve("tables.duckdb"), coreCount); MergepoolClient client = connectTenant(cluster, TENANT_NAME)) {
+        try (BenchCluster cluster = openCluster(cpus, directory);
+                DuckDb duckDb = new DuckDb(directory.resolve("tables.duckdb"), coreCount);
+                MergepoolClient client = connectTenant(cluster, TENANT_NAME)) {
             loadTables(duckDb, client);
-            if (!cpus.isEmpty()) { CpuSets.setAffinity(ProcessHandle.current(), cpus); }
-            List<QueryComparison> comparisons = templates.stream().map(QueryComparison::new).toList();
+            if (!cpus.isEmpty()) {
+                CpuSets.setAffinity(ProcessHandle.current(), cpus);
+            }
+            List<QueryComparison> comparisons =
+                    templates.stream().map(QueryComparison::new).toList();
             for (int round = 0; round < warmUpRoundCount + roundCount; round++) {
                 System.err.printf("Round %d of %d%n", round + 1, warmUpRoundCount + roundCount);
-                for (QueryComparison comparison : comparisons) { comparison.runQuery(client, duckDb, round, scale, round >= warmUpRoundCount); }
+                for (QueryComparison comparison : comparisons) {
+                    comparison.runQuery(client, duckDb, round, scale, round >= warmUpRoundCount);
+                }
             }
-            return reportOptions.publishReport(createReport(comparisons.stream().map(QueryComparison::getResult).toList(), interferenceSeconds > 0 ? measureInterference(cluster, client, templates) : null));
+            return reportOptions.publishReport(createReport(
+                    comparisons.stream().map(QueryComparison::getResult).toList(),
+                    interferenceSeconds > 0 ? measureInterference(cluster, client, templates) : null));
         } finally {
             MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
         }
     }
 
     private BenchCluster openCluster(List<Integer> cpus, Path directory) throws IOException, InterruptedException {
-        if (!nodeAddresses.isEmpty()) { return BenchCluster.connectRemote(nodeAddresses, List.of(), List.of(), Objects.requireNonNullElse(System.getenv("MERGEPOOL_TOKEN"), ""), TlsSettings.DISABLED); }
+        if (!nodeAddresses.isEmpty()) {
+            return BenchCluster.connectRemote(
+                    nodeAddresses,
+                    List.of(),
+                    List.of(),
+                    Objects.requireNonNullElse(System.getenv("MERGEPOOL_TOKEN"), ""),
+                    TlsSettings.DISABLED);
+        }
         // Up to scale 1, a node has its default memory.
         int memoryMib = scale.doubleValue() <= 1 ? 0 : 6144 + (int) (1024 * scale.doubleValue() / storageNodeCount);
         BenchCluster cluster = BenchCluster.configureLocal(
-                ClusterConfiguration.createBuilder().setStorageNodeCount(storageNodeCount).setSchedulerCount(1).setBlobServerCount(1).setMaxExecutorCount(1)
-                        .updateRole(Role.STORAGE_NODE, settings -> settings.withCpuIndexes(cpus).withMemoryMib(memoryMib)).build(), Optional.empty(), directory, false);
+                ClusterConfiguration.createBuilder()
+                        .setStorageNodeCount(storageNodeCount)
+                        .setSchedulerCount(1)
+                        .setBlobServerCount(1)
+                        .setMaxExecutorCount(1)
+                        .updateRole(
+                                Role.STORAGE_NODE,
+                                settings -> settings.withCpuIndexes(cpus).withMemoryMib(memoryMib))
+                        .build(),
+                Optional.empty(),
+                directory,
+                false);
         cluster.findLocalCluster().orElseThrow().start();
         return cluster;
     }
@@ -118,52 +187,104 @@ public final class QueriesCommand implements Callable<Integer> {
         MergepoolClient admin = cluster.getAdminClient();
         TenantToken token;
         try {
-            token = admin.callAdmin(AdminServiceGrpc.getCreateTenantMethod(), TenantUpdate.newBuilder().setTenantName(tenantName).build());
+            token = admin.callAdmin(
+                    AdminServiceGrpc.getCreateTenantMethod(),
+                    TenantUpdate.newBuilder().setTenantName(tenantName).build());
         } catch (MergepoolException error) {
-            if (!skipsLoad || error.getCode() != ErrorCode.ALREADY_EXISTS) { throw error; }
-            token = admin.callAdmin(AdminServiceGrpc.getRotateTokenMethod(), TenantReference.newBuilder().setTenantName(tenantName).build());
+            if (!skipsLoad || error.getCode() != ErrorCode.ALREADY_EXISTS) {
+                throw error;
+            }
+            token = admin.callAdmin(
+                    AdminServiceGrpc.getRotateTokenMethod(),
+                    TenantReference.newBuilder().setTenantName(tenantName).build());
         }
-        return MergepoolClient.connect(cluster.listNodeAddresses(), token.getToken(), TlsSettings.DISABLED).withRetryTimeout(Duration.ofMinutes(2));
+        return MergepoolClient.connect(cluster.listNodeAddresses(), token.getToken(), TlsSettings.DISABLED)
+                .withRetryTimeout(Duration.ofMinutes(2));
     }
 
-    private void loadTables(DuckDb duckDb, MergepoolClient client) throws IOException, SQLException, InterruptedException {
+    private void loadTables(DuckDb duckDb, MergepoolClient client)
+            throws IOException, SQLException, InterruptedException {
         System.err.println("Generating the tables");
         for (Map.Entry<String, String> table : duckDb.generateTables(scale).entrySet()) {
             if (!skipsLoad) {
                 System.err.println("Loading " + table.getKey());
                 client.execute(table.getValue());
                 new TableCopier(duckDb, client, table.getKey()).copyRows();
-                client.compactTable(TableReference.newBuilder().setTenantName(TENANT_NAME).setTableName(table.getKey()).build(), true, _ -> {});
+                client.compactTable(
+                        TableReference.newBuilder()
+                                .setTenantName(TENANT_NAME)
+                                .setTableName(table.getKey())
+                                .build(),
+                        true,
+                        _ -> {});
             }
         }
     }
 
-    private InterferenceTrial.Result measureInterference(BenchCluster cluster, MergepoolClient client, List<QueryTemplate> templates) throws InterruptedException {
+    private InterferenceTrial.Result measureInterference(
+            BenchCluster cluster, MergepoolClient client, List<QueryTemplate> templates) throws InterruptedException {
         try (MergepoolClient neighbor = connectTenant(cluster, TENANT_NAME + "-neighbor")) {
-            return new InterferenceTrial(neighbor, index -> client.queryRows(templates.get(index % templates.size()).formatQuery(index, scale))).runTrial(Duration.ofSeconds(interferenceSeconds));
+            return new InterferenceTrial(
+                            neighbor,
+                            index -> client.queryRows(
+                                    templates.get(index % templates.size()).formatQuery(index, scale)))
+                    .runTrial(Duration.ofSeconds(interferenceSeconds));
         }
     }
 
     private Report createReport(List<QueryComparison.Result> results, InterferenceTrial.@Nullable Result interference) {
-        results.forEach(result -> System.err.printf("%-32s %9.1f ms, DuckDB %9.1f ms, ratio %5.2f%n", result.name(), result.mergepoolMs(), result.duckdbMs(), result.timeRatio()));
-        List<String> failures = results.stream().filter(result -> result.failure() != null).map(result -> result.name() + ": " + result.failure()).collect(Collectors.toCollection(ArrayList::new));
-        List<QueryComparison.Result> timed = results.stream().filter(result -> result.failure() == null).toList();
+        results.forEach(result -> System.err.printf(
+                "%-32s %9.1f ms, DuckDB %9.1f ms, ratio %5.2f%n",
+                result.name(), result.mergepoolMs(), result.duckdbMs(), result.timeRatio()));
+        List<String> failures = results.stream()
+                .filter(result -> result.failure() != null)
+                .map(result -> result.name() + ": " + result.failure())
+                .collect(Collectors.toCollection(ArrayList::new));
+        List<QueryComparison.Result> timed =
+                results.stream().filter(result -> result.failure() == null).toList();
         double meanRatio = computeGeometricMean(timed, QueryComparison.Result::timeRatio);
-        double worstRatio = timed.stream().mapToDouble(QueryComparison.Result::timeRatio).max().orElse(0);
-        double totalRatio = timed.isEmpty() ? 0 : timed.stream().mapToDouble(QueryComparison.Result::mergepoolMs).sum() / timed.stream().mapToDouble(QueryComparison.Result::duckdbMs).sum();
+        double worstRatio = timed.stream()
+                .mapToDouble(QueryComparison.Result::timeRatio)
+                .max()
+                .orElse(0);
+        double totalRatio = timed.isEmpty()
+                ? 0
+                : timed.stream()
+                                .mapToDouble(QueryComparison.Result::mergepoolMs)
+                                .sum()
+                        / timed.stream()
+                                .mapToDouble(QueryComparison.Result::duckdbMs)
+                                .sum();
         if (meanRatio > MAX_MEAN_TIME_RATIO || worstRatio > MAX_TIME_RATIO) {
-            failures.add("The mean time ratio is %.2f and the worst %.2f; the limits are %.1f and %.1f".formatted(meanRatio, worstRatio, MAX_MEAN_TIME_RATIO, MAX_TIME_RATIO));
+            failures.add("The mean time ratio is %.2f and the worst %.2f; the limits are %.1f and %.1f"
+                    .formatted(meanRatio, worstRatio, MAX_MEAN_TIME_RATIO, MAX_TIME_RATIO));
         }
         if (interference != null) {
             interference.idleP99Ms().forEach((requestClass, idleMillis) -> {
                 double ratio = requireNonNull(interference.loadedP99Ms().get(requestClass)) / idleMillis;
-                if (ratio > MAX_INTERFERENCE_RATIO) { failures.add("The neighbor's %s p99 is %.2f times its idle value; the limit is %.1f".formatted(requestClass, ratio, MAX_INTERFERENCE_RATIO)); }
+                if (ratio > MAX_INTERFERENCE_RATIO) {
+                    failures.add("The neighbor's %s p99 is %.2f times its idle value; the limit is %.1f"
+                            .formatted(requestClass, ratio, MAX_INTERFERENCE_RATIO));
+                }
             });
         }
-        return new Report(failures.isEmpty(), meanRatio, worstRatio, totalRatio, results.size() - timed.size(), computeGeometricMean(timed, QueryComparison.Result::mergepoolMs), scale, coreCount, interference, failures, results);
+        return new Report(
+                failures.isEmpty(),
+                meanRatio,
+                worstRatio,
+                totalRatio,
+                results.size() - timed.size(),
+                computeGeometricMean(timed, QueryComparison.Result::mergepoolMs),
+                scale,
+                coreCount,
+                interference,
+                failures,
+                results);
     }
 
-    private static double computeGeometricMean(List<QueryComparison.Result> results, ToDoubleFunction<QueryComparison.Result> getValue) {
-        return Math.exp(results.stream().mapToDouble(getValue).map(Math::log).average().orElse(Double.NEGATIVE_INFINITY));
+    private static double computeGeometricMean(
+            List<QueryComparison.Result> results, ToDoubleFunction<QueryComparison.Result> getValue) {
+        return Math.exp(
+                results.stream().mapToDouble(getValue).map(Math::log).average().orElse(Double.NEGATIVE_INFINITY));
     }
 }

@@ -17,7 +17,8 @@ record QueryTemplate(String name, String text) {
     static List<QueryTemplate> readTemplates() throws IOException {
         List<QueryTemplate> templates = new ArrayList<>();
         for (String resourceName : List.of("tpch.sql", "dashboard.sql")) {
-            SqlScript.readSections(resourceName).forEach((name, statements) -> templates.add(new QueryTemplate(name, statements.getFirst())));
+            SqlScript.readSections(resourceName)
+                    .forEach((name, statements) -> templates.add(new QueryTemplate(name, statements.getFirst())));
         }
         return templates;
     }

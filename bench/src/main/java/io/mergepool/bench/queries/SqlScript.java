@@ -2,9 +2,9 @@ package io.mergepool.bench.queries;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.io.Resources;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
+import com.google.common.io.Resources;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +19,9 @@ final class SqlScript {
         Map<String, List<String>> sections = new LinkedHashMap<>();
         for (String section : Iterables.skip(Splitter.on("\n-- name: ").split(text), 1)) {
             int nameEnd = section.indexOf('\n');
-            sections.put(section.substring(0, nameEnd), Splitter.on(';').trimResults().omitEmptyStrings().splitToList(section.substring(nameEnd)));
+            sections.put(
+                    section.substring(0, nameEnd),
+                    Splitter.on(';').trimResults().omitEmptyStrings().splitToList(section.substring(nameEnd)));
         }
         return sections;
     }

@@ -3,16 +3,16 @@ package io.mergepool.bench.queries;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import org.apache.arrow.vector.BaseIntVector;
 import io.mergepool.bench.load.TaskGroup;
-import java.sql.Statement;
-import java.sql.Connection;
 import io.mergepool.client.MergepoolClient;
+import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.apache.arrow.vector.BaseIntVector;
 import org.apache.arrow.vector.DateDayVector;
 import org.apache.arrow.vector.DecimalVector;
 import org.apache.arrow.vector.FieldVector;
@@ -26,14 +26,21 @@ record TableCopier(DuckDb source, MergepoolClient target, String tableName) {
     private static final int WRITER_COUNT = 4;
 
     void copyRows() throws SQLException, InterruptedException {
-        long rowCount = (Long) requireNonNull(source.queryRows("SELECT count(*) FROM " + tableName).getFirst().getFirst());
+        long rowCount = (Long) requireNonNull(
+                source.queryRows("SELECT count(*) FROM " + tableName).getFirst().getFirst());
         Schema schema = target.getTableSchema(tableName);
-        TaskGroup.runAll(LongStream.iterate(0, start -> start < rowCount, start -> start + BATCH_ROW_COUNT).<TaskGroup.Task>mapToObj(start -> () -> copyBatch(schema, start)).toList(), WRITER_COUNT);
+        TaskGroup.runAll(
+                LongStream.iterate(0, start -> start < rowCount, start -> start + BATCH_ROW_COUNT)
+                        .<TaskGroup.Task>mapToObj(start -> () -> copyBatch(schema, start))
+                        .toList(),
+                WRITER_COUNT);
     }
 
     private void copyBatch(Schema schema, long firstRow) throws SQLException {
-        try (Connection connection = source.openConnection(); Statement statement = connection.createStatement();
-                ResultSet rows = statement.executeQuery("SELECT * FROM %s WHERE rowid >= %d AND rowid < %d".formatted(tableName, firstRow, firstRow + BATCH_ROW_COUNT));
+        try (Connection connection = source.openConnection();
+                Statement statement = connection.createStatement();
+                ResultSet rows = statement.executeQuery("SELECT * FROM %s WHERE rowid >= %d AND rowid < %d"
+                        .formatted(tableName, firstRow, firstRow + BATCH_ROW_COUNT));
                 VectorSchemaRoot batch = VectorSchemaRoot.create(schema, target.getAllocator())) {
             List<FieldVector> vectors = batch.getFieldVectors();
             int rowIndex = 0;
@@ -41,9 +48,17 @@ record TableCopier(DuckDb source, MergepoolClient target, String tableName) {
                 for (int column = 1; column <= vectors.size(); column++) {
                     switch (vectors.get(column - 1)) {
                         case BaseIntVector vector -> vector.setWithPossibleTruncate(rowIndex, rows.getLong(column));
-                        case DecimalVector vector -> vector.setSafe(rowIndex, rows.getBigDecimal(column).movePointRight(vector.getScale()).longValueExact());
-                        case DateDayVector vector -> vector.setSafe(rowIndex, (int) ((LocalDate) rows.getObject(column)).toEpochDay());
-                        case FieldVector vector -> ((VarCharVector) vector).setSafe(rowIndex, rows.getString(column).getBytes(UTF_8));
+                        case DecimalVector vector ->
+                            vector.setSafe(
+                                    rowIndex,
+                                    rows.getBigDecimal(column)
+                                            .movePointRight(vector.getScale())
+                                            .longValueExact());
+                        case DateDayVector vector ->
+                            vector.setSafe(rowIndex, (int) ((LocalDate) rows.getObject(column)).toEpochDay());
+                        case FieldVector vector ->
+                            ((VarCharVector) vector)
+                                    .setSafe(rowIndex, rows.getString(column).getBytes(UTF_8));
                     }
                 }
             }

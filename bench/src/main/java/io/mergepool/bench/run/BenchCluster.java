@@ -122,7 +122,8 @@ public final class BenchCluster implements AutoCloseable {
         return configureLocal(customizer.apply(builder).build(), cpuSets, parentDirectory, keepsData);
     }
 
-    public static BenchCluster configureLocal(ClusterConfiguration configuration, Optional<CpuSets> cpuSets, Path parentDirectory, boolean keepsData)
+    public static BenchCluster configureLocal(
+            ClusterConfiguration configuration, Optional<CpuSets> cpuSets, Path parentDirectory, boolean keepsData)
             throws IOException {
         Files.createDirectories(parentDirectory);
         LocalCluster cluster =

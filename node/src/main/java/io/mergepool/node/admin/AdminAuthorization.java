@@ -15,11 +15,12 @@ import io.mergepool.node.catalog.Tenants;
 import io.mergepool.protocol.AdminServiceGrpc;
 import java.util.Set;
 
-/** Requires the admin token for the admin service, except that a tenant may make the table calls for its own tables. */
+/** Requires the admin token for the admin service, except that a tenant may make the calls for its own tables and queries. */
 public final class AdminAuthorization implements ServerInterceptor {
     private static final Context.Key<String> CALLING_TENANT = Context.key("calling-tenant");
-    private static final Set<String> TABLE_METHODS = Set.of(
+    private static final Set<String> TENANT_METHODS = Set.of(
             AdminServiceGrpc.getCompactMethod().getFullMethodName(),
+            AdminServiceGrpc.getSelectQueriesMethod().getFullMethodName(),
             AdminServiceGrpc.getGetManifestsMethod().getFullMethodName(),
             AdminServiceGrpc.getVerifyTableMethod().getFullMethodName());
 
@@ -51,7 +52,7 @@ public final class AdminAuthorization implements ServerInterceptor {
         if (secrets.acceptsAdminToken(token)) {
             return next.startCall(call, headers);
         }
-        if (token == null || !TABLE_METHODS.contains(call.getMethodDescriptor().getFullMethodName())) {
+        if (token == null || !TENANT_METHODS.contains(call.getMethodDescriptor().getFullMethodName())) {
             return GrpcErrors.refuseCall(
                     call, new MergepoolException(ErrorCode.UNAUTHENTICATED, "This call requires the admin token"));
         }

@@ -5,6 +5,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.node.catalog.Tables;
 import io.mergepool.node.catalog.Tenants;
+import io.mergepool.node.query.GroupQueries;
 import io.mergepool.node.routing.Peers;
 import io.mergepool.node.routing.RemoteShardOwner;
 import io.mergepool.node.rpc.Futures;
@@ -19,6 +20,8 @@ import io.mergepool.protocol.JobReference;
 import io.mergepool.protocol.ManifestList;
 import io.mergepool.protocol.NodeReference;
 import io.mergepool.protocol.NodeStatus;
+import io.mergepool.protocol.QueryList;
+import io.mergepool.protocol.QuerySelection;
 import io.mergepool.protocol.SyntheticJobs;
 import io.mergepool.protocol.TableReference;
 import io.mergepool.protocol.TenantList;
@@ -128,6 +131,17 @@ public final class AdminGrpcService extends AdminServiceGrpc.AdminServiceImplBas
                 () -> peers.readStatuses()
                         .thenApply(statuses ->
                                 GroupStatus.newBuilder().addAllNodes(statuses).build()));
+    }
+
+    @Override
+    public void selectQueries(QuerySelection selection, StreamObserver<QueryList> observer) {
+        Futures.respondLater(
+                observer,
+                () -> GroupQueries.selectQueries(
+                        peers,
+                        selection.toBuilder()
+                                .setTenantName(AdminAuthorization.authorizeTenant(selection.getTenantName()))
+                                .build()));
     }
 
     @Override

@@ -1,0 +1,69 @@
+package io.mergepool.cli;
+
+import com.google.common.base.CharMatcher;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.AdminServiceGrpc;
+import io.mergepool.protocol.QuerySelection;
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "query",
+        description = "Lists and cancels the running queries of a node group. A tenant's token sees only its own.")
+final class QueryCommand {
+    @Command(
+            name = "list",
+            description = "Lists running queries, with their CPU time and memory summed over the nodes.")
+    void listQueries(
+            @Option(names = "--tenant", paramLabel = "NAME", description = "Only this tenant's queries.") @Nullable
+                    String tenantName,
+            @Mixin ConnectionOptions connection,
+            @Mixin FormatOption format)
+            throws IOException {
+        QuerySelection selection = QuerySelection.newBuilder()
+                .setTenantName(Objects.requireNonNullElse(tenantName, ""))
+                .build();
+        format.printRows(
+                List.of("query_id", "tenant", "elapsed_ms", "cpu_ms", "memory_bytes", "nodes", "sql"),
+                connection
+                        .callNodes(AdminServiceGrpc.getSelectQueriesMethod(), selection)
+                        .getQueriesList(),
+                query -> List.of(
+                        HexFormat.of().toHexDigits(query.getQueryId()),
+                        query.getTenantName(),
+                        query.getElapsedMillis(),
+                        query.getCpuMillis(),
+                        query.getMemoryBytes(),
+                        query.getNodeCount(),
+                        CharMatcher.javaIsoControl().replaceFrom(query.getSql(), ' ')));
+    }
+
+    @Command(name = "cancel", description = "Stops a query on all nodes. Its client gets an error.")
+    void cancelQuery(
+            @Parameters(paramLabel = "QUERY_ID", description = "From 'query list'.") String queryId,
+            @Mixin ConnectionOptions connection)
+            throws IOException {
+        if (!queryId.matches("\\p{XDigit}{16}")) {
+            throw new MergepoolException(
+                    ErrorCode.INVALID_ARGUMENT, "Expected 16 hexadecimal digits: QUERY_ID=" + queryId);
+        }
+        QuerySelection selection = QuerySelection.newBuilder()
+                .setQueryId(HexFormat.fromHexDigitsToLong(queryId))
+                .setCancels(true)
+                .build();
+        if (connection
+                        .callNodes(AdminServiceGrpc.getSelectQueriesMethod(), selection)
+                        .getQueriesCount()
+                == 0) {
+            throw new MergepoolException(ErrorCode.NOT_FOUND, "No running query has the id " + queryId);
+        }
+    }
+}
