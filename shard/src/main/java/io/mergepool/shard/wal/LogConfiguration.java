@@ -1,26 +1,32 @@
 package io.mergepool.shard.wal;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
-import java.time.Duration;
-
 /**
- * Group commit and flush settings. The three retention limits bound what a takeover has to read: a shard is flushed
- * when its oldest unflushed row is further behind than any of them.
+ * Settings of the group log. The three retention limits bound what a takeover has to read: a shard is flushed when its
+ * oldest unflushed row is further behind in its stream than any of them.
  *
- * @param slotInterval at most one WAL slot starts in each interval of this length
+ * @param putsPerSecond a stream's budget at low load; see {@link SlotBudget}
+ * @param leaderTimeout how long a leader may be silent before it is replaced. The other intervals derive from it
  */
 public record LogConfiguration(
-        Duration slotInterval,
+        Duration minSlotInterval,
+        int putsPerSecond,
         int maxInFlightSlotCount,
+        Duration leaderTimeout,
         long maxRetainedSlotCount,
         long maxRetainedBytes,
         Duration maxRetainedAge) {
-    public static final LogConfiguration DEFAULT =
-            new LogConfiguration(Duration.ofMillis(7), 16, 1500, 48L << 20, Duration.ofSeconds(30));
+    public static final LogConfiguration DEFAULT = new LogConfiguration(
+            Duration.ofMillis(4), 22, 16, Duration.ofMillis(500), 2000, 512L << 20, Duration.ofSeconds(30));
+
+    static final int TICKS_PER_LEADER_TIMEOUT = 5;
 
     public LogConfiguration {
-        checkArgument(!slotInterval.isNegative(), "Expected slotInterval >= 0: slotInterval=%s", slotInterval);
+        checkArgument(putsPerSecond > 0, "Expected a positive PUT budget: putsPerSecond=%s", putsPerSecond);
+        checkArgument(
+                !minSlotInterval.isNegative() && leaderTimeout.isPositive(),
+                "Expected minSlotInterval >= 0 and leaderTimeout > 0: minSlotInterval=%s, leaderTimeout=%s",
+                minSlotInterval,
+                leaderTimeout);
         checkArgument(
                 maxInFlightSlotCount > 0
                         && maxRetainedSlotCount > 0
@@ -34,8 +40,16 @@ public record LogConfiguration(
                 maxRetainedAge);
     }
 
-    public LogConfiguration withSlotInterval(Duration newSlotInterval) {
+    public LogConfiguration withPutsPerSecond(int newPutsPerSecond) {
         return new LogConfiguration(
-                newSlotInterval, maxInFlightSlotCount, maxRetainedSlotCount, maxRetainedBytes, maxRetainedAge);
+                minSlotInterval, newPutsPerSecond, maxInFlightSlotCount, leaderTimeout, maxRetainedSlotCount, maxRetainedBytes, maxRetainedAge);
+    }
+
+    Duration getTickInterval() {
+        return leaderTimeout.dividedBy(TICKS_PER_LEADER_TIMEOUT);
+    }
+
+    Duration getLeaderLease() {
+        return leaderTimeout.plus(getTickInterval());
     }
 }

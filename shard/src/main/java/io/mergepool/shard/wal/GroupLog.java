@@ -1,0 +1,94 @@
+package io.mergepool.shard.wal;
+
+import java.util.concurrent.ConcurrentSkipListMap;
+/** A node's part in its group's log streams, as a writer, a follower and a leader; see docs/protocol.md. */
+public final class GroupLog {
+    // The parts of a tenant's credit that are divided evenly among the node's shards, and by their recent rows. The
+    // rest is left for writes through the owner.
+    private static final double EVEN_CREDIT_FRACTION = 0.3;
+    private static final double WEIGHTED_CREDIT_FRACTION = 0.5;
+    private static final double RECENT_ROWS_DECAY_PER_TICK = 0.8;
+
+    private static final ShardLog.Subscriber DISCARDING_SUBSCRIBER = new ShardLog.Subscriber() {
+        @Override
+        public void handleBatches(LogPosition position, List<LogEntry> batches) {}
+
+        @Override
+        public CompletableFuture<Void> getPublication() {
+            return CompletableFuture.completedFuture(null);
+        }
+
+        @Override
+        public long findOldestUnflushedSlot() {
+            return 0;
+        }
+
+        @Override
+        public Optional<LogVolume> computeCredit() {
+            return Optional.empty();
+        }
+    };
+
+    private final HostContext context;
+    private final StreamLeaders leaders;
+    private final Map<Integer, StreamFollower> followersByStream = new ConcurrentSkipListMap<>();
+    private volatile int preferredStreamIndex;
+
+    public GroupLog(HostContext context) {
+        this.context = context;
+        this.leaders = new StreamLeaders(context);
+        var _ = context.termination.thenRun(() -> followersByStream.values().forEach(follower -> follower.connection.failCalls()));
+    }
+
+    public int getPreferredStreamIndex() {
+        return preferredStreamIndex;
+    }
+
+    /** Thread-safe. */
+    public void setPreferredStreamIndex(int streamIndex) {
+        preferredStreamIndex = streamIndex;
+    }
+
+    /** Thread-safe. */
+    StreamFollower getFollower(int streamIndex) {
+        return followersByStream.computeIfAbsent(
+                streamIndex, _ -> new StreamFollower(context, new LeaderConnection(context, leaders, streamIndex)));
+    }
+
+    public ShardLog createShardLog(Manifest claimed, ShardLog.Subscriber subscriber) {
+        return new ShardLog(context, this, claimed, subscriber);
+    }
+
+    /** Completes once the log accepts no more writes to a shard that this node has claimed in order to drop it. */
+    public CompletableFuture<Void> closeForDrop(Manifest claimed) {
+        ShardLog log = createShardLog(claimed, DISCARDING_SUBSCRIBER);
+        var _ = log.attachShard(claimed);
+        return log.closeShard().thenRun(() -> log.detachShard(context.createNotOwnerError(claimed.getShard())));
+    }
+
+    /** Thread-safe. */
+    public CompletableFuture<LogResponse> appendDirectly(int streamIndex, DirectAppend append) {
+        return getFollower(streamIndex).connection.callLeader(LogRequest.newBuilder().setDirectAppend(append));
+    }
+
+    /** Thread-safe. */
+    public CompletableFuture<LogResponse> handleRequest(LogRequest request) {
+        return leaders.handleRequest(request);
+    }
+
+    public CompletableFuture<Void> resignStreams() {
+        return context.continueOnLoop(leaders.resignStreams());
+    }
+
+    public void tickPeriodically() {
+        List<ShardLog> shards = followersByStream.values().stream().flatMap(follower -> follower.getShards().stream()).toList();
+        double recentRowCount = 1 + shards.stream().mapToDouble(shard -> shard.recentRowCount).sum();
+        for (ShardLog shard : shards) {
+            shard.creditFraction = EVEN_CREDIT_FRACTION / shards.size() + WEIGHTED_CREDIT_FRACTION * shard.recentRowCount / recentRowCount;
+            shard.recentRowCount *= RECENT_ROWS_DECAY_PER_TICK;
+            shard.reopenIfDue();
+        }
+        followersByStream.values().forEach(StreamFollower::handleTick);
+        context.scheduleTask(context.configuration.log().getTickInterval(), this::tickPeriodically);
+    }
+}

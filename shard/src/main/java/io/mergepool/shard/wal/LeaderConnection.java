@@ -1,0 +1,142 @@
+package io.mergepool.shard.wal;
+
+/**
+ * A node's connection to whichever node leads one stream. It notices a silent leader, finds the successor, and may become
+ * it. Silence is counted in ticks, so a pause of this node is one tick. Event loop only, except {@link #callLeader}.
+ */
+final class LeaderConnection {
+    private record Target(StreamRecord record, Set<Call> calls) {}
+
+    private record Call(long number, CompletableFuture<LogResponse> result) {}
+
+    private static final int TICKS_BEFORE_READING_RECORD = 3;
+    /** A refused connection needs no timeout, but one failure may be a single broken stream. */
+    private static final int TICKS_PER_FAILED_HEARTBEAT = 2;
+    /** Each recent claim doubles the timeout, so that nodes that cannot reach each other do not alternate quickly. */
+    private static final int MAX_TIMEOUT_DOUBLING_COUNT = 4;
+
+    private static final int TICKS_TO_FORGET_CLAIMS = 200;
+
+    private final HostContext context;
+    private final StreamLeaders localLeaders;
+    private final int streamIndex;
+    private final String prefix;
+    private final AtomicLong lastCallNumber = new AtomicLong();
+    private volatile Target target = createTarget(StreamRecord.getDefaultInstance());
+    private volatile boolean hasResponse;
+    private volatile boolean hasFailure;
+    private int silentTickCount;
+    private int recentClaimCount;
+    private int ticksSinceClaim;
+    private boolean isFindingLeader;
+
+    LeaderConnection(HostContext context, StreamLeaders localLeaders, int streamIndex) {
+        this.context = context;
+        this.localLeaders = localLeaders;
+        this.streamIndex = streamIndex;
+        this.prefix = BucketLayout.getStreamPrefix(context.configuration.groupName(), streamIndex);
+    }
+
+    private static Target createTarget(StreamRecord record) {
+        return new Target(record, ConcurrentHashMap.newKeySet());
+    }
+
+    /** Thread-safe. Fails with UNAVAILABLE, and an unknown outcome, as soon as this node learns of another leader. */
+    CompletableFuture<LogResponse> callLeader(LogRequest.Builder operation) {
+        LogRequest request = operation.setStreamIndex(streamIndex).build();
+        Target current = target;
+        Call call = new Call(lastCallNumber.incrementAndGet(), new CompletableFuture<>());
+        current.calls().add(call);
+        String leaderId = current.record().getLeaderId();
+        CompletableFuture<LogResponse> response;
+        if (leaderId.isEmpty() || !current.record().equals(target.record()) || context.termination.isDone()) {
+            response = CompletableFuture.failedFuture(createLeaderChangeError());
+        } else if (leaderId.equals(context.nodeId)) {
+            response = localLeaders.handleRequest(request);
+        } else {
+            response = context.environment.logTransport().callLeader(leaderId, current.record().getLeaderAddress(), request);
+        }
+        var _ = response.whenComplete((value, error) -> {
+            current.calls().remove(call);
+            if (error == null) {
+                hasResponse = true;
+                call.result().complete(value);
+            } else {
+                hasFailure = true;
+                call.result().completeExceptionally(HostContext.unwrapError(error));
+            }
+        });
+        return call.result();
+    }
+
+    /** @param mayLead whether this node may become the leader */
+    void handleTick(boolean mayLead) {
+        if (++ticksSinceClaim == TICKS_TO_FORGET_CLAIMS) {
+            recentClaimCount = 0;
+        }
+        boolean isSilent = !hasResponse && (hasFailure || !target.calls().isEmpty());
+        hasResponse = false;
+        hasFailure = false;
+        silentTickCount = isSilent ? silentTickCount + 1 : 0;
+        if (silentTickCount >= TICKS_BEFORE_READING_RECORD || (isSilent && target.record().getLeaderId().isEmpty())) {
+            findLeader(mayLead);
+        }
+        if (isSilent && mayLead) {
+            // A large message or a slow store delays the other calls, but not this one.
+            long term = target.record().getTerm();
+            context.handleResult(callLeader(LogRequest.newBuilder()), _ -> {}, _ -> {
+                if (target.record().getTerm() == term) {
+                    silentTickCount += TICKS_PER_FAILED_HEARTBEAT;
+                }
+            });
+        }
+    }
+
+    /** Reads the stream's record, and claims the stream if {@code mayLead} and its leader has resigned or timed out. */
+    void findLeader(boolean mayLead) {
+        if (isFindingLeader) {
+            return;
+        }
+        isFindingLeader = true;
+        CompletableFuture<StreamRecord> current = StoredStream.readStream(context.store, prefix).thenCompose(stream -> {
+            boolean hasTimedOut = !hasResponse
+                    && stream.record().getTerm() == target.record().getTerm()
+                    && silentTickCount >= LogConfiguration.TICKS_PER_LEADER_TIMEOUT << recentClaimCount;
+            return mayLead && (hasTimedOut || stream.record().getLeaderId().isEmpty())
+                    ? localLeaders.claimStream(streamIndex, stream)
+                    : CompletableFuture.completedFuture(stream.record());
+        });
+        context.handleResult(current, this::handleRecord);
+    }
+
+    private void handleRecord(StreamRecord record) {
+        isFindingLeader = false;
+        Target previous = target;
+        if (record.getTerm() == previous.record().getTerm() && record.getLeaderId().equals(previous.record().getLeaderId())) {
+            return;
+        }
+        if (record.getLeaderId().equals(context.nodeId)) {
+            recentClaimCount = Math.min(MAX_TIMEOUT_DOUBLING_COUNT, recentClaimCount + 1);
+            ticksSinceClaim = 0;
+        }
+        silentTickCount = 0;
+        target = createTarget(record);
+        failCalls(previous);
+    }
+
+    /** Call it after the host has terminated. */
+    void failCalls() {
+        failCalls(target);
+    }
+
+    private void failCalls(Target previous) {
+        MergepoolException error = createLeaderChangeError();
+        previous.calls().stream()
+                .sorted(Comparator.comparingLong(Call::number))
+                .forEach(call -> call.result().completeExceptionally(error));
+    }
+
+    private MergepoolException createLeaderChangeError() {
+        return new MergepoolException(ErrorCode.UNAVAILABLE, "The leader of log stream " + streamIndex + " is changing");
+    }
+}

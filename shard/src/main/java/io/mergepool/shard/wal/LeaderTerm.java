@@ -1,0 +1,99 @@
+package io.mergepool.shard.wal;
+
+/** What the parts of a stream's leader share during one term. They all run on the leader loop. */
+final class LeaderTerm {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LeaderTerm.class);
+
+    final HostContext host;
+    final LogConfiguration configuration;
+    final EventLoop loop;
+    final RetryingStore store;
+    final int streamIndex;
+    final long number;
+    /** Completes when the term ends. No callback or timer runs afterwards. */
+    final CompletableFuture<Void> termination = new CompletableFuture<>();
+
+    private StoredStream stream;
+    private CompletableFuture<Void> lastEdit = CompletableFuture.completedFuture(null);
+
+    /** @param previous the record that this term is about to replace */
+    LeaderTerm(HostContext host, int streamIndex, StoredStream previous, RandomGenerator random) {
+        this.host = host;
+        this.configuration = host.configuration.log();
+        this.loop = host.environment.leaderLoop();
+        this.store = new RetryingStore(host.environment.store(), loop, random);
+        this.streamIndex = streamIndex;
+        this.number = previous.record().getTerm() + 1;
+        this.stream = previous;
+    }
+
+    StoredStream getStream() {
+        return stream;
+    }
+
+    /** Edits the stream's record after all earlier edits. If another node has replaced it, the term ends. */
+    CompletableFuture<Void> editRecord(UnaryOperator<StreamRecord.Builder> change) {
+        lastEdit = lastEdit.thenCompose(_ -> {
+            StreamRecord.Builder content = change.apply(stream.record().toBuilder());
+            return stream.swapRecord(store, content).thenAccept(current -> {
+                stream = current;
+                if (!current.record().equals(content.build())) {
+                    endTerm();
+                    throw createEndedError();
+                }
+            });
+        });
+        return lastEdit;
+    }
+
+    /** Fails with CORRUPT_DATA if the slot is damaged or missing. A later leader may have trimmed it. */
+    CompletableFuture<LogSlot> readSlot(long slot) {
+        String key = stream.getSlotKey(slot);
+        return store.get(key).thenApply(object -> StoredMessages.decodeMessage(
+                key,
+                object.orElseThrow(() -> new MergepoolException(ErrorCode.CORRUPT_DATA, "Log slot " + key + " is missing")).body(),
+                LogSlot.parser()));
+    }
+
+    /** Calls {@code handler} on the loop unless the term has ended. A failure ends the term. */
+    <T> void handleResult(CompletableFuture<T> future, Consumer<T> handler) {
+        var _ = future.whenComplete((value, error) -> loop.execute(() -> runIfActive(() -> {
+            if (error == null) {
+                handler.accept(value);
+            } else {
+                LOGGER.error("Cannot lead log stream {} in term {}", streamIndex, number, error);
+                endTerm();
+            }
+        })));
+    }
+
+    void scheduleTask(Duration delay, Runnable task) {
+        loop.schedule(delay, () -> runIfActive(task));
+    }
+
+    private void runIfActive(Runnable task) {
+        if (!termination.isDone()) {
+            task.run();
+        }
+    }
+
+    /** Returns whether {@code timeoutCount} leader timeouts have passed since {@code startNanos}. */
+    boolean hasElapsed(long startNanos, double timeoutCount) {
+        return loop.getNanoTime() - startNanos >= timeoutCount * configuration.leaderTimeout().toNanos();
+    }
+
+    void endTerm() {
+        store.close();
+        termination.complete(null);
+    }
+
+    MergepoolException createEndedError() {
+        return createNotLeaderError(host, streamIndex);
+    }
+
+    static MergepoolException createNotLeaderError(HostContext host, int streamIndex) {
+        return new MergepoolException(
+                ErrorCode.UNAVAILABLE,
+                "Node %s does not lead log stream %d".formatted(host.configuration.nodeName(), streamIndex));
+    }
+}

@@ -1,0 +1,49 @@
+package io.mergepool.shard.wal;
+
+/** The committed sections of one shard that a leader holds in memory for its owner. */
+final class SectionBuffer {
+    private final NavigableMap<Long, LogSection> sectionsBySlot = new TreeMap<>();
+    /** Every section from this slot on is here. */
+    private long liveStartSlot;
+    // So is every section of this range, which was read from the store.
+    private long loadedStartSlot;
+    private long loadedEndSlot;
+    private long sizeBytes;
+
+    long getSizeBytes() {
+        return sizeBytes;
+    }
+
+    /** Returns the first slot from {@code slot} on that has to be read from the store, or Long.MAX_VALUE. */
+    long findMissingSlot(long slot) {
+        long missingSlot = slot >= loadedStartSlot ? Math.max(slot, loadedEndSlot) : slot;
+        return missingSlot >= liveStartSlot ? Long.MAX_VALUE : missingSlot;
+    }
+
+    Collection<LogSection> getSections(long startSlot, long endSlot) {
+        return sectionsBySlot.subMap(startSlot, endSlot).values();
+    }
+
+    void addSection(LogSection section) {
+        if (sectionsBySlot.putIfAbsent(section.getSlot(), section) == null) {
+            sizeBytes += section.getSerializedSize();
+        }
+    }
+
+    /** Records that the section of {@code slot}, if there is one, has been added from the store. */
+    void markLoaded(long slot) {
+        if (slot != loadedEndSlot) {
+            loadedStartSlot = slot;
+        }
+        loadedEndSlot = slot + 1;
+    }
+
+    void discardSections(long endSlot) {
+        while (!sectionsBySlot.isEmpty() && sectionsBySlot.firstKey() < endSlot) {
+            sizeBytes -= sectionsBySlot.pollFirstEntry().getValue().getSerializedSize();
+        }
+        liveStartSlot = Math.max(liveStartSlot, endSlot);
+        loadedStartSlot = Math.max(loadedStartSlot, endSlot);
+        loadedEndSlot = Math.max(loadedEndSlot, endSlot);
+    }
+}

@@ -1,0 +1,189 @@
+package io.mergepool.shard.wal;
+
+/**
+ * Answers the fetches of owners. A section stays in memory until its owner has it. What a new owner has to replay is
+ * read from the store, once for all shards, starting as soon as the old owner falls silent.
+ */
+final class SectionDelivery {
+    static final long NOT_ATTACHED = -1;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(SectionDelivery.class);
+    private static final long TARGET_RESPONSE_BYTES = 4L << 20;
+    /** A shard that is catching up leaves the rest of a response to the others. */
+    private static final long TARGET_SHARD_BYTES = 1L << 20;
+
+    private static final int MAX_READ_SLOT_COUNT = 48;
+    private static final long TARGET_READ_BYTES = 24L << 20;
+    /** In leader timeouts. */
+    private static final double OWNER_TIMEOUT = 1.5;
+
+    private final LeaderTerm term;
+    private final Map<ShardId, StreamShard> shards;
+    private final long maxBufferedBytes;
+    /** For each shard whose owner is behind what is in memory, the slot that it fetches next. */
+    private final Map<StreamShard, Long> replaySlots = new LinkedHashMap<>();
+
+    private long committedEndSlot;
+    private int readSlotCount = 2;
+    private boolean isReading;
+
+    SectionDelivery(LeaderTerm term, Map<ShardId, StreamShard> shards, long committedEndSlot) {
+        this.term = term;
+        this.shards = shards;
+        this.maxBufferedBytes = term.host.configuration.backlogBound().maxBytes() / 4;
+        this.committedEndSlot = committedEndSlot;
+        shards.values().forEach(shard -> shard.sections.discardSections(shard.endSlot));
+    }
+
+    void addCommittedSlot(LogSlot slot) {
+        committedEndSlot++;
+        for (LogSection section : slot.getSectionsList()) {
+            StreamShard shard = shards.get(section.getShard());
+            if (shard != null) {
+                shard.sections.addSection(section);
+            }
+        }
+    }
+
+    LogResponse.Builder answerFetch(LogFetch fetch) {
+        LogResponse.Builder response = LogResponse.newBuilder().setCommittedEndSlot(committedEndSlot);
+        long remainingBytes = TARGET_RESPONSE_BYTES;
+        for (FetchPosition position : fetch.getPositionsList()) {
+            StreamShard shard = shards.get(position.getShard());
+            if (shard == null || shard.attachment != position.getAttachment()) {
+                response.addEndSlots(NOT_ATTACHED);
+            } else {
+                recordPosition(shard, position);
+                remainingBytes -= addSections(
+                        response, shard, position.getNextSlot(), Math.min(remainingBytes, TARGET_SHARD_BYTES));
+            }
+        }
+        if (!replaySlots.isEmpty()) {
+            readMissingSlots();
+        }
+        return response;
+    }
+
+    private void recordPosition(StreamShard shard, FetchPosition position) {
+        shard.lastFetchNanos = term.loop.getNanoTime();
+        shard.neededSlot = Math.max(shard.neededSlot, position.getNeededSlot());
+        shard.sections.discardSections(position.getNextSlot());
+        if (position.hasVolumeLimit()) {
+            shard.volumeLimit = position.getVolumeLimit();
+            shard.hasCredit = position.getHasCredit();
+            shard.lastCreditNanos = shard.lastFetchNanos;
+        }
+    }
+
+    /** Returns the size of the sections that it added. */
+    private long addSections(LogResponse.Builder response, StreamShard shard, long nextSlot, long maxBytes) {
+        long startSlot = Math.max(nextSlot, shard.neededSlot);
+        long endSlot = Math.min(committedEndSlot, shard.findMissingSlot(startSlot));
+        if (endSlot < committedEndSlot) {
+            replaySlots.put(shard, startSlot);
+        } else {
+            replaySlots.remove(shard);
+        }
+        long sizeBytes = 0;
+        for (LogSection section : shard.sections.getSections(Math.min(startSlot, endSlot), endSlot)) {
+            if (sizeBytes >= maxBytes) {
+                endSlot = section.getSlot();
+                break;
+            }
+            response.addSections(section);
+            sizeBytes += section.getSerializedSize();
+        }
+        response.addEndSlots(endSlot);
+        return sizeBytes;
+    }
+
+    long computeBufferedBytes() {
+        return shards.values().stream().mapToLong(shard -> shard.sections.getSizeBytes()).sum();
+    }
+
+    void handleTick() {
+        replaySlots.keySet().removeIf(shard -> isOwnerSilent(shard) || !shard.equals(shards.get(shard.id)));
+        long excessBytes = computeBufferedBytes() - maxBufferedBytes;
+        for (StreamShard shard : shards.values()) {
+            // The sections of an owner that fetches are bounded by the credit that it gives.
+            if (excessBytes > 0 && isOwnerSilent(shard)) {
+                excessBytes -= shard.sections.getSizeBytes();
+                shard.sections.discardSections(committedEndSlot);
+            }
+        }
+        readMissingSlots();
+    }
+
+    private boolean isOwnerSilent(StreamShard shard) {
+        return term.hasElapsed(shard.lastFetchNanos, OWNER_TIMEOUT);
+    }
+
+    /** Returns the slot to read next for each shard that needs one. Short of memory, only for owners that wait. */
+    private Map<StreamShard, Long> findMissingSlots() {
+        boolean mayReadAhead = computeBufferedBytes() < maxBufferedBytes * 3 / 4;
+        Map<StreamShard, Long> missingSlots = new LinkedHashMap<>();
+        for (StreamShard shard : shards.values()) {
+            Long replaySlot = replaySlots.get(shard);
+            long startSlot = replaySlot == null ? shard.neededSlot : Math.max(replaySlot, shard.neededSlot);
+            long missingSlot = shard.findMissingSlot(startSlot);
+            boolean isDue = replaySlot == null
+                    ? mayReadAhead && isOwnerSilent(shard)
+                    : mayReadAhead || missingSlot == startSlot;
+            if (isDue && missingSlot < committedEndSlot) {
+                missingSlots.put(shard, missingSlot);
+            }
+        }
+        return missingSlots;
+    }
+
+    private void readMissingSlots() {
+        Map<StreamShard, Long> missingSlots = isReading ? Map.of() : findMissingSlots();
+        if (missingSlots.isEmpty()) {
+            return;
+        }
+        isReading = true;
+        long firstSlot = Collections.min(missingSlots.values());
+        List<CompletableFuture<LogSlot>> reads = LongStream.range(firstSlot, Math.min(committedEndSlot, firstSlot + readSlotCount))
+                .mapToObj(term::readSlot)
+                .toList();
+        term.handleResult(HostContext.combineFutures(reads).handle((_, error) -> Optional.ofNullable(error)), error -> {
+            long sizeBytes = 1;
+            for (int index = 0; index < reads.size() && !reads.get(index).isCompletedExceptionally(); index++) {
+                LogSlot content = reads.get(index).join();
+                addLoadedSlot(firstSlot + index, content, missingSlots);
+                sizeBytes += content.getSerializedSize();
+            }
+            readSlotCount = Math.clamp(
+                    TARGET_READ_BYTES * reads.size() / sizeBytes, 1, Math.min(MAX_READ_SLOT_COUNT, 4 * readSlotCount));
+            error.ifPresent(cause -> LOGGER.error("Cannot replay log stream {}", term.streamIndex, cause));
+            term.scheduleTask(error.isEmpty() ? Duration.ZERO : term.configuration.leaderTimeout(), () -> {
+                isReading = false;
+                readMissingSlots();
+            });
+        });
+    }
+
+    private void addLoadedSlot(long slot, LogSlot content, Map<StreamShard, Long> missingSlots) {
+        Map<ShardId, LogSection> sections = Maps.uniqueIndex(content.getSectionsList(), LogSection::getShard);
+        for (Map.Entry<StreamShard, Long> missing : missingSlots.entrySet()) {
+            if (missing.getValue() == slot) {
+                StreamShard shard = missing.getKey();
+                LogSection section = sections.get(shard.id);
+                if (section != null) {
+                    shard.sections.addSection(copySection(section));
+                }
+                shard.sections.markLoaded(slot);
+                missing.setValue(slot + 1);
+            }
+        }
+    }
+
+    /** Returns a section that shares no array with the message that it was part of. */
+    private static LogSection copySection(LogSection section) {
+        try {
+            return LogSection.parseFrom(section.toByteArray());
+        } catch (InvalidProtocolBufferException error) {
+            throw new IllegalStateException("Cannot copy the section of slot " + section.getSlot(), error);
+        }
+    }
+}

@@ -1,0 +1,287 @@
+package io.mergepool.shard.wal;
+
+/** An owner's view of its shard in the group log: it appends entries in order, and receives all entries in log order. */
+public final class ShardLog {
+    /** The shard's state machine. */
+    public interface Subscriber {
+        /** Receives each committed batch once. {@link #isOwnEntry} tells which were appended here. */
+        void handleBatches(LogPosition position, List<LogEntry> batches);
+
+        /** Completes, on any thread, when every batch received so far is visible. */
+        CompletableFuture<Void> getPublication();
+
+        /** Returns the first slot with a received batch that the manifest does not cover, or Long.MAX_VALUE. */
+        long findOldestUnflushedSlot();
+
+        /** Returns how much the shard's tenant may add to the node's backlog, or nothing while it is not served. */
+        Optional<LogVolume> computeCredit();
+    }
+
+    private record PendingEntry(LogEntry.Builder entry, CompletableFuture<Void> receipt) {}
+
+    /** Statements tend to follow each other, and closing the shard again would cost each of them a slot. */
+    private static final Duration REOPEN_DELAY = Duration.ofMillis(500);
+
+    private static final long TARGET_APPEND_BYTES = 4L << 20;
+
+    private final HostContext context;
+    private final GroupLog groupLog;
+    private final ShardId id;
+    private final Subscriber subscriber;
+    /** Appended and not yet received, in order. */
+    private final Deque<PendingEntry> pendingEntries = new ArrayDeque<>();
+    /** Appended while the shard changes its stream. */
+    private final List<PendingEntry> deferredEntries = new ArrayList<>();
+
+    private final Set<CompletableFuture<Void>> waitingReads = new LinkedHashSet<>();
+    private StreamFollower follower;
+    private long generation;
+    private long attachment;
+    private long nextSlot;
+    private LogVolume receivedVolume = LogVolume.getDefaultInstance();
+    private long lastAppendNumber;
+    private long sentAppendNumber;
+    private long storedAppendNumber;
+    /** The receipt of the CLOSE entry, unless an OPEN entry follows it. */
+    private @Nullable CompletableFuture<Void> closing;
+
+    private int closeCount;
+    private long lastCloseNanos;
+    private boolean isSuspended;
+    private boolean isDetached;
+
+    // GroupLog divides the node's credit by these.
+    double recentRowCount;
+    double creditFraction;
+
+    ShardLog(HostContext context, GroupLog groupLog, Manifest manifest, Subscriber subscriber) {
+        this.context = context;
+        this.groupLog = groupLog;
+        this.id = manifest.getShard();
+        this.subscriber = subscriber;
+        this.follower = groupLog.getFollower(manifest.getLog().getStreamIndex());
+    }
+
+    /** Rises with every claim and every change of stream. */
+    static long getAttachment(Manifest manifest) {
+        return manifest.getEpoch() + manifest.getLog().getGeneration();
+    }
+
+    ShardId getId() {
+        return id;
+    }
+
+    boolean hasAttachment(long expectedAttachment) {
+        return !isDetached && attachment == expectedAttachment;
+    }
+
+    public boolean isOwnEntry(LogEntry entry) {
+        return entry.getAttachment() == attachment;
+    }
+
+    /**
+     * Follows the stream that the durable {@code manifest} names. Completes once earlier owners can append nothing more,
+     * and the subscriber has all batches before that point.
+     */
+    public CompletableFuture<Void> attachShard(Manifest manifest) {
+        follower.removeShard(this);
+        follower = groupLog.getFollower(manifest.getLog().getStreamIndex());
+        follower.addShard(this);
+        generation = manifest.getLog().getGeneration();
+        attachment = getAttachment(manifest);
+        nextSlot = manifest.getLog().getNextSlot();
+        receivedVolume = LogVolume.getDefaultInstance();
+        lastAppendNumber = 0;
+        sentAppendNumber = 0;
+        storedAppendNumber = 0;
+        isSuspended = false;
+        // A deferred entry may be the result of a statement, which no direct append may precede.
+        boolean isOpen = closeCount == 0 && deferredEntries.isEmpty();
+        CompletableFuture<Void> receipt = appendControl(isOpen ? LogEntry.Kind.OPEN : LogEntry.Kind.CLOSE);
+        closing = isOpen ? null : receipt;
+        deferredEntries.forEach(this::addEntry);
+        deferredEntries.clear();
+        return receipt;
+    }
+
+    /** Ends all appends to this stream. Completes when the subscriber has its last batch; then attach again. */
+    public CompletableFuture<Void> suspendAppends() {
+        CompletableFuture<Void> receipt = appendControl(LogEntry.Kind.CLOSE);
+        closing = receipt;
+        isSuspended = true;
+        return receipt;
+    }
+
+    /** Stops following. Entries that were not received may still be logged, and then reach the next owner. */
+    public void detachShard(MergepoolException error) {
+        isDetached = true;
+        follower.removeShard(this);
+        Stream.concat(Stream.concat(pendingEntries.stream(), deferredEntries.stream()).map(PendingEntry::receipt), waitingReads.stream())
+                .toList()
+                .forEach(future -> future.completeExceptionally(error));
+    }
+
+    public void appendBatch(LogEntry.Builder entry) {
+        addEntry(new PendingEntry(entry, new CompletableFuture<>()));
+    }
+
+    /** Stops direct appends until {@link #reopenShard}. Completes when the subscriber has the last of them. */
+    public CompletableFuture<Void> closeShard() {
+        closeCount++;
+        if (closing == null) {
+            closing = appendControl(LogEntry.Kind.CLOSE);
+        }
+        return closing;
+    }
+
+    public void reopenShard() {
+        closeCount--;
+        lastCloseNanos = context.loop.getNanoTime();
+    }
+
+    void reopenIfDue() {
+        if (closing != null && closeCount == 0 && !isSuspended && context.hasElapsed(lastCloseNanos, REOPEN_DELAY)) {
+            closing = null;
+            var _ = appendControl(LogEntry.Kind.OPEN);
+        }
+    }
+
+    private CompletableFuture<Void> appendControl(LogEntry.Kind kind) {
+        PendingEntry pending = new PendingEntry(LogEntry.newBuilder().setKind(kind), new CompletableFuture<>());
+        lastCloseNanos = context.loop.getNanoTime();
+        addEntry(pending);
+        return pending.receipt();
+    }
+
+    private void addEntry(PendingEntry pending) {
+        if (isDetached) {
+            pending.receipt().completeExceptionally(context.createNotOwnerError(id));
+        } else if (isSuspended) {
+            deferredEntries.add(pending);
+        } else {
+            pending.entry().setGeneration(lastAppendNumber == 0 ? generation : 0);
+            pending.entry().setAttachment(attachment).setAppendNumber(++lastAppendNumber);
+            pendingEntries.add(pending);
+            // After a failure, the next tick sends the entries again.
+            if (sentAppendNumber == lastAppendNumber - 1) {
+                sendAppend(List.of(pending.entry().build()));
+            }
+        }
+    }
+
+    void sendEntries() {
+        if (sentAppendNumber == lastAppendNumber) {
+            return;
+        }
+        List<LogEntry> entries = new ArrayList<>();
+        long sizeBytes = 0;
+        for (PendingEntry pending : pendingEntries) {
+            if (pending.entry().getAppendNumber() > sentAppendNumber) {
+                sizeBytes += pending.entry().getRows().size();
+                if (sizeBytes > TARGET_APPEND_BYTES && !entries.isEmpty()) {
+                    sendAppend(entries);
+                    entries.clear();
+                    sizeBytes = pending.entry().getRows().size();
+                }
+                entries.add(pending.entry().build());
+            }
+        }
+        if (!entries.isEmpty()) {
+            sendAppend(entries);
+        }
+        sentAppendNumber = lastAppendNumber;
+    }
+
+    private void sendAppend(List<LogEntry> entries) {
+        LogEntry lastEntry = entries.getLast();
+        sentAppendNumber = lastEntry.getAppendNumber();
+        context.handleResult(
+                follower.connection.callLeader(LogRequest.newBuilder()
+                        .setOwnerAppend(OwnerAppend.newBuilder().setShard(id).addAllEntries(entries))),
+                _ -> {
+                    if (isOwnEntry(lastEntry)) {
+                        storedAppendNumber = Math.max(storedAppendNumber, lastEntry.getAppendNumber());
+                        follower.requestFetch(this);
+                    }
+                },
+                _ -> sentAppendNumber = Math.min(sentAppendNumber, storedAppendNumber));
+    }
+
+    /** Completes {@code read} when every write that was acknowledged before this call is visible. */
+    public void addRead(CompletableFuture<Void> read) {
+        waitingReads.add(read);
+    }
+
+    /** Call it after {@link #addRead} on all shards of a query, so that they share one request. */
+    public static void fetchForReads(List<ShardLog> shards) {
+        shards.forEach(shard -> shard.follower.addWaitingShard(shard));
+        shards.forEach(shard -> shard.follower.startFetch());
+    }
+
+    List<CompletableFuture<Void>> listWaitingReads() {
+        return waitingReads.isEmpty() ? List.of() : List.copyOf(waitingReads);
+    }
+
+    /** @param reads began before a fetch that has brought the shard up to date */
+    void confirmReads(List<CompletableFuture<Void>> reads) {
+        for (CompletableFuture<Void> read : reads) {
+            waitingReads.remove(read);
+            HostContext.forwardOutcome(subscriber.getPublication(), read);
+        }
+    }
+
+    FetchPosition createPosition(boolean includesCredit) {
+        FetchPosition.Builder position = FetchPosition.newBuilder()
+                .setShard(id)
+                .setAttachment(attachment)
+                .setNextSlot(nextSlot)
+                .setNeededSlot(Math.min(nextSlot, subscriber.findOldestUnflushedSlot()));
+        if (includesCredit) {
+            subscriber.computeCredit().ifPresent(credit -> position
+                    .setHasCredit(credit.getRowCount() > 0 && credit.getHeapBytes() > 0)
+                    .getVolumeLimitBuilder()
+                    .setRowCount(receivedVolume.getRowCount() + (long) (creditFraction * credit.getRowCount()))
+                    .setHeapBytes(receivedVolume.getHeapBytes() + (long) (creditFraction * credit.getHeapBytes())));
+        }
+        return position.build();
+    }
+
+    /** @param sections all of the shard's from the fetched position up to {@code endSlot} */
+    void handleSections(List<LogSection> sections, long endSlot) {
+        nextSlot = Math.max(nextSlot, endSlot);
+        if (sections.isEmpty()) {
+            return;
+        }
+        receivedVolume = sections.getLast().getVolume();
+        List<LogEntry> batches = new ArrayList<>();
+        List<PendingEntry> receivedEntries = new ArrayList<>();
+        for (LogSection section : sections) {
+            for (LogEntry entry : section.getEntriesList()) {
+                if (isOwnEntry(entry)) {
+                    PendingEntry pending = pendingEntries.removeFirst();
+                    checkState(
+                            pending.entry().getAppendNumber() == entry.getAppendNumber(),
+                            "The log has append_number=%s in place of %s",
+                            entry.getAppendNumber(),
+                            pending.entry().getAppendNumber());
+                    receivedEntries.add(pending);
+                }
+                if (entry.getKind() == LogEntry.Kind.BATCH) {
+                    batches.add(entry);
+                    recentRowCount += entry.getRowCount();
+                }
+            }
+        }
+        if (!batches.isEmpty()) {
+            subscriber.handleBatches(
+                    new LogPosition(sections.getFirst().getSlot(), endSlot, follower.getByteOffset(), context.loop.getNanoTime()),
+                    batches);
+        }
+        receivedEntries.forEach(pending -> pending.receipt().complete(null));
+    }
+
+    /** Returns the age of a delivery as a fraction of the nearest retention limit. Above 1, it must be flushed. */
+    public double computeRetentionFraction(LogPosition position) {
+        return follower.computeRetentionFraction(position);
+    }
+}

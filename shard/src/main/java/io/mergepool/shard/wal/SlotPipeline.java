@@ -1,0 +1,197 @@
+package io.mergepool.shard.wal;
+
+/**
+ * A leader's pipelined group commit into numbered objects. A slot is committed when it and all earlier slots are stored.
+ * A slot that holds anything else is a fence, and ends the term.
+ */
+final class SlotPipeline {
+    private static final class Slot {
+        final long number;
+        final Map<ShardId, LogSection.Builder> sections = new LinkedHashMap<>();
+        final List<Runnable> commitHandlers = new ArrayList<>();
+        LogSlot content = LogSlot.getDefaultInstance();
+        long sizeBytes;
+        /** For a slot with a checkpoint: the lowest slot that a leader who recovers from it may read. */
+        long neededSlot;
+
+        boolean isStored;
+
+        Slot(long number) {
+            this.number = number;
+        }
+    }
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(SlotPipeline.class);
+    /** A larger object takes noticeably longer to store. */
+    private static final long TARGET_SLOT_BYTES = 2L << 20;
+
+    private static final long MAX_UNCOMMITTED_BYTES = 64L << 20;
+    /** Bounds the memory that an entry takes beyond its rows. */
+    private static final long ENTRY_OVERHEAD_BYTES = 128;
+
+    private static final int MIN_CHECKPOINT_SLOT_COUNT = 16;
+    private static final int MAX_CHECKPOINT_SLOT_COUNT = 128;
+    private static final int LOG_BYTES_PER_CHECKPOINT_BYTE = 16;
+    private static final long MAX_CHECKPOINT_DISTANCE_BYTES = 16L << 20;
+
+    private final LeaderTerm term;
+    private final Map<ShardId, StreamShard> shards;
+    private final Consumer<LogSlot> commitListener;
+    private final SlotBudget budget;
+    private final SlotUploader uploader;
+    private final Deque<Slot> unsentSlots = new ArrayDeque<>();
+    private final Deque<Slot> sentSlots = new ArrayDeque<>();
+    private Slot openSlot;
+    private boolean isSealScheduled;
+    private long uncommittedBytes;
+    private long storedBytes;
+    private long lastCheckpointSlot;
+    private long lastCheckpointBytes;
+    private long bytesSinceCheckpoint;
+    private boolean hasUntrimmableEntries = true;
+    private long trimmableEndSlot;
+
+    SlotPipeline(LeaderTerm term, Map<ShardId, StreamShard> shards, long firstSlot, Consumer<LogSlot> commitListener) {
+        this.term = term;
+        this.shards = shards;
+        this.commitListener = commitListener;
+        budget = new SlotBudget(term.loop::getNanoTime, term.configuration.minSlotInterval(), term.configuration.putsPerSecond());
+        uploader = new SlotUploader(term.host.environment.store(), term.store, term.loop, budget);
+        openSlot = new Slot(firstSlot);
+        lastCheckpointSlot = firstSlot - MAX_CHECKPOINT_SLOT_COUNT;
+    }
+
+    /** Returns the slot of the entries that are added in this task. */
+    long getOpenSlot() {
+        return openSlot.number;
+    }
+
+    long getUncommittedBytes() {
+        return uncommittedBytes;
+    }
+
+    long getStoredBytes() {
+        return storedBytes;
+    }
+
+    /** Returns the slot below which, by the last committed checkpoint, nothing is needed. */
+    long getTrimmableEndSlot() {
+        return trimmableEndSlot;
+    }
+
+    boolean isFull() {
+        return uncommittedBytes >= MAX_UNCOMMITTED_BYTES;
+    }
+
+    /** Call {@link #runAfterCommit} after the last entry of a request. */
+    void addEntry(ShardId shard, LogEntry entry) {
+        openSlot.sections.computeIfAbsent(shard, _ -> LogSection.newBuilder()).addEntries(entry);
+        long sizeBytes = entry.getRows().size() + ENTRY_OVERHEAD_BYTES;
+        openSlot.sizeBytes += sizeBytes;
+        uncommittedBytes += sizeBytes;
+        hasUntrimmableEntries = true;
+    }
+
+    /** Runs {@code handler} once every entry added so far is committed. */
+    void runAfterCommit(Runnable handler) {
+        Slot lastSlot = !openSlot.sections.isEmpty()
+                ? openSlot
+                : unsentSlots.isEmpty() ? sentSlots.peekLast() : unsentSlots.peekLast();
+        if (lastSlot == null) {
+            handler.run();
+        } else {
+            lastSlot.commitHandlers.add(handler);
+            advanceSlots();
+        }
+    }
+
+    /** Once every shard is flushed, a last checkpoint lets the rows of an idle stream be deleted. */
+    void checkpointIfFlushed() {
+        if (hasUntrimmableEntries && shards.values().stream().noneMatch(StreamShard::needsSlots)) {
+            hasUntrimmableEntries = false;
+            sealSlot(true);
+            advanceSlots();
+        }
+    }
+
+    private void advanceSlots() {
+        if (openSlot.sizeBytes >= TARGET_SLOT_BYTES) {
+            sealSlot(isCheckpointDue());
+        }
+        int maxInFlightCount = term.configuration.maxInFlightSlotCount();
+        while (!unsentSlots.isEmpty() && sentSlots.size() < maxInFlightCount) {
+            sendSlot(unsentSlots.removeFirst());
+        }
+        if (!isSealScheduled && !openSlot.sections.isEmpty() && sentSlots.size() < maxInFlightCount) {
+            isSealScheduled = true;
+            // Even a delay of zero lets the requests that are already queued on the loop join the slot.
+            term.scheduleTask(budget.getDelay(), () -> {
+                isSealScheduled = false;
+                if (!openSlot.sections.isEmpty()) {
+                    sealSlot(isCheckpointDue());
+                    advanceSlots();
+                }
+            });
+        }
+    }
+
+    private boolean isCheckpointDue() {
+        long slotCount = openSlot.number - lastCheckpointSlot;
+        long sizeBytes = bytesSinceCheckpoint + openSlot.sizeBytes;
+        return slotCount >= MAX_CHECKPOINT_SLOT_COUNT
+                || sizeBytes >= MAX_CHECKPOINT_DISTANCE_BYTES
+                || (slotCount >= MIN_CHECKPOINT_SLOT_COUNT && sizeBytes >= LOG_BYTES_PER_CHECKPOINT_BYTE * lastCheckpointBytes);
+    }
+
+    private void sealSlot(boolean hasCheckpoint) {
+        Slot slot = openSlot;
+        openSlot = new Slot(slot.number + 1);
+        LogSlot.Builder content = LogSlot.newBuilder();
+        slot.sections.forEach((id, section) -> content.addSections(
+                section.setShard(id).setSlot(slot.number).setVolume(requireNonNull(shards.get(id)).getVolume())));
+        bytesSinceCheckpoint += slot.sizeBytes;
+        if (hasCheckpoint) {
+            content.setCheckpoint(LogCheckpoint.newBuilder()
+                    .addAllShards(shards.values().stream().map(StreamShard::toMessage).toList()));
+            slot.neededSlot = shards.values().stream()
+                    .filter(StreamShard::needsSlots)
+                    .mapToLong(shard -> shard.neededSlot)
+                    .min()
+                    .orElse(slot.number);
+            lastCheckpointSlot = slot.number;
+            lastCheckpointBytes = content.getCheckpoint().getSerializedSize();
+            bytesSinceCheckpoint = 0;
+        }
+        slot.content = content.build();
+        unsentSlots.add(slot);
+    }
+
+    private void sendSlot(Slot slot) {
+        byte[] body = StoredMessages.encodeMessage(slot.content);
+        sentSlots.add(slot);
+        budget.recordSlot(body.length, uploader.getMedianLatency());
+        long startNanos = term.loop.getNanoTime();
+        term.handleResult(uploader.uploadSlot(term.getStream().getSlotKey(slot.number), body), isStored -> {
+            if (!isStored) {
+                LOGGER.info("Found a fence in slot {} of log stream {}", slot.number, term.streamIndex);
+                term.endTerm();
+                return;
+            }
+            term.host.metrics.logBytes.increment(body.length);
+            term.host.metrics.logAppendDuration.record(term.loop.getNanoTime() - startNanos, TimeUnit.NANOSECONDS);
+            storedBytes += body.length;
+            slot.isStored = true;
+            while (!sentSlots.isEmpty() && sentSlots.getFirst().isStored) {
+                commitSlot(sentSlots.removeFirst());
+            }
+            advanceSlots();
+        });
+    }
+
+    private void commitSlot(Slot slot) {
+        uncommittedBytes -= slot.sizeBytes;
+        trimmableEndSlot = Math.max(trimmableEndSlot, slot.neededSlot);
+        commitListener.accept(slot.content);
+        slot.commitHandlers.forEach(Runnable::run);
+    }
+}

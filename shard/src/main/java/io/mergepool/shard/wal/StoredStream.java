@@ -1,0 +1,52 @@
+package io.mergepool.shard.wal;
+
+/** A stream's record and the ETag under which it is stored, which is null before the stream's first leader. */
+record StoredStream(String prefix, StreamRecord record, @Nullable String etag) {
+    static String getRecordKey(String prefix) {
+        return prefix + "leader";
+    }
+
+    static CompletableFuture<StoredStream> readStream(RetryingStore store, String prefix) {
+        return store.get(getRecordKey(prefix)).thenApply(object -> decodeStream(prefix, object));
+    }
+
+    static StoredStream decodeStream(String prefix, Optional<StoredObject> object) {
+        return object.map(stored -> new StoredStream(
+                        prefix,
+                        StoredMessages.decodeMessage(getRecordKey(prefix), stored.body(), StreamRecord.parser()),
+                        stored.etag()))
+                .orElseGet(() -> new StoredStream(prefix, StreamRecord.getDefaultInstance(), null));
+    }
+
+    /** Writes {@code content} under the next version. Returns that record or, on a conflict, the other writer's. */
+    CompletableFuture<StoredStream> swapRecord(RetryingStore store, StreamRecord.Builder content) {
+        byte[] body = StoredMessages.encodeMessage(content.setVersion(record.getVersion() + 1).build());
+        return store.writeConditionally(getRecordKey(prefix), body, etag)
+                .thenApply(result -> decodeStream(prefix, result.current()));
+    }
+
+    /** Keys sort by term and then by slot. */
+    String getTermPrefix(long term) {
+        return getSlotPrefix() + HexFormat.of().toHexDigits(term) + "-";
+    }
+
+    String getSlotPrefix() {
+        return prefix + "slots/";
+    }
+
+    /** @param slot at least start_slot */
+    String getSlotKey(long slot) {
+        for (LogSegment segment : record.getSegmentsList().reversed()) {
+            if (segment.getFirstSlot() <= slot) {
+                return BucketLayout.getSlotKey(getTermPrefix(segment.getTerm()), slot);
+            }
+        }
+        throw new IllegalArgumentException("Stream %s has no segment with slot=%d".formatted(prefix, slot));
+    }
+
+    /** Returns whether {@code slotKey} is part of the log, as opposed to trimmed or written beyond a fence. */
+    boolean containsSlotKey(String slotKey) {
+        long slot = HexFormat.fromHexDigitsToLong(slotKey.substring(slotKey.lastIndexOf('-') + 1));
+        return slot >= record.getStartSlot() && getSlotKey(slot).equals(slotKey);
+    }
+}

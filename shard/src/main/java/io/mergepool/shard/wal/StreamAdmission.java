@@ -1,0 +1,154 @@
+package io.mergepool.shard.wal;
+
+/** Decides which entries a leader logs. */
+final class StreamAdmission {
+    // In leader timeouts: how long after an owner's last credit its shards may exceed it, and until when.
+    private static final double OVERDRAFT_START = 0.4;
+    private static final double OVERDRAFT_END = 30;
+
+    private final LeaderTerm term;
+    private final Map<ShardId, StreamShard> shards;
+    private final SlotPipeline pipeline;
+    private final BacklogBound bound;
+    private long overdraftRowCount;
+    private long overdraftBytes;
+    private long removedShardCount;
+
+    StreamAdmission(LeaderTerm term, Map<ShardId, StreamShard> shards, SlotPipeline pipeline) {
+        this.term = term;
+        this.shards = shards;
+        this.pipeline = pipeline;
+        this.bound = term.host.configuration.backlogBound();
+        for (StreamShard shard : shards.values()) {
+            // The previous leader may have owned the shard, and then no credit arrives before its takeover.
+            shard.volumeLimit = shard.getVolume();
+            shard.hasCredit = true;
+            shard.lastCreditNanos = term.loop.getNanoTime() - term.configuration.leaderTimeout().toNanos();
+            shard.lastFetchNanos = shard.lastCreditNanos;
+        }
+    }
+
+    void appendDirectly(DirectAppend append, CompletableFuture<LogResponse> result) {
+        LogResponse.Builder response = LogResponse.newBuilder();
+        ShardId.Builder id = ShardId.newBuilder().setTableId(append.getTableId());
+        LogEntry.Builder entryBuilder = LogEntry.newBuilder().setProducer(append.getProducer());
+        boolean isFull = pipeline.isFull();
+        for (BatchPiece piece : append.getPiecesList()) {
+            StreamShard shard = shards.get(id.setShardIndex(piece.getShardIndex()).build());
+            if (isFull || shard == null || !shard.isOpen || !takeCredit(shard, piece)) {
+                response.addDeclinedShardIndexes(piece.getShardIndex());
+                continue;
+            }
+            LogEntry entry = entryBuilder
+                    .setRowCount(piece.getRowCount())
+                    .setRows(piece.getRows())
+                    .setHeapBytes(piece.getHeapBytes())
+                    .build();
+            shard.recordEntry(entry, pipeline.getOpenSlot());
+            pipeline.addEntry(shard.id, entry);
+        }
+        term.host.metrics.declinedPieces.increment(response.getDeclinedShardIndexesCount());
+        if (response.getDeclinedShardIndexesCount() == append.getPiecesCount()) {
+            result.complete(response.build());
+        } else {
+            pipeline.runAfterCommit(() -> result.complete(response.build()));
+        }
+    }
+
+    /** Together, the shards of silent owners may exceed their credit by one node's row bound and half its byte bound. */
+    private boolean takeCredit(StreamShard shard, BatchPiece piece) {
+        if (shard.rowCount + piece.getRowCount() <= shard.volumeLimit.getRowCount()
+                && shard.heapBytes + piece.getHeapBytes() <= shard.volumeLimit.getHeapBytes()) {
+            return true;
+        }
+        if (!shard.hasCredit
+                || !isInOverdraftPeriod(shard)
+                || overdraftRowCount + piece.getRowCount() > bound.maxRowCount()
+                || overdraftBytes + piece.getHeapBytes() > bound.maxBytes() / 2) {
+            return false;
+        }
+        overdraftRowCount += piece.getRowCount();
+        overdraftBytes += piece.getHeapBytes();
+        return true;
+    }
+
+    private boolean isInOverdraftPeriod(StreamShard shard) {
+        return term.hasElapsed(shard.lastCreditNanos, OVERDRAFT_START) && !term.hasElapsed(shard.lastCreditNanos, OVERDRAFT_END);
+    }
+
+    void handleTick() {
+        overdraftRowCount = 0;
+        overdraftBytes = 0;
+        for (StreamShard shard : shards.values()) {
+            if (isInOverdraftPeriod(shard)) {
+                overdraftRowCount += Math.max(0, shard.rowCount - shard.volumeLimit.getRowCount());
+                overdraftBytes += Math.max(0, shard.heapBytes - shard.volumeLimit.getHeapBytes());
+            }
+        }
+    }
+
+    /** Logs each entry of an attachment once and in order, and none after the first entry of a later attachment. */
+    void appendForOwner(OwnerAppend append, CompletableFuture<LogResponse> result) {
+        if (shards.containsKey(append.getShard())) {
+            addOwnerEntries(append, result);
+            return;
+        }
+        // The stream forgets shards that have left it, so only the manifest can tell a delayed request from a new one.
+        long removedCountBeforeRead = removedShardCount;
+        term.handleResult(readManifest(append.getShard()), manifest -> {
+            if (manifest.isPresent()
+                    && !manifest.get().getIsDropped()
+                    && ShardLog.getAttachment(manifest.get()) == append.getEntries(0).getAttachment()
+                    && removedShardCount == removedCountBeforeRead) {
+                addOwnerEntries(append, result);
+            } else {
+                refuseAppend(append, "its manifest does not confirm the attachment", result);
+            }
+        });
+    }
+
+    private void addOwnerEntries(OwnerAppend append, CompletableFuture<LogResponse> result) {
+        if (pipeline.isFull()) {
+            refuseAppend(append, "too many bytes are waiting for the store", result);
+            return;
+        }
+        StreamShard shard = shards.get(append.getShard());
+        for (LogEntry entry : append.getEntriesList()) {
+            if (shard != null && entry.getAttachment() < shard.attachment) {
+                refuseAppend(append, "it has a later attachment", result);
+                return;
+            }
+            long lastNumber = shard != null && entry.getAttachment() == shard.attachment ? shard.appendNumber : 0;
+            if (entry.getAppendNumber() > lastNumber + 1) {
+                refuseAppend(append, "an earlier entry is missing", result);
+                return;
+            }
+            if (entry.getAppendNumber() > lastNumber) {
+                shard = StreamShard.recordEntry(shards, append.getShard(), entry, pipeline.getOpenSlot());
+                shard.lastFetchNanos = term.loop.getNanoTime();
+                pipeline.addEntry(shard.id, entry);
+            }
+        }
+        pipeline.runAfterCommit(() -> result.complete(LogResponse.getDefaultInstance()));
+    }
+
+    private void refuseAppend(OwnerAppend append, String cause, CompletableFuture<LogResponse> result) {
+        result.completeExceptionally(new MergepoolException(
+                ErrorCode.UNAVAILABLE,
+                "Log stream %d cannot append to shard %s: %s".formatted(term.streamIndex, BucketLayout.formatShard(append.getShard()), cause)));
+    }
+
+    /** The result is empty for a damaged manifest, which must not stop the stream's other shards. */
+    CompletableFuture<Optional<Manifest>> readManifest(ShardId shard) {
+        return StoredManifest.readManifest(term.store, shard)
+                .thenApply(stored -> stored.map(StoredManifest::manifest))
+                .exceptionally(_ -> Optional.empty());
+    }
+
+    /** Forgets a shard that has left the stream, unless it still has a section in the open slot. */
+    void removeShard(StreamShard shard) {
+        if (shard.endSlot <= pipeline.getOpenSlot() && shards.remove(shard.id, shard)) {
+            removedShardCount++;
+        }
+    }
+}

@@ -1,0 +1,143 @@
+package io.mergepool.shard.wal;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+/**
+ * Fetches one stream's sections for the shards of this node, one request at a time. It fetches for all shards
+ * periodically, which lets them apply large batches, and at once for a shard on which a read or a write waits.
+ */
+final class StreamFollower {
+    private record ShardFetch(ShardLog shard, long attachment, List<CompletableFuture<Void>> reads) {}
+
+    private static final int BUSY_FETCHES_PER_TICK = 4;
+
+    final LeaderConnection connection;
+
+    private final HostContext context;
+    private final LogConfiguration configuration;
+    private final SequencedSet<ShardLog> shards = new LinkedHashSet<>();
+    private final Set<ShardLog> waitingShards = new LinkedHashSet<>();
+    private boolean isFullFetchDue;
+    private boolean isFullFetchScheduled;
+    private boolean isFetching;
+    private long committedEndSlot;
+    private long leaderStoredBytes;
+    private long byteOffset;
+
+    StreamFollower(HostContext context, LeaderConnection connection) {
+        this.context = context;
+        this.configuration = context.configuration.log();
+        this.connection = connection;
+    }
+
+    void addShard(ShardLog shard) {
+        if (shards.isEmpty()) {
+            connection.findLeader(true);
+        }
+        shards.add(shard);
+    }
+
+    void removeShard(ShardLog shard) {
+        shards.remove(shard);
+        waitingShards.remove(shard);
+    }
+
+    Collection<ShardLog> getShards() {
+        return shards;
+    }
+
+    long getByteOffset() {
+        return byteOffset;
+    }
+
+    double computeRetentionFraction(LogPosition position) {
+        return Doubles.max(
+                (double) (committedEndSlot - position.firstSlot()) / configuration.maxRetainedSlotCount(),
+                (double) (byteOffset - position.byteOffset()) / configuration.maxRetainedBytes(),
+                (double) (context.loop.getNanoTime() - position.arrivalNanos()) / configuration.maxRetainedAge().toNanos());
+    }
+
+    void handleTick() {
+        connection.handleTick(!shards.isEmpty());
+        shards.forEach(ShardLog::sendEntries);
+        isFullFetchDue |= !isFullFetchScheduled;
+        startFetch();
+    }
+
+    void addWaitingShard(ShardLog shard) {
+if (shards.contains(shard)) { waitingShards.add(shard); }
+}
+
+void requestFetch(ShardLog shard) { addWaitingShard(shard); startFetch(); }
+
+void startFetch() {
+        Collection<ShardLog> selectedShards = isFullFetchDue ? shards : waitingShards;
+        if (isFetching || selectedShards.isEmpty()) {
+            return;
+        }
+        isFetching = true;
+        LogFetch.Builder fetch = LogFetch.newBuilder();
+        List<ShardFetch> shardFetches = new ArrayList<>(selectedShards.size());
+        for (ShardLog shard : selectedShards) {
+            FetchPosition position = shard.createPosition(isFullFetchDue);
+            List<CompletableFuture<Void>> reads = shard.listWaitingReads();
+            fetch.addPositions(position).setIsForRead(fetch.getIsForRead() || !reads.isEmpty());
+            shardFetches.add(new ShardFetch(shard, position.getAttachment(), reads));
+        }
+        if (isFullFetchDue) {
+            // A response is filled in the order of the positions, so each shard is first in turn.
+            shards.add(shards.removeFirst());
+        }
+        isFullFetchDue = false;
+        waitingShards.clear();
+        context.handleResult(
+                connection.callLeader(LogRequest.newBuilder().setFetch(fetch)),
+                response -> {
+                    handleResponse(shardFetches, response);
+                    isFetching = false;
+                    startFetch();
+                },
+                _ -> {
+                    isFetching = false;
+                    scheduleFullFetch();
+                });
+    }
+
+    private void handleResponse(List<ShardFetch> shardFetches, LogResponse response) {
+        if (response.getCommittedEndSlot() > committedEndSlot) {
+            committedEndSlot = response.getCommittedEndSlot();
+            scheduleFullFetch();
+        }
+        byteOffset += Math.max(0, response.getStoredBytes() - leaderStoredBytes);
+        leaderStoredBytes = response.getStoredBytes();
+        ListMultimap<ShardId, LogSection> sections = Multimaps.index(response.getSectionsList(), LogSection::getShard);
+        for (int index = 0; index < shardFetches.size(); index++) {
+            ShardFetch fetch = shardFetches.get(index);
+            ShardLog shard = fetch.shard();
+            long endSlot = response.getEndSlots(index);
+            if (endSlot == SectionDelivery.NOT_ATTACHED || !shard.hasAttachment(fetch.attachment())) {
+                continue;
+            }
+            shard.handleSections(sections.get(shard.getId()), endSlot);
+            if (endSlot == response.getCommittedEndSlot()) {
+                shard.confirmReads(fetch.reads());
+            } else if (sections.isEmpty()) {
+                // The leader is reading the store.
+                scheduleFullFetch();
+            } else {
+                requestFetch(shard);
+            }
+        }
+    }
+
+    private void scheduleFullFetch() {
+        if (!isFullFetchScheduled) {
+            isFullFetchScheduled = true;
+            context.scheduleTask(configuration.getTickInterval().dividedBy(BUSY_FETCHES_PER_TICK), () -> {
+                isFullFetchScheduled = false;
+                isFullFetchDue = true;
+                startFetch();
+            });
+        }
+    }
+}

@@ -1,0 +1,132 @@
+package io.mergepool.shard.wal;
+
+/**
+ * One term as the leader of a stream: claiming, recovering, serving, and then ended. Requests wait while it is not yet
+ * serving. Leader loop only.
+ */
+final class StreamLeader {
+    private record Call(LogRequest request, CompletableFuture<LogResponse> result) {}
+
+    private record Parts(SlotPipeline pipeline, StreamAdmission admission, SectionDelivery delivery, StreamTrimmer trimmer) {}
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(StreamLeader.class);
+
+    private final LeaderTerm term;
+    private final LeaderLease lease;
+    private final MemoryReservation memory;
+    private final Set<CompletableFuture<LogResponse>> unansweredCalls = new LinkedHashSet<>();
+    /** Callers bound their number: each holds its own copy of a request that waits. */
+    private final List<Call> waitingCalls = new ArrayList<>();
+
+    private @Nullable Parts parts;
+    private boolean isResigning;
+
+    StreamLeader(LeaderTerm term) {
+        this.term = term;
+        this.lease = new LeaderLease(term, this::resumeCalls);
+        this.memory = term.host.environment.memory().createReservation(MemoryManager.NO_TENANT, MemoryUse.LOG);
+        var _ = term.termination.thenRun(() -> {
+            MergepoolException error = term.createEndedError();
+            List.copyOf(unansweredCalls).forEach(call -> call.completeExceptionally(error));
+            memory.close();
+        });
+    }
+
+    /** Completes with the stream's record once this node, or another, has claimed the next term. */
+    CompletableFuture<StreamRecord> claimStream() {
+        Duration wait = LeaderLease.computeSuccessorWait(term.getStream().record());
+        CompletableFuture<Void> claim = term.editRecord(record -> record.setTerm(term.number)
+                .setLeaderId(term.host.nodeId)
+                .setLeaderAddress(term.host.configuration.address())
+                .setLeaseMillis(term.configuration.getLeaderLease().toMillis()));
+        term.handleResult(claim, _ -> {
+            CompletableFuture<Void> expiry = new CompletableFuture<>();
+            term.scheduleTask(wait, () -> expiry.complete(null));
+            term.handleResult(
+                    new StreamRecovery(term).recoverStream(),
+                    recovered -> term.handleResult(expiry, _ -> startServing(recovered)));
+            handleTick();
+        });
+        return claim.handle((_, _) -> term.getStream().record());
+    }
+
+    private void startServing(StreamRecovery.Result recovered) {
+        LOGGER.info("Leading log stream {} in term {} from slot {}", term.streamIndex, term.number, recovered.endSlot());
+        term.host.metrics.leaderTerms.increment();
+        Map<ShardId, StreamShard> shards = recovered.shards();
+        SectionDelivery delivery = new SectionDelivery(term, shards, recovered.endSlot());
+        SlotPipeline pipeline = new SlotPipeline(term, shards, recovered.endSlot(), delivery::addCommittedSlot);
+        StreamAdmission admission = new StreamAdmission(term, shards, pipeline);
+        parts = new Parts(pipeline, admission, delivery, new StreamTrimmer(term, shards, pipeline, admission));
+        // Fetches carry the credit that appends need.
+        waitingCalls.sort(Comparator.comparing(call -> !call.request().hasFetch()));
+        resumeCalls();
+    }
+
+    private void handleTick() {
+        lease.handleTick();
+        if (parts != null && !isResigning) {
+            parts.admission().handleTick();
+            parts.delivery().handleTick();
+            parts.trimmer().handleTick();
+            // A slot in flight is in memory both as entries and encoded.
+            memory.setBytes(2 * parts.pipeline().getUncommittedBytes() + parts.delivery().computeBufferedBytes());
+        }
+        term.scheduleTask(term.configuration.getTickInterval(), this::handleTick);
+    }
+
+    void handleRequest(LogRequest request, CompletableFuture<LogResponse> result) {
+        if (!lease.isStoreReachable()) {
+            result.completeExceptionally(new MergepoolException(
+                    ErrorCode.UNAVAILABLE, "The leader of log stream %d cannot reach the store".formatted(term.streamIndex)));
+            return;
+        }
+        dispatchCall(new Call(request, result));
+        if (!result.isDone()) {
+            unansweredCalls.add(result);
+            var _ = result.whenComplete((_, _) -> unansweredCalls.remove(result));
+        }
+    }
+
+    private void dispatchCall(Call call) {
+        LogRequest request = call.request();
+        Parts serving = parts;
+        if (request.getOperationCase() == LogRequest.OperationCase.OPERATION_NOT_SET) {
+            call.result().complete(LogResponse.getDefaultInstance());
+        } else if (serving == null || isResigning || (request.getFetch().getIsForRead() && !lease.checkValid())) {
+            waitingCalls.add(call);
+        } else if (request.hasDirectAppend()) {
+            serving.admission().appendDirectly(request.getDirectAppend(), call.result());
+        } else if (request.hasOwnerAppend()) {
+            serving.admission().appendForOwner(request.getOwnerAppend(), call.result());
+        } else {
+            call.result().complete(serving.delivery()
+                    .answerFetch(request.getFetch())
+                    .setStoredBytes(serving.pipeline().getStoredBytes())
+                    .build());
+        }
+    }
+
+    private void resumeCalls() {
+        List<Call> calls = List.copyOf(waitingCalls);
+        waitingCalls.clear();
+        calls.forEach(this::dispatchCall);
+    }
+
+    /** Ends the term so that a successor need not wait for the lease. */
+    CompletableFuture<Void> resignTerm() {
+        isResigning = true;
+        if (parts == null) {
+            // The previous leader's lease may still be running, so the record must keep a successor waiting.
+            term.endTerm();
+        } else {
+            parts.pipeline().runAfterCommit(() -> term.handleResult(
+                    term.editRecord(record -> record.clearLeaderId().clearLeaderAddress()), _ -> term.endTerm()));
+        }
+        return term.termination;
+    }
+
+    void endTerm() {
+        term.endTerm();
+    }
+}

@@ -1,0 +1,67 @@
+package io.mergepool.shard.wal;
+
+/** The streams that this node leads. Thread-safe: it moves each call to the leader loop. */
+final class StreamLeaders {
+    private final HostContext host;
+    private final EventLoop loop;
+    private final RandomGenerator random;
+    private final Map<Integer, StreamLeader> leadersByStream = new TreeMap<>();
+    private boolean isStopping;
+
+    StreamLeaders(HostContext host) {
+        this.host = host;
+        this.loop = host.environment.leaderLoop();
+        this.random = new SplittableRandom(host.environment.random().nextLong());
+        var _ = host.termination.thenRunAsync(
+                () -> {
+                    isStopping = true;
+                    List.copyOf(leadersByStream.values()).forEach(StreamLeader::endTerm);
+                },
+                loop);
+    }
+
+    CompletableFuture<LogResponse> handleRequest(LogRequest request) {
+        return callOnLoop(result -> {
+            StreamLeader leader = leadersByStream.get(request.getStreamIndex());
+            if (leader == null) {
+                result.completeExceptionally(LeaderTerm.createNotLeaderError(host, request.getStreamIndex()));
+            } else {
+                leader.handleRequest(request, result);
+            }
+        });
+    }
+
+    /** Tries to replace the leader of {@code observed}, and returns the record as it is afterwards. */
+    CompletableFuture<StreamRecord> claimStream(int streamIndex, StoredStream observed) {
+        return callOnLoop(result -> {
+            if (isStopping) {
+                result.complete(observed.record());
+                return;
+            }
+            Optional.ofNullable(leadersByStream.get(streamIndex)).ifPresent(StreamLeader::endTerm);
+            LeaderTerm term = new LeaderTerm(host, streamIndex, observed, random);
+            StreamLeader leader = new StreamLeader(term);
+            leadersByStream.put(streamIndex, leader);
+            var _ = term.termination.thenRun(() -> leadersByStream.remove(streamIndex, leader));
+            HostContext.forwardOutcome(leader.claimStream(), result);
+        });
+    }
+
+    /** Resigns from every stream and claims no other. */
+    CompletableFuture<Void> resignStreams() {
+        return callOnLoop(result -> {
+            isStopping = true;
+            HostContext.forwardOutcome(
+                    HostContext.combineFutures(List.copyOf(leadersByStream.values()).stream().map(StreamLeader::resignTerm).toList()),
+                    result);
+        });
+    }
+
+    private <T> CompletableFuture<T> callOnLoop(Consumer<CompletableFuture<T>> task) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        // Another thread that touches a future may run its callbacks, so the caller gets a copy.
+        CompletableFuture<T> copy = result.copy();
+        loop.execute(() -> task.accept(result));
+        return copy;
+    }
+}

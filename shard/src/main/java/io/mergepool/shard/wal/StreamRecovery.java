@@ -1,0 +1,90 @@
+package io.mergepool.shard.wal;
+
+/** The start of a term: it fences the previous leader's slots and rebuilds the shards' state from the last checkpoint. */
+final class StreamRecovery {
+    /** @param endSlot the first slot of the new term */
+    record Result(Map<ShardId, StreamShard> shards, long endSlot) {}
+
+    static final byte[] FENCE = StoredMessages.encodeMessage(LogSlot.getDefaultInstance());
+
+    private static final int MAX_READ_SLOT_COUNT = 16;
+    private static final long TARGET_READ_BYTES = 16L << 20;
+
+    private final LeaderTerm term;
+    private final StoredStream stream;
+    private final Map<String, Long> sizesByKey = new HashMap<>();
+    /** The slots that end the log, in order. */
+    private final Deque<LogSlot> lastSlots = new ArrayDeque<>();
+
+    /** The term must already be in the stream's record, which keeps earlier leaders from trimming. */
+    StreamRecovery(LeaderTerm term) {
+        this.term = term;
+        this.stream = term.getStream();
+    }
+
+    CompletableFuture<Result> recoverStream() {
+        return findEndSlot().thenCompose(endSlot -> readToCheckpoint(endSlot)
+                .thenCompose(_ -> term.editRecord(record ->
+                        record.addSegments(LogSegment.newBuilder().setTerm(term.number).setFirstSlot(endSlot))))
+                .thenApply(_ -> new Result(replaySlots(), endSlot)));
+    }
+
+    private CompletableFuture<Long> findEndSlot() {
+        StreamRecord record = stream.record();
+        if (record.getSegmentsCount() == 0) {
+            return CompletableFuture.completedFuture(0L);
+        }
+        return term.store.list(stream.getSlotPrefix()).thenCompose(objects -> {
+            objects.forEach(object -> sizesByKey.put(object.key(), object.sizeBytes()));
+            return fenceFirstEmptySlot(Math.max(record.getStartSlot(), record.getSegmentsList().getLast().getFirstSlot()));
+        });
+    }
+
+    private CompletableFuture<Long> fenceFirstEmptySlot(long startSlot) {
+        long slot = LongStream.iterate(startSlot, previous -> previous + 1)
+                .filter(each -> sizesByKey.getOrDefault(stream.getSlotKey(each), 0L) <= FENCE.length)
+                .findFirst()
+                .orElseThrow();
+        return term.store.writeConditionally(stream.getSlotKey(slot), FENCE, null)
+                .thenCompose(result -> result.isApplied() ? CompletableFuture.completedFuture(slot) : fenceFirstEmptySlot(slot + 1));
+    }
+
+    private CompletableFuture<Void> readToCheckpoint(long endSlot) {
+        if (endSlot == 0) {
+            return CompletableFuture.completedFuture(null);
+        }
+        List<CompletableFuture<LogSlot>> reads = new ArrayList<>();
+        for (long slot = endSlot - 1, sizeBytes = 0;
+                slot >= stream.record().getStartSlot() && reads.size() < MAX_READ_SLOT_COUNT && sizeBytes < TARGET_READ_BYTES;
+                slot--) {
+            reads.add(term.readSlot(slot));
+            sizeBytes += sizesByKey.getOrDefault(stream.getSlotKey(slot), 0L);
+        }
+        if (reads.isEmpty()) {
+            throw new MergepoolException(ErrorCode.CORRUPT_DATA, "The log under " + stream.prefix() + " has no checkpoint");
+        }
+        return HostContext.combineFutures(reads).thenCompose(_ -> {
+            for (CompletableFuture<LogSlot> read : reads) {
+                lastSlots.addFirst(read.join());
+                if (read.join().hasCheckpoint()) {
+                    return CompletableFuture.completedFuture(null);
+                }
+            }
+            return readToCheckpoint(endSlot - reads.size());
+        });
+    }
+
+    private Map<ShardId, StreamShard> replaySlots() {
+        Map<ShardId, StreamShard> shards = new LinkedHashMap<>();
+        for (LogSlot slot : lastSlots) {
+            if (slot.hasCheckpoint()) {
+                slot.getCheckpoint().getShardsList().forEach(state -> shards.put(state.getShard(), new StreamShard(state)));
+            } else {
+                for (LogSection section : slot.getSectionsList()) {
+                    section.getEntriesList().forEach(entry -> StreamShard.recordEntry(shards, section.getShard(), entry, section.getSlot()));
+                }
+            }
+        }
+        return shards;
+    }
+}

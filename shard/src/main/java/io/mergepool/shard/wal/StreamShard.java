@@ -1,0 +1,87 @@
+package io.mergepool.shard.wal;
+
+/** A leader's state of one shard. The stored part is a function of the log and of the owner's flush reports. */
+final class StreamShard {
+    final ShardId id;
+    final long generation;
+    long attachment;
+    long appendNumber;
+    boolean isOpen;
+    long neededSlot;
+    long endSlot;
+    long rowCount;
+    long heapBytes;
+
+    // Not stored.
+    final SectionBuffer sections = new SectionBuffer();
+    LogVolume volumeLimit = LogVolume.getDefaultInstance();
+    boolean hasCredit;
+    long lastCreditNanos;
+    long lastFetchNanos;
+
+    StreamShard(StreamShardState state) {
+        id = state.getShard();
+        generation = state.getGeneration();
+        attachment = state.getAttachment();
+        appendNumber = state.getAppendNumber();
+        isOpen = state.getIsOpen();
+        neededSlot = state.getNeededSlot();
+        endSlot = state.getEndSlot();
+        rowCount = state.getVolume().getRowCount();
+        heapBytes = state.getVolume().getHeapBytes();
+    }
+
+    /** Updates {@code shards} for an entry that is logged in {@code slot}, and returns the entry's shard. */
+    static StreamShard recordEntry(Map<ShardId, StreamShard> shards, ShardId id, LogEntry entry, long slot) {
+        StreamShard shard = shards.get(id);
+        if (shard == null || entry.getGeneration() > shard.generation) {
+            shard = new StreamShard(StreamShardState.newBuilder().setShard(id).setGeneration(entry.getGeneration()).build());
+            shards.put(id, shard);
+        }
+        shard.recordEntry(entry, slot);
+        return shard;
+    }
+
+    void recordEntry(LogEntry entry, long slot) {
+        if (entry.getAttachment() != 0) {
+            attachment = entry.getAttachment();
+            appendNumber = entry.getAppendNumber();
+        }
+        if (entry.getKind() != LogEntry.Kind.BATCH) {
+            isOpen = entry.getKind() == LogEntry.Kind.OPEN;
+        }
+        if (!needsSlots()) {
+            neededSlot = slot;
+        }
+        endSlot = slot + 1;
+        rowCount += entry.getRowCount();
+        heapBytes += entry.getHeapBytes();
+    }
+
+    boolean needsSlots() {
+        return neededSlot < endSlot;
+    }
+
+    /** Like {@link SectionBuffer#findMissingSlot}. The slots after the shard's last one may be trimmed, and hold nothing. */
+long findMissingSlot(long startSlot) {
+long missingSlot = sections.findMissingSlot(startSlot);
+return missingSlot < endSlot ? missingSlot : Long.MAX_VALUE;
+}
+
+LogVolume getVolume() {
+        return LogVolume.newBuilder().setRowCount(rowCount).setHeapBytes(heapBytes).build();
+    }
+
+    StreamShardState toMessage() {
+        return StreamShardState.newBuilder()
+                .setShard(id)
+                .setGeneration(generation)
+                .setAttachment(attachment)
+                .setAppendNumber(appendNumber)
+                .setIsOpen(isOpen)
+                .setNeededSlot(neededSlot)
+                .setEndSlot(endSlot)
+                .setVolume(getVolume())
+                .build();
+    }
+}

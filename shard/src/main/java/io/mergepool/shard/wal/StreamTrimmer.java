@@ -1,0 +1,86 @@
+package io.mergepool.shard.wal;
+
+/** Deletes the slots that no shard needs, and finds the shards that have left the stream. */
+final class StreamTrimmer {
+    // In leader timeouts.
+    private static final double MANIFEST_CHECK_INTERVAL = 10;
+    private static final double TRIM_INTERVAL = 10;
+
+    private static final long TRIM_INTERVAL_BYTES = 64L << 20;
+
+    private final LeaderTerm term;
+    private final Map<ShardId, StreamShard> shards;
+    private final SlotPipeline pipeline;
+    private final StreamAdmission admission;
+    private long lastTrimNanos;
+    private long lastTrimStoredBytes;
+    private long nextSweepNanos;
+    private boolean isDeleting;
+
+    StreamTrimmer(LeaderTerm term, Map<ShardId, StreamShard> shards, SlotPipeline pipeline, StreamAdmission admission) {
+        this.term = term;
+        this.shards = shards;
+        this.pipeline = pipeline;
+        this.admission = admission;
+        lastTrimNanos = term.loop.getNanoTime();
+        nextSweepNanos = lastTrimNanos;
+    }
+
+    void handleTick() {
+        if (isDeleting
+                || (!term.hasElapsed(lastTrimNanos, TRIM_INTERVAL)
+                        && pipeline.getStoredBytes() - lastTrimStoredBytes < TRIM_INTERVAL_BYTES)) {
+            return;
+        }
+        lastTrimNanos = term.loop.getNanoTime();
+        lastTrimStoredBytes = pipeline.getStoredBytes();
+        shards.values().forEach(this::checkSilentShard);
+        pipeline.checkpointIfFlushed();
+        isDeleting = true;
+        term.handleResult(trimSlots().thenCompose(_ -> sweepSlots()), _ -> isDeleting = false);
+    }
+
+    private void checkSilentShard(StreamShard shard) {
+        if (term.hasElapsed(shard.lastFetchNanos, MANIFEST_CHECK_INTERVAL)) {
+            term.handleResult(admission.readManifest(shard.id), result -> result.ifPresent(manifest -> {
+                if (manifest.getIsDropped() || manifest.getLog().getGeneration() > shard.generation) {
+                    admission.removeShard(shard);
+                } else {
+                    shard.neededSlot = Math.max(shard.neededSlot, manifest.getLog().getNextSlot());
+                }
+            }));
+        }
+    }
+
+    private CompletableFuture<Void> trimSlots() {
+        StoredStream stream = term.getStream();
+        long startSlot = pipeline.getTrimmableEndSlot();
+        List<String> keys = LongStream.range(stream.record().getStartSlot(), startSlot).mapToObj(stream::getSlotKey).toList();
+        if (keys.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Void> edit = term.editRecord(record -> {
+            while (record.getSegmentsCount() > 1 && record.getSegments(1).getFirstSlot() <= startSlot) {
+                record.removeSegments(0);
+            }
+            return record.setStartSlot(startSlot);
+        });
+        return edit.thenCompose(_ -> term.store.delete(keys));
+    }
+
+    /** Deletes what earlier leaders wrote beyond their fences, and what delayed requests created again. */
+    private CompletableFuture<Void> sweepSlots() {
+        if (term.loop.getNanoTime() - nextSweepNanos < 0) {
+            return CompletableFuture.completedFuture(null);
+        }
+        nextSweepNanos = term.loop.getNanoTime() + term.host.configuration.sweepInterval().toNanos();
+        StoredStream stream = term.getStream();
+        String successorPrefix = stream.getTermPrefix(term.number + 1);
+        return term.store.list(stream.getSlotPrefix()).thenCompose(objects -> term.store.delete(objects.stream()
+                // Without its fence, a paused leader could acknowledge writes again.
+                .filter(object -> object.sizeBytes() != StreamRecovery.FENCE.length)
+                .map(ObjectSummary::key)
+                .filter(key -> key.compareTo(successorPrefix) < 0 && !stream.containsSlotKey(key))
+                .toList()));
+    }
+}
