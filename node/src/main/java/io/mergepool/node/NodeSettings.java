@@ -25,7 +25,7 @@ record NodeSettings(
         List<String> schedulerAddresses,
         BacklogBound backlogBound,
         Duration sweepInterval,
-        Duration slotInterval,
+        int walPutsPerSecond,
         SqlLimits sqlLimits) {
     NodeSettings {
         Names.checkName("group", groupName);

@@ -86,7 +86,12 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
         return response.build();
     }
 
-    /** Ends the operation streams, which would otherwise keep the server from terminating. */
+    private CompletableFuture<ShardResults> answerLogRequest(ShardOperations request) {
+ShardResults.Builder results = ShardResults.newBuilder().setCallId(request.getCallId());
+return host.handleLogRequest(request.getLogRequest()).handle((response, error) -> (error == null ? results.setLogResponse(response) : results.addResults(ShardErrors.createResult(error))).build());
+}
+
+/** Ends the operation streams, which would otherwise keep the server from terminating. */
     void endStreams() {
         openStreams.forEach(ResponseStream::endStream);
     }
@@ -182,7 +187,7 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
         @Override
         public void onNext(RequestBatch batch) {
             for (ShardOperations request : batch.getRequestsList()) {
-                if (request.hasScan()) {
+                if (request.hasLogRequest()) { var _ = answerLogRequest(request).thenAccept(responses::sendResponse); } else if (request.hasScan()) {
                     executor.execute(() -> responses.sendResponse(runSmallScan(request)));
                 } else {
                     var _ = localOwner.executeOperations(request).thenAccept(responses::sendResponse);

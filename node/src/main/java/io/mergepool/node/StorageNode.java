@@ -1,5 +1,8 @@
 package io.mergepool.node;
 
+import io.mergepool.node.routing.BatchRouter;
+import io.mergepool.protocol.LogRequest;
+import io.mergepool.protocol.LogResponse;
 import io.grpc.ManagedChannel;
 import io.grpc.Server;
 import io.grpc.ServerInterceptors;
@@ -77,6 +80,7 @@ final class StorageNode implements AutoCloseable {
             Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors(), createThreadFactory("worker"));
     private final NetworkThreads networkThreads = new NetworkThreads();
     private final ThreadEventLoop shardLoop;
+private final ThreadEventLoop leaderLoop;
     private final ThreadEventLoop controlLoop;
     private final List<ManagedChannel> schedulerChannels;
     private final PoolJobQueue jobQueue;
@@ -106,7 +110,8 @@ final class StorageNode implements AutoCloseable {
         String clusterSecret = settings.secrets().clusterSecret();
         GrpcChannels channels = new GrpcChannels(settings.tls(), clusterSecret);
         shardLoop = new ThreadEventLoop("shard-loop", fatalErrorHandler);
-        controlLoop = new ThreadEventLoop("control-loop", fatalErrorHandler);
+        leaderLoop = new ThreadEventLoop("log-leader-loop", fatalErrorHandler);
+controlLoop = new ThreadEventLoop("control-loop", fatalErrorHandler);
         schedulerChannels = settings.schedulerAddresses().stream()
                 .map(channels::createChannel)
                 .toList();
@@ -124,9 +129,9 @@ final class StorageNode implements AutoCloseable {
                                 settings.storeLocation(),
                                 settings.backlogBound())
                         .withSweepInterval(settings.sweepInterval())
-                        .withLog(LogConfiguration.DEFAULT.withSlotInterval(settings.slotInterval())),
+                        .withLog(LogConfiguration.DEFAULT.withPutsPerSecond(settings.walPutsPerSecond())),
                 new ShardHostEnvironment(
-                        shardLoop,
+                        shardLoop, leaderLoop, this::callLeader,
                         new SplittableRandom(new SecureRandom().nextLong()),
                         store,
                         fileCache,
@@ -173,7 +178,7 @@ final class StorageNode implements AutoCloseable {
         StatementStore statements = new StatementStore(store, BucketLayout.getStatementPrefix(settings.groupName()));
         new StatementSweeper(statements, host, controlLoop, backgroundThreads).scheduleSweep();
         sql = new FlightSqlService(
-                new GroupWarehouse(catalog, tenants, tables, router, this::decodeMutation),
+                new GroupWarehouse(catalog, tenants, tables, router, new BatchRouter(catalog, host, router), this::decodeMutation),
                 statements,
                 settings.sqlLimits(),
                 memory);
@@ -228,7 +233,8 @@ final class StorageNode implements AutoCloseable {
     void stopGracefully() throws InterruptedException {
         try {
             Futures.awaitResult(membership.leaveGroup(), SHUTDOWN_STEP_TIMEOUT, "hand over the shards");
-            server.shutdown();
+            Futures.awaitResult(host.resignStreams(), SHUTDOWN_STEP_TIMEOUT, "hand over the log streams");
+server.shutdown();
             peerService.endStreams();
             queryService.endStreams();
             server.awaitTermination(SHUTDOWN_STEP_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
@@ -252,6 +258,7 @@ final class StorageNode implements AutoCloseable {
         sql.close();
         queryEngine.close();
         shardLoop.close();
+leaderLoop.close();
         controlLoop.close();
         // The next incarnation binds the same port.
         networkThreads.closeSockets(SHUTDOWN_STEP_TIMEOUT);
@@ -262,7 +269,11 @@ final class StorageNode implements AutoCloseable {
         return sql.decodeMutation(table, encodedMutation);
     }
 
-    /** The lease names the node's address before the listener starts, so port 0 is replaced with a free port. */
+    private CompletableFuture<LogResponse> callLeader(String nodeId, String leaderAddress, LogRequest request) {
+return Futures.startOperation(() -> peers.getConnection(nodeId, leaderAddress).callLeader(request));
+}
+
+/** The lease names the node's address before the listener starts, so port 0 is replaced with a free port. */
     private static InetSocketAddress resolvePort(InetSocketAddress address) throws IOException {
         if (address.getPort() != 0) {
             return address;

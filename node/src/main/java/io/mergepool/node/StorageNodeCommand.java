@@ -101,11 +101,8 @@ public final class StorageNodeCommand implements Callable<Integer> {
     private long sweepIntervalSeconds = ShardHostConfiguration.DEFAULT_SWEEP_INTERVAL.toSeconds();
 
     @Option(
-            names = "--wal-slot-interval-millis",
-            paramLabel = "MILLIS",
-            description =
-                    "The minimum time between two WAL objects. A longer one costs write latency and saves requests. Default: ${DEFAULT-VALUE}.")
-    private long slotIntervalMillis = LogConfiguration.DEFAULT.slotInterval().toMillis();
+            names = "--wal-puts-per-second", paramLabel = "COUNT", description = "The sustained PUT rate of a log stream at low load. A lower one costs write latency and saves requests. Default: ${DEFAULT-VALUE}.")
+private int walPutsPerSecond = LogConfiguration.DEFAULT.putsPerSecond();
 
     @Mixin
     private ListenerOptions listener;
@@ -131,7 +128,7 @@ public final class StorageNodeCommand implements Callable<Integer> {
                 schedulerAddresses,
                 new BacklogBound(maxBacklogRowCount, maxBacklogBytes, maxBacklogFileCount),
                 Duration.ofSeconds(sweepIntervalSeconds),
-                Duration.ofMillis(slotIntervalMillis),
+                walPutsPerSecond,
                 sqlOptions.getLimits());
         MemoryManager memory = MemoryManager.createForProcess();
         try (ShutdownSignal signal = ShutdownSignal.install();

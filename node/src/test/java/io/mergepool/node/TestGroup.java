@@ -1,5 +1,6 @@
 package io.mergepool.node;
 
+import io.mergepool.shard.wal.LogConfiguration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -66,7 +67,7 @@ final class TestGroup implements AutoCloseable {
                 List.of(),
                 new BacklogBound(maxBacklogRowCount, 1 << 28, 10_000),
                 Duration.ofHours(1),
-                Duration.ZERO,
+                LogConfiguration.DEFAULT.putsPerSecond(),
                 SqlLimits.createDefault());
         BlockCache fileCache = new BlockCache(store, directory.resolve(name), 1 << 28, 1 << 30);
         resources.add(fileCache);

@@ -43,7 +43,12 @@ public final class BucketLayout {
         return addHash("groups/" + groupName + "/statements/");
     }
 
-    public static String getLogPrefix(String nodeId) {
+    public static String getStreamPrefix(String groupName, int streamIndex) {
+return addHash("groups/" + groupName + "/wal/" + streamIndex + "/");
+}
+
+/** The WAL of a node of format version 1. */
+public static String getLogPrefix(String nodeId) {
         return addHash("wal/" + nodeId + "/");
     }
 

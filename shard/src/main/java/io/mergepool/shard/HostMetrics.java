@@ -20,6 +20,8 @@ public final class HostMetrics {
     public final Counter duplicateWrites;
     public final Counter mutationConflicts;
     public final Counter logBytes;
+public final Counter declinedPieces;
+public final Counter leaderTerms;
     public final Counter flushedFiles;
     public final Counter installedJobs;
     public final Counter failedAttempts;
@@ -41,6 +43,8 @@ public final class HostMetrics {
         duplicateWrites = registry.counter("mergepool.duplicate.writes");
         mutationConflicts = registry.counter("mergepool.mutation.conflicts");
         logBytes = registry.counter("mergepool.wal.bytes");
+declinedPieces = registry.counter("mergepool.wal.declined.pieces");
+leaderTerms = registry.counter("mergepool.wal.leader.terms");
         flushedFiles = registry.counter("mergepool.flushed.files");
         installedJobs = registry.counter("mergepool.installed.jobs");
         failedAttempts = registry.counter("mergepool.failed.attempts");

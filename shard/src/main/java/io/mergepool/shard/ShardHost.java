@@ -1,5 +1,8 @@
 package io.mergepool.shard;
 
+import io.mergepool.protocol.DirectAppend;
+import io.mergepool.protocol.LogRequest;
+import io.mergepool.protocol.LogResponse;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.RowMutation;
 import io.mergepool.protocol.AttemptGrant;
@@ -34,7 +37,7 @@ public interface ShardHost {
     /** Creates the node lease and reads the group's other leases. */
     CompletableFuture<Void> start();
 
-    /** Releases every shard gracefully, deletes the WAL and revokes the lease. */
+    /** Releases every shard gracefully, resigns from the log streams and revokes the lease. */
     CompletableFuture<Void> stop();
 
     /** Completes when the host has ended: true if its lease was revoked by another node, false after stop. */
@@ -56,8 +59,7 @@ public interface ShardHost {
      */
     CompletableFuture<Void> checkLease(String nodeId, boolean isStopped);
 
-    /** Starts reading the WAL of another node, which shortens a takeover in the next seconds. Writes nothing. */
-    CompletableFuture<Void> prefetchLog(String nodeId);
+    
 
     /** Reads the files of another node's shard, which shortens an acquisition in the next seconds. Writes nothing. */
     CompletableFuture<Void> prefetchShard(ShardId shard);
@@ -113,7 +115,23 @@ public interface ShardHost {
     /** Returns the highest batch number of {@code producerId} that the shard has applied, or -1 if there is none. */
     CompletableFuture<Long> findLastBatchNumber(ShardId shard, String producerId);
 
-    /** Returns a snapshot that the caller must close. Throws NOT_OWNER, or UNAVAILABLE while the lease is invalid. */
+    /** Chooses the log stream into which this node moves its shards. */
+void setPreferredStream(int streamIndex);
+
+/** Returns the log stream of a served shard. Throws NOT_OWNER. */
+int getStreamIndex(ShardId shard);
+
+/** Sends pieces of any nodes' shards to their stream's leader. Completes when those that it accepts are durable. */
+CompletableFuture<LogResponse> appendDirectly(int streamIndex, DirectAppend append);
+
+/** Answers a call from another node's {@link LogTransport}. */
+CompletableFuture<LogResponse> handleLogRequest(LogRequest request);
+
+/** Completes when snapshots of {@code shards} have every write that was acknowledged before this call. */
+CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardId> shards);
+
+/** Call {@link #awaitAcknowledgedWrites} first. Returns a snapshot that the caller must close.
+* Throws NOT_OWNER, or UNAVAILABLE while the lease is invalid. */
     ShardSnapshot acquireSnapshot(ShardId shard);
 
     CompletableFuture<AttemptGrant> beginAttempt(BeginAttemptRequest request);

@@ -1,5 +1,6 @@
 package io.mergepool.shard;
 
+import io.mergepool.shard.wal.LogTransport;
 import io.mergepool.common.EventLoop;
 import io.mergepool.common.JobQueue;
 import io.mergepool.memory.MemoryManager;
@@ -13,12 +14,13 @@ import java.util.random.RandomGenerator;
  * Everything through which a shard host touches the outside.
  *
  * @param loop a task that throws there has found a broken invariant, and the process must end
+ * @param leaderLoop runs the log streams that this node leads, so that its own shards do not delay the writes of others
  * @param random used only on {@code loop}
  * @param workers runs the short CPU work of the write path
  * @param background runs long or blocking work: opening shards, flushes, install preparation and mutation scans
  */
 public record ShardHostEnvironment(
-        EventLoop loop,
+        EventLoop loop, EventLoop leaderLoop, LogTransport logTransport,
         RandomGenerator random,
         ObjectStore store,
         FileCache fileCache,

@@ -1,5 +1,9 @@
 package io.mergepool.shard;
 
+import io.mergepool.protocol.DirectAppend;
+import io.mergepool.protocol.LogRequest;
+import io.mergepool.protocol.LogResponse;
+import io.mergepool.shard.wal.ShardLog;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
@@ -26,7 +30,6 @@ import io.mergepool.shard.ownership.OwnedShard;
 import io.mergepool.shard.ownership.ShardSet;
 import io.mergepool.shard.ownership.StoredManifest;
 import io.mergepool.shard.write.ShardWriter;
-import io.mergepool.shard.write.WriteQueue;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.ShardTable;
 import java.time.Duration;
@@ -45,10 +48,12 @@ import org.jspecify.annotations.Nullable;
 public final class StorageShardHost implements ShardHost {
     /** How long a stopping node keeps its lease for queries that still read its released shards. */
     private static final Duration QUERY_DRAIN_TIMEOUT = Duration.ofSeconds(10);
+/** A status is reported even while a log stream has no leader. */
+private static final Duration STATUS_FETCH_TIMEOUT = Duration.ofSeconds(1);
 
     private final HostContext context;
     private final ShardSet shards;
-    private final WriteQueue writeQueue;
+    
     private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
     /** Calls other than writes, which fail if the host ends first. */
     private final Map<Long, CompletableFuture<?>> pendingCalls = new LinkedHashMap<>();
@@ -60,7 +65,7 @@ public final class StorageShardHost implements ShardHost {
     public StorageShardHost(ShardHostConfiguration configuration, ShardHostEnvironment environment) {
         context = new HostContext(configuration, environment);
         shards = new ShardSet(context);
-        writeQueue = new WriteQueue(context, shards);
+        
         status = createStatus();
         context.metrics.registerGauges(this::getStatus, this::isLeaseValid);
         var _ = context.termination.thenAccept(isFenced -> {
@@ -117,12 +122,11 @@ public final class StorageShardHost implements ShardHost {
 
     @Override
     public CompletableFuture<Void> start() {
-        return callAsync(() -> shards.lease
-                .getLease()
-                .acquire()
+        return callAsync(() -> shards.membership.checkNoVersion1Nodes().thenCompose(_ -> shards.lease.getLease().acquire())
                 .thenCompose(_ -> shards.membership.readAllLeases())
                 .thenRun(() -> {
                     shards.membership.pollPeriodically();
+shards.log.tickPeriodically();
                     shards.groupCollector.collectPeriodically();
                     context.executeOnLoop(this::handleTick);
                 }));
@@ -152,7 +156,7 @@ public final class StorageShardHost implements ShardHost {
             return;
         }
         context.handleResult(
-                shards.log.deleteLog().thenCompose(_ -> shards.lease.getLease().release()),
+                shards.log.resignStreams().thenCompose(_ -> shards.lease.getLease().release()),
                 _ -> context.termination.complete(false));
     }
 
@@ -181,10 +185,7 @@ public final class StorageShardHost implements ShardHost {
         return callAsync(() -> shards.membership.checkLease(nodeId, isStopped).thenAccept(_ -> {}));
     }
 
-    @Override
-    public CompletableFuture<Void> prefetchLog(String nodeId) {
-        return callAsync(() -> shards.prefetchLog(nodeId));
-    }
+    
 
     @Override
     public CompletableFuture<Void> prefetchShard(ShardId shard) {
@@ -240,35 +241,50 @@ public final class StorageShardHost implements ShardHost {
 
     @Override
     public CompletableFuture<Void> write(ShardId shard, byte[] encodedRows, @Nullable RequestId requestId) {
-        EncodedBatch batch = new EncodedBatch(encodedRows, 0, encodedRows.length);
-        ProducerState producer = requestId == null ? null : LedgerStates.createRequest(requestId);
-        CompletableFuture<RequestOutcome> completion = new CompletableFuture<>();
-        writeQueue.addWrite(
-                shard,
-                new ShardWriter.Write(
-                        batch.getRowCount(), encodedRows, batch.getExpandedBytes(), producer, completion));
-        return completion.thenAccept(_ -> {});
-    }
+        ShardWriter.Write write = ShardWriter.Write.createWrite(encodedRows, requestId == null ? null : LedgerStates.createRequest(requestId), false);
+return submitTask(result -> {
+shards.getServingShard(shard).getMutationSequencer().submitWrite(write);
+HostContext.forwardOutcome(write.completion().thenAccept(_ -> {}), result);
+});
+}
+
+@Override public void setPreferredStream(int streamIndex) { shards.log.setPreferredStreamIndex(streamIndex); }
+
+@Override public int getStreamIndex(ShardId shard) { return shards.getServingShard(shard).getStreamIndex(); }
+
+@Override public CompletableFuture<LogResponse> appendDirectly(int streamIndex, DirectAppend append) { return shards.log.appendDirectly(streamIndex, append); }
+
+@Override public CompletableFuture<LogResponse> handleLogRequest(LogRequest request) { return shards.log.handleRequest(request); }
+
+/** Hands over the streams that this node leads, and claims no other. It must own no shard. */
+public CompletableFuture<Void> resignStreams() { return callAsync(shards.log::resignStreams); }
+
+@Override public CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardId> shardIds) {
+return callAsync(() -> ShardLog.awaitAcknowledgedWrites(shardIds.stream().map(shard -> shards.getServingShard(shard).getLog()).toList()));
+}
+
+private <T> CompletableFuture<T> callAfterAcknowledgedWrites(ShardId shard, Supplier<CompletableFuture<T>> call) {
+return awaitAcknowledgedWrites(List.of(shard)).thenCompose(_ -> callAsync(call));
+}
 
     @Override
     public CompletableFuture<RequestOutcome> mutate(
             ShardId shard, RowMutation mutation, boolean isChecked, @Nullable RequestId requestId) {
         ProducerState request = requestId == null ? null : LedgerStates.createRequest(requestId);
-        return submitTask(result -> shards.getServingShard(shard)
-                .getMutationSequencer()
-                .submitMutation(mutation, isChecked, request, result));
+        return submitTask(result -> {
+OwnedShard owned = shards.getServingShard(shard);
+owned.runWhileClosed(result, () -> owned.getMutationSequencer().submitMutation(mutation, isChecked, request, result));
+});
     }
 
     @Override
-    public CompletableFuture<Void> checkMutation(ShardId shard, @Nullable RowMutation mutation) {
-        return callAsync(() -> shards.getServingShard(shard)
+    public CompletableFuture<Void> checkMutation(ShardId shard, @Nullable RowMutation mutation) { return callAfterAcknowledgedWrites(shard, () -> shards.getServingShard(shard)
                 .getMutationSequencer()
                 .checkMutation(mutation, () -> acquireSnapshot(shard)));
     }
 
     @Override
-    public CompletableFuture<Long> findLastBatchNumber(ShardId shard, String producerId) {
-        return callAsync(() -> {
+    public CompletableFuture<Long> findLastBatchNumber(ShardId shard, String producerId) { return callAfterAcknowledgedWrites(shard, () -> {
             shards.lease.checkValid();
             OwnedShard owned = shards.getServingShard(shard);
             return owned.getLedger()
@@ -316,14 +332,11 @@ public final class StorageShardHost implements ShardHost {
 
     @Override
     public CompletableFuture<ShardCompaction> requestCompaction(
-            ShardId shard, boolean isFull, OptionalLong targetSequence) {
-        return callOnLoop(() -> {
-            OwnedShard owned = shards.getServingShard(shard);
-            long committedSequence = owned.getWriter().getCommittedSequence();
-            return owned.getJobs()
-                    .getPlanner()
-                    .requestCompaction(isFull, Math.min(committedSequence, targetSequence.orElse(committedSequence)));
-        });
+            ShardId shard, boolean isFull, OptionalLong targetSequence) { return callAfterAcknowledgedWrites(shard, () -> {
+OwnedShard owned = shards.getServingShard(shard);
+long committedSequence = owned.getApplier().getCommittedSequence();
+return CompletableFuture.completedFuture(owned.getJobs().getPlanner().requestCompaction(isFull, Math.min(committedSequence, targetSequence.orElse(committedSequence))));
+});
     }
 
     @Override
@@ -355,7 +368,13 @@ public final class StorageShardHost implements ShardHost {
 
     @Override
     public CompletableFuture<NodeStatus> readStatus() {
-        return callOnLoop(this::createStatus);
+        return callAsync(() -> {
+// The backlog includes acknowledged rows that this node has yet to fetch.
+CompletableFuture<Void> fetch = new CompletableFuture<>();
+context.scheduleTask(STATUS_FETCH_TIMEOUT, () -> fetch.complete(null));
+context.handleResult(ShardLog.awaitAcknowledgedWrites(shards.listServingLogs()), fetch::complete, _ -> fetch.complete(null));
+return fetch.thenApply(_ -> createStatus());
+});
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.mergepool.simulation;
 
+import java.util.ArrayList;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.simulation.InvariantViolation.Invariant;
@@ -13,17 +14,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a shard may contain, judged only from what clients sent and were told. Each id has one writer, with one request
- * outstanding, so a writer's rows must be exactly those before or after that request. Any client may increment
+ * outstanding, so a writer's rows must be exactly those after one of its requests, and never go back. Any client may increment
  * counters; the row {@link #COUNTER_ID} must count each increment exactly once.
  */
 final class ReferenceShard {
     static final long COUNTER_ID = 1000;
 
     private static final class WriterState {
-        Map<Long, Long> values = new TreeMap<>();
-
-        @Nullable
-        Map<Long, Long> pendingValues;
+        /** The rows after each request. */
+final List<Map<Long, Long>> versions = new ArrayList<>(List.of(Map.of()));
+/** No snapshot may be older than this version. */
+int visibleIndex;
+/** No read that starts now may be older than this version. */
+int acknowledgedIndex;
     }
 
     final ShardId id;
@@ -48,29 +51,43 @@ final class ReferenceShard {
     }
 
     List<Long> listIds(int writerIndex) {
-        return List.copyOf(writers.get(writerIndex).values.keySet());
+        return List.copyOf(writers.get(writerIndex).versions.getLast().keySet());
     }
 
     void beginWrite(int writerIndex, List<Map.Entry<Long, Optional<TestTable.Row>>> changes) {
         WriterState writer = writers.get(writerIndex);
-        Map<Long, Long> values = new TreeMap<>(writer.values);
+        Map<Long, Long> values = new TreeMap<>(writer.versions.getLast());
         changes.forEach(change -> values.compute(
                 change.getKey(),
                 (_, _) -> change.getValue().map(TestTable.Row::value).orElse(null)));
-        writer.pendingValues = values;
+        writer.versions.add(values);
     }
 
-    /** The write is acknowledged, or a query has seen it. Either way no later query may lack it. */
-    void confirmWrite(int writerIndex) {
-        WriterState writer = writers.get(writerIndex);
-        if (writer.pendingValues != null) {
-            writer.values = writer.pendingValues;
-            writer.pendingValues = null;
-            hasChanged = true;
-        }
-    }
+    /** The owner has acknowledged the last write, so no snapshot may lack it. */
+void confirmWrite(int writerIndex) {
+confirmDirectAppend(writerIndex);
+writers.get(writerIndex).visibleIndex = writers.get(writerIndex).acknowledgedIndex;
+hasChanged = true;
+}
 
-    void beginIncrement() {
+/** The stream's leader has acknowledged the last write. */
+void confirmDirectAppend(int writerIndex) {
+writers.get(writerIndex).acknowledgedIndex = writers.get(writerIndex).versions.size() - 1;
+}
+
+/** Returns the action for when the read may take its snapshot, which must have what is acknowledged now. */
+Runnable beginRead() {
+List<Integer> indexes = writers.stream().map(writer -> writer.acknowledgedIndex).toList();
+return () -> {
+for (int writerIndex = 0; writerIndex < writers.size(); writerIndex++) {
+WriterState writer = writers.get(writerIndex);
+writer.visibleIndex = Math.max(writer.visibleIndex, indexes.get(writerIndex));
+}
+hasChanged = true;
+};
+}
+
+void beginIncrement() {
         maxCounter++;
     }
 
@@ -121,13 +138,9 @@ final class ReferenceShard {
         for (int writerIndex = 0; writerIndex < writers.size(); writerIndex++) {
             WriterState writer = writers.get(writerIndex);
             Map<Long, Long> values = valuesByWriter.get(writerIndex);
-            if (!values.equals(writer.values)) {
-                checkThat(
-                        values.equals(writer.pendingValues),
-                        () -> "%s has %s, expected %s or %s"
-                                .formatted(nodeName, values, writer.values, writer.pendingValues));
-                confirmWrite(writerIndex);
-            }
+            List<Map<Long, Long>> allowedVersions = writer.versions.subList(writer.visibleIndex, writer.versions.size());
+checkThat(allowedVersions.contains(values), () -> "%s has %s, expected one of %s".formatted(nodeName, values, allowedVersions));
+writer.visibleIndex += Math.max(0, allowedVersions.indexOf(values));
         }
     }
 

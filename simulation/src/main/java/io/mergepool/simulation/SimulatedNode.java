@@ -1,5 +1,8 @@
 package io.mergepool.simulation;
 
+import io.mergepool.protocol.LogRequest;
+import io.mergepool.protocol.LogResponse;
+import java.util.concurrent.CompletableFuture;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.executor.JobOwner;
@@ -55,7 +58,7 @@ final class SimulatedNode {
         host = new StorageShardHost(
                 configuration,
                 new ShardHostEnvironment(
-                        process,
+                        process, process, (_, address, request) -> callLeader(address, request),
                         simulator.random,
                         cluster.bucket.createClient(process),
                         fileCache,
@@ -75,7 +78,12 @@ final class SimulatedNode {
         });
     }
 
-    private void runWorkerTask(Runnable task, Duration delay) {
+    private CompletableFuture<LogResponse> callLeader(String address, LogRequest request) {
+SimulatedNode leader = cluster.getNode(address);
+return cluster.network.callServer(process, leader.process, () -> leader.host.handleLogRequest(request));
+}
+
+private void runWorkerTask(Runnable task, Duration delay) {
         process.schedule(delay, () -> {
             runWithReadFaults(task);
             hasChangedTable = true;
@@ -125,7 +133,7 @@ final class SimulatedNode {
         for (NodeMember member : host.getLiveNodes()) {
             if (!member.nodeId().equals(host.getNodeId())) {
                 var _ = host.checkLease(member.nodeId(), true);
-                var _ = host.prefetchLog(member.nodeId());
+                
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.mergepool.simulation;
 
+import java.util.concurrent.CompletableFuture;
 import static io.mergepool.simulation.ScriptedCluster.COLLECTION_DURATION;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -50,19 +51,20 @@ class CollectionFieldBugTest {
         deposed.process.pause(true);
         // The lease would end the old owner too, so only the fence may be reachable for it.
         script.cluster.bucket.setFaultScript(request ->
-                request.processName().equals("first") && !request.key().contains("/wal/") ? Fault.FAIL : Fault.NONE);
+                request.processName().equals("first") && !request.key().contains("/slots/") ? Fault.FAIL : Fault.NONE);
         script.acquireOnNewNode("second");
         script.upsertRows(2, 1);
         script.compactFully();
         simulator.advanceTime(COLLECTION_DURATION);
-        assertThat(script.cluster.bucket.listKeys(BucketLayout.getLogPrefix(deposed.host.getNodeId())))
+        assertThat(script.cluster.bucket.listKeys(BucketLayout.getStreamPrefix(SimulatedCluster.GROUP_NAME, 0) + "slots/0000000000000001-"))
                 .hasSize(1);
 
         deposed.process.resume();
         assertThat(deposed.findSnapshot(SHARD)).isEmpty();
-        assertThatThrownBy(() -> simulator.waitForResult(
-                        deposed.host.write(SHARD, BatchCodec.encode(script.createUpserts(3, 1)), null)))
-                .hasMessageContaining("lost its lease");
+        CompletableFuture<Void> write = deposed.host.write(SHARD, BatchCodec.encode(script.createUpserts(3, 1)), null);
+simulator.advanceTime(COLLECTION_DURATION);
+script.cluster.bucket.releaseHeldRequests();
+assertThatThrownBy(() -> simulator.waitForResult(write)).hasMessageContaining("lost its lease");
     }
 
     @Test

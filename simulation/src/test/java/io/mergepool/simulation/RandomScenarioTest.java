@@ -26,7 +26,7 @@ class RandomScenarioTest {
         }
         assertThat(eventKinds)
                 .contains(
-                        "install",
+                        "install", "direct append acknowledged", "read after direct append", "stream changed",
                         "node fenced",
                         "merge resumed",
                         "report COMPLETED rejected",

@@ -159,7 +159,7 @@ final class ScriptedCluster {
                 StoreLocation.getDefaultInstance(),
                 bound,
                 ShardHostConfiguration.DEFAULT_LEASE,
-                new LogConfiguration(Duration.ofMillis(5), 4, 1000, 1L << 30, Duration.ofSeconds(3)),
+                new LogConfiguration(Duration.ofMillis(5), 1000, 4, LogConfiguration.DEFAULT.leaderTimeout(), 1000, 1L << 30, Duration.ofSeconds(3)),
                 JobConfiguration.DEFAULT,
                 new MergePolicyConfiguration(6, 12, 100, 1L << 30, 1L << 20, Duration.ZERO, Duration.ofDays(1)),
                 RequestConfiguration.DEFAULT,

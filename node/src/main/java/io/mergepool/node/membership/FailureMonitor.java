@@ -64,12 +64,6 @@ final class FailureMonitor {
     private void prefetchShards(String failedNodeId) {
         GroupCatalog.Builder next = catalog.getSnapshot().getMessage().toBuilder();
         Membership.removeMembers(next, member -> member.getNodeId().equals(failedNodeId));
-        List<ShardId> gainedShards = Placement.listGainedShards(next.build(), host.getNodeId());
-        if (!gainedShards.isEmpty()) {
-            var _ = host.prefetchLog(failedNodeId);
-            gainedShards.forEach(shard -> {
-                var _ = host.prefetchShard(shard);
-            });
-        }
+        for (ShardId shard : Placement.listGainedShards(next.build(), host.getNodeId())) { var _ = host.prefetchShard(shard); }
     }
 }

@@ -71,7 +71,10 @@ public final class Membership implements AutoCloseable {
 
     /** Joins the group in place of any earlier incarnation with the same name, whose shards stay assigned here. */
     public void joinGroup() {
-        catalog.addChangeListener(_ -> wakeUps.release());
+        catalog.addChangeListener(snapshot -> {
+snapshot.findMember(self.getNodeName()).filter(this::isSelf).ifPresent(member -> host.setPreferredStream(member.getStreamIndex()));
+wakeUps.release();
+});
         lastStepNanos = System.nanoTime();
         peers.publishUpdate((_, builder) -> addSelf(builder));
         thread.start();
@@ -96,7 +99,7 @@ public final class Membership implements AutoCloseable {
 
     /** Like {@link #leaveGroup}, but refuses to leave the group without a member. */
     public CompletableFuture<Void> drainNode() {
-        if (catalog.readSnapshot().getMessage().getMembersList().equals(List.of(self))) {
+        if (listNodeIds(catalog.readSnapshot()).equals(List.of(self.getNodeId()))) {
             throw new MergepoolException(
                     ErrorCode.INVALID_ARGUMENT,
                     "Node %s is the only member of its group, so no node can take its shards"
@@ -147,8 +150,8 @@ public final class Membership implements AutoCloseable {
     /** Returns whether the node has left the group. */
     private boolean updateOwnEntry() {
         if (isDraining) {
-            if (catalog.getSnapshot().getMessage().getMembersList().contains(self)) {
-                peers.publishUpdate((_, builder) -> removeMembers(builder, self::equals));
+            if (listNodeIds(catalog.getSnapshot()).contains(self.getNodeId())) {
+                peers.publishUpdate((_, builder) -> removeMembers(builder, this::isSelf));
             }
             return true;
         }
@@ -209,7 +212,7 @@ public final class Membership implements AutoCloseable {
     private void reportBrokenLinks() {
         CatalogSnapshot snapshot = catalog.getSnapshot();
         List<GroupMember> otherMembers = new ArrayList<>(snapshot.getMessage().getMembersList());
-        if (!otherMembers.remove(self) || System.nanoTime() - nextProbeNanos < 0) {
+        if (!otherMembers.removeIf(this::isSelf) || System.nanoTime() - nextProbeNanos < 0) {
             return;
         }
         nextProbeNanos = System.nanoTime() + LinkMonitor.PROBE_INTERVAL.toNanos();
@@ -228,10 +231,15 @@ public final class Membership implements AutoCloseable {
                 .toList();
     }
 
-    private void addSelf(GroupCatalog.Builder builder) {
+    private boolean isSelf(GroupMember member) { return member.getNodeId().equals(self.getNodeId()); }
+
+private static List<String> listNodeIds(CatalogSnapshot snapshot) { return snapshot.getMessage().getMembersList().stream().map(GroupMember::getNodeId).toList(); }
+
+private void addSelf(GroupCatalog.Builder builder) {
+int streamIndex = Placement.selectStream(builder.getMembersList(), self.getNodeName());
         removeMembers(builder, member -> member.getNodeName().equals(self.getNodeName()));
         List<GroupMember> members = new ArrayList<>(builder.getMembersList());
-        members.add(self);
+        members.add(self.toBuilder().setStreamIndex(streamIndex).build());
         members.sort(Comparator.comparing(GroupMember::getNodeName));
         builder.clearMembers().addAllMembers(members);
     }

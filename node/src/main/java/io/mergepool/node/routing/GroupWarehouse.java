@@ -1,5 +1,6 @@
 package io.mergepool.node.routing;
 
+import java.util.SortedMap;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -40,6 +41,7 @@ public final class GroupWarehouse implements Warehouse {
     private final Tenants tenants;
     private final Tables tables;
     private final ShardRouter router;
+private final BatchRouter batchRouter;
     private final BiFunction<TableDefinition, byte[], RowMutation> mutationDecoder;
     private final ProducerPool producers = new ProducerPool();
 
@@ -47,12 +49,13 @@ public final class GroupWarehouse implements Warehouse {
             Catalog catalog,
             Tenants tenants,
             Tables tables,
-            ShardRouter router,
+            ShardRouter router, BatchRouter batchRouter,
             BiFunction<TableDefinition, byte[], RowMutation> mutationDecoder) {
         this.catalog = catalog;
         this.tenants = tenants;
         this.tables = tables;
         this.router = router;
+this.batchRouter = batchRouter;
         this.mutationDecoder = mutationDecoder;
     }
 
@@ -91,20 +94,10 @@ public final class GroupWarehouse implements Warehouse {
     public CompletableFuture<Void> write(TableDefinition table, RowBatch rows, @Nullable RequestId clientRequestId) {
         return Futures.startOperation(() -> {
             KeyCodec keyCodec = catalog.getSnapshot().getActiveTable(table).keyCodec();
-            List<ShardOperation> operations = new ArrayList<>();
-            BatchCodec.encodeByShard(rows, keyCodec, table.shardCount())
-                    .forEach((shardIndex, shardRows) -> operations.add(ShardOperation.newBuilder()
-                            .setShardIndex(shardIndex)
-                            .setRows(UnsafeByteOperations.unsafeWrap(shardRows))
-                            .build()));
-            if (clientRequestId != null) {
-                return router.executeOperations(table, operations, clientRequestId)
-                        .thenRun(() -> {});
-            }
-            RequestId requestId = producers.acquireRequestId();
-            return router.executeOperations(table, operations, requestId)
-                    .whenComplete((_, _) -> producers.releaseRequestId(requestId))
-                    .thenRun(() -> {});
+            SortedMap<Integer, byte[]> rowsByShard = BatchCodec.encodeByShard(rows, keyCodec, table.shardCount());
+if (clientRequestId != null) { return batchRouter.writeBatch(table, rowsByShard, clientRequestId); }
+RequestId requestId = producers.acquireRequestId();
+return batchRouter.writeBatch(table, rowsByShard, requestId).whenComplete((_, _) -> producers.releaseRequestId(requestId));
         });
     }
 

@@ -1,5 +1,11 @@
 package io.mergepool.node.routing;
 
+import io.mergepool.node.routing.ShardOwner.SnapshotHandle;
+import io.mergepool.protocol.LogRequest;
+import io.mergepool.protocol.LogResponse;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.grpc.ConnectivityState;
@@ -38,11 +44,12 @@ public final class RemoteShardOwner implements ShardOwner {
     private static final int MAX_SMALL_SCAN_ROW_COUNT = 1024;
 
     private final ManagedChannel channel;
-    private OperationStream stream;
+    /** One for shard operations and one for each kind of log request, so that no kind queues behind another. */
+private final Map<Optional<LogRequest.OperationCase>, OperationStream> streams = new ConcurrentHashMap<>();
 
     public RemoteShardOwner(NettyChannelBuilder builder, EventLoop networkThread) {
         this.channel = NetworkThreads.bindChannel(builder, networkThread).build();
-        this.stream = new OperationStream(channel);
+        
     }
 
     public PeerServiceGrpc.PeerServiceStub createStub(Duration timeout) {
@@ -51,15 +58,19 @@ public final class RemoteShardOwner implements ShardOwner {
 
     @Override
     public CompletableFuture<ShardResults> executeOperations(ShardOperations operations) {
-        return getStream().sendOperations(operations);
-    }
+        return getStream(Optional.empty()).sendOperations(operations);
+}
 
-    private synchronized OperationStream getStream() {
-        if (stream.hasEnded()) {
-            stream = new OperationStream(channel);
-        }
-        return stream;
-    }
+public CompletableFuture<LogResponse> callLeader(LogRequest request) {
+return getStream(Optional.of(request.getOperationCase())).sendOperations(ShardOperations.newBuilder().setLogRequest(request).build()).thenApply(results -> {
+results.getResultsList().forEach(ShardErrors::checkResult);
+return results.getLogResponse();
+});
+}
+
+private OperationStream getStream(Optional<LogRequest.OperationCase> kind) {
+return streams.compute(kind, (_, stream) -> stream == null || stream.hasEnded() ? new OperationStream(channel) : stream);
+}
 
     @Override
     public Supplier<BatchIterator> startScan(ShardScan scan) {
@@ -139,9 +150,7 @@ public final class RemoteShardOwner implements ShardOwner {
 
     public void close() {
         channel.shutdownNow();
-        getStream()
-                .failCalls(
-                        new MergepoolException(ErrorCode.UNAVAILABLE, "The connection to the shard's owner is closed"));
+        streams.values().forEach(stream -> stream.failCalls(new MergepoolException(ErrorCode.UNAVAILABLE, "The connection to the shard's owner is closed")));
     }
 
     private record EncodedBatches(Iterator<ByteString> batches, Runnable cancellation) implements BatchIterator {

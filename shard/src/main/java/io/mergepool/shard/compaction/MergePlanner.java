@@ -202,7 +202,7 @@ public final class MergePlanner {
                 this::reachesDeltaThreshold,
                 flushNanosByDeltaName.values().stream()
                         .anyMatch(nanos -> context.hasElapsed(nanos, configuration.maxDeltaAge())),
-                context.hasElapsed(shard.getWriter().getLastWriteNanos(), configuration.idleDuration()),
+                context.hasElapsed(shard.getApplier().getLastWriteNanos(), configuration.idleDuration()),
                 backlog.getFileFraction() >= EAGER_FILE_FRACTION,
                 deltaTargetSequence,
                 isTargetFlushed ? fullTargetSequence : 0);

@@ -1,5 +1,6 @@
 package io.mergepool.shard.gc;
 
+import io.mergepool.shard.wal.GroupLog;
 import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.WalSection;
@@ -8,7 +9,7 @@ import io.mergepool.shard.HostContext;
 import io.mergepool.shard.ownership.GroupLeases;
 import io.mergepool.shard.ownership.NodeMember;
 import io.mergepool.shard.ownership.StoredManifest;
-import io.mergepool.shard.wal.LogRecovery;
+import io.mergepool.shard.wal.Version1LogRecovery;
 import io.mergepool.store.ObjectStore.ObjectSummary;
 import io.mergepool.store.StoredMessages;
 import java.nio.ByteBuffer;
@@ -24,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes what belongs to no owner: the logs of revoked nodes and the files of dropped shards. The live node with the
+ * Deletes what belongs to no owner: the WALs of revoked nodes of format version 1, and the files of dropped shards. The live node with the
  * lowest id does this. That choice only saves requests: concurrent passes are safe.
  */
 public final class GroupCollector {
@@ -32,17 +33,21 @@ public final class GroupCollector {
 
     private final HostContext context;
     private final GroupLeases membership;
-    private final LogRecovery recovery;
-    private final String markerPrefix;
+    private final Version1LogRecovery recovery;
+    private final GroupLog log;
+private final String markerPrefix;
     private final Map<String, Long> logDeletionNanosByNodeId = new HashMap<>();
     private final Map<String, Set<ShardId>> loggedShardsByNodeId = new HashMap<>();
     private final Map<String, PreviousEpochPins> gatesByMarker = new HashMap<>();
     private final Map<String, Long> fileDeletionNanosByMarker = new HashMap<>();
+private long lastLeaderCheckNanos;
 
-    public GroupCollector(HostContext context, GroupLeases membership, LogRecovery recovery) {
+    public GroupCollector(HostContext context, GroupLeases membership, Version1LogRecovery recovery, GroupLog log) {
         this.context = context;
         this.membership = membership;
         this.recovery = recovery;
+this.log = log;
+this.lastLeaderCheckNanos = context.loop.getNanoTime();
         this.markerPrefix = BucketLayout.getDropMarkerPrefix(context.configuration.groupName());
     }
 
@@ -59,8 +64,12 @@ public final class GroupCollector {
                 collectPeriodically();
                 return;
             }
-            List<CompletableFuture<Void>> passes = new ArrayList<>(List.of(collectDroppedShards()));
-            List.copyOf(membership.getRevokedLeases()).forEach(lease -> passes.add(collectLog(lease)));
+            if (context.hasElapsed(lastLeaderCheckNanos, context.configuration.sweepInterval())) {
+lastLeaderCheckNanos = context.loop.getNanoTime();
+log.checkLeaders();
+}
+List<CompletableFuture<Void>> passes = new ArrayList<>(List.of(collectDroppedShards()));
+            List.copyOf(membership.getRevokedLeases()).stream().filter(lease -> !lease.getNode().getUsesGroupLog()).forEach(lease -> passes.add(collectLog(lease)));
             context.handleResult(HostContext.combineFutures(passes), _ -> collectPeriodically(), error -> {
                 LOGGER.error("Garbage collection of group {} was aborted", context.configuration.groupName(), error);
                 collectPeriodically();
@@ -77,7 +86,7 @@ public final class GroupCollector {
         return context.store.list(BucketLayout.getLogPrefix(nodeId)).thenCompose(objects -> {
             // Only a fence is as short as a fence. Without it, a paused owner could acknowledge writes again.
             List<String> keys = objects.stream()
-                    .filter(object -> object.sizeBytes() != LogRecovery.FENCE.length)
+                    .filter(object -> object.sizeBytes() != Version1LogRecovery.FENCE.length)
                     .map(ObjectSummary::key)
                     .toList();
             CompletableFuture<Boolean> isNeeded =

@@ -20,7 +20,7 @@ public final class NodeLease {
 
     NodeLease(HostContext context) {
         ShardHostConfiguration configuration = context.configuration;
-        state = NodeLeaseState.newBuilder().setNodeName(configuration.nodeName());
+        state = NodeLeaseState.newBuilder().setNodeName(configuration.nodeName()).setUsesGroupLog(true);
         lease = new Lease(
                 context.store,
                 context.loop,
@@ -54,9 +54,7 @@ public final class NodeLease {
         return lease.storeNodeState(state.setIsDraining(true).build(), true);
     }
 
-    public CompletableFuture<Void> storeLogStartSlot(long slot, boolean isUrgent) {
-        return lease.storeNodeState(state.setLogStartSlot(slot).build(), isUrgent);
-    }
+    
 
     /** A shard that this node released several times may be listed once for each release. */
     CompletableFuture<Void> addDrainingShard(ShardId shard) {

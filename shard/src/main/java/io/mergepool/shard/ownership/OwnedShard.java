@@ -1,5 +1,8 @@
 package io.mergepool.shard.ownership;
 
+import io.mergepool.common.ErrorCode;
+import io.mergepool.shard.wal.ShardLog;
+import io.mergepool.shard.write.LogApplier;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
@@ -12,7 +15,6 @@ import io.mergepool.shard.compaction.VisibilityCheckpointer;
 import io.mergepool.shard.gc.ShardCollector;
 import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.ledger.RequestLedger;
-import io.mergepool.shard.wal.WriteAheadLog;
 import io.mergepool.shard.write.MutationSequencer;
 import io.mergepool.shard.write.ShardBacklog;
 import io.mergepool.shard.write.ShardFlusher;
@@ -43,6 +45,8 @@ public final class OwnedShard {
     private final ManifestWriter manifestWriter;
     private final RequestLedger ledger;
     private final ShardWriter writer;
+private final LogApplier applier;
+private final ShardLog log;
     private final MutationSequencer mutationSequencer;
     private final ShardFlusher flusher;
     private final ShardJobs jobs;
@@ -51,7 +55,9 @@ public final class OwnedShard {
     private final CompletableFuture<Void> release = new CompletableFuture<>();
     private @Nullable Memtable measuredMemtable;
     private MemtableSize memtableSize = MemtableSize.ZERO;
-    private volatile boolean isServing = true;
+    private volatile boolean hasReplayedLog;
+private volatile boolean hasStoppedServing;
+private volatile int streamIndex;
     private boolean isReleasing;
 
     OwnedShard(HostContext context, ShardSet shardSet, StoredManifest claimed, ShardTable table, ShardBacklog backlog) {
@@ -68,7 +74,9 @@ public final class OwnedShard {
                 context,
                 BucketLayout.getEpochPrefix(id, claimed.manifest().getEpoch()),
                 LedgerStates.fromManifest(claimed.manifest()));
-        this.writer = new ShardWriter(context, this, shardSet.log);
+        this.writer = new ShardWriter(context, this);
+this.applier = new LogApplier(context, this);
+this.log = shardSet.log.createShardLog(claimed.manifest(), applier);
         this.mutationSequencer = new MutationSequencer(context, this, writer);
         this.flusher = new ShardFlusher(context, this, shardSet.flushPolicy);
         this.jobs = new ShardJobs(context, this, shardSet.jobDirectory, shardSet.backlog);
@@ -112,7 +120,14 @@ public final class OwnedShard {
         return writer;
     }
 
-    public MutationSequencer getMutationSequencer() {
+    public LogApplier getApplier() { return applier; }
+
+public ShardLog getLog() { return log; }
+
+/** Thread-safe. */
+public int getStreamIndex() { return streamIndex; }
+
+public MutationSequencer getMutationSequencer() {
         return mutationSequencer;
     }
 
@@ -145,9 +160,9 @@ public final class OwnedShard {
         return backlog.isLoaded();
     }
 
-    /** Thread-safe. Once false, it stays false. */
+    /** Thread-safe. It is true for one period, from the end of the replay. */
     public boolean isServing() {
-        return isServing;
+        return hasReplayedLog && !hasStoppedServing;
     }
 
     /** Runs the tasks that change the table one at a time, in order. A task that throws ends the process. */
@@ -171,9 +186,9 @@ public final class OwnedShard {
         try {
             snapshot = table.acquireSnapshot();
         } catch (RuntimeException error) {
-            throw isServing ? error : context.createNotOwnerError(id);
+            throw isServing() ? error : context.createNotOwnerError(id);
         }
-        if (!isServing) {
+        if (!isServing()) {
             snapshot.close();
             throw context.createNotOwnerError(id);
         }
@@ -183,20 +198,21 @@ public final class OwnedShard {
 
     /** Thread-safe. The table may now lack committed rows, so the shard is released and placement opens it again. */
     public void handleTableError(Throwable error) {
-        isServing = false;
+        hasStoppedServing = true;
         context.executeOnLoop(() -> {
             LOGGER.error(
                     "Releasing {} after an error in its table", StoredManifest.describeShard(getManifest()), error);
-            var _ = releaseShard(false);
+            var _ = releaseShard();
         });
     }
 
     void handleTick() {
         jobs.handleTick();
         checkpointer.handleTick();
-        if (isServing && backlog.isReadyToLoad()) {
+        
+        if (isServing() && backlog.isReadyToLoad()) {
             // Placement opens the shard again.
-            var _ = releaseShard(false);
+            var _ = releaseShard();
         }
         Memtable memtable = table.getMemtable();
         if (!memtable.equals(measuredMemtable)) {
@@ -211,30 +227,67 @@ public final class OwnedShard {
         jobs.getPlanner().planDueMerges();
     }
 
-    /** Returns Long.MAX_VALUE if the shard needs no WAL slot. */
-    long getOldestUnflushedSlot() {
-        return flusher.findOldestPosition().map(WriteAheadLog.Position::slot).orElseGet(writer::getOldestSlot);
-    }
+    /** Replays the log from the manifest's position, and completes when the shard is served. */
+CompletableFuture<Void> startServing() {
+streamIndex = getManifest().getLog().getStreamIndex();
+return context.continueOnLoop(log.attachShard(getManifest()).thenCompose(_ -> applier.getPublication())).thenRun(() -> {
+hasReplayedLog = true;
+handleManifestChange();
+});
+}
 
-    /** The graceful move. If a release is already in progress, it continues and {@code isDropped} is ignored. */
-    CompletableFuture<Void> releaseShard(boolean isDropped) {
+/** Writes wait for one flush and one manifest swap meanwhile. Fails if the shard is released first. */
+CompletableFuture<Void> changeStream(int targetIndex) {
+CompletableFuture<Void> result = new CompletableFuture<>();
+Runnable joinStream = () -> {
+if (isReleasing) { result.completeExceptionally(context.createNotOwnerError(id)); return; }
+manifestWriter.editManifest(manifest -> StoredManifest.joinStream(manifest, targetIndex), () -> {
+streamIndex = targetIndex;
+HostContext.forwardOutcome(isReleasing ? CompletableFuture.completedFuture(null) : log.attachShard(getManifest()), result);
+});
+};
+context.handleResult(log.suspendAppends(), _ -> flushReceivedRows(joinStream), result::completeExceptionally);
+return result;
+}
+
+private void flushReceivedRows(Runnable continuation) {
+applier.runAfterDeliveries(() -> context.handleResult(flusher.flushAll(), _ -> continuation.run()));
+}
+
+/** Runs a statement once direct appends have stopped, so that the owner sees every write that it could conflict with. */
+public <T> void runWhileClosed(CompletableFuture<T> completion, Runnable statement) {
+context.handleResult(completion, _ -> log.reopenShard(), _ -> log.reopenShard());
+var _ = log.closeShard().thenCompose(_ -> applier.getPublication()).whenComplete((_, error) -> context.loop.execute(() -> {
+if (error == null && isServing()) { statement.run(); } else { completion.completeExceptionally(context.createNotOwnerError(id)); }
+}));
+}
+
+private void detachFromLog() {
+MergepoolException error = context.createNotOwnerError(id);
+log.detachShard(error);
+applier.discardUncheckedDeliveries(error);
+}
+
+    /** The graceful move. Direct appends continue, and reach the next owner. */
+    CompletableFuture<Void> releaseShard() {
         if (!isReleasing) {
             isReleasing = true;
-            isServing = false;
+            hasStoppedServing = true;
             jobs.removeAllJobs();
-            writer.runAfterWrites(() -> context.handleResult(
-                    flusher.flushAll(), _ -> manifestWriter.runAfterEdits(() -> closeTable(isDropped))));
+            detachFromLog();
+applier.runAfterDeliveries(() -> writer.failWrites(new MergepoolException(ErrorCode.UNAVAILABLE, "Shard " + BucketLayout.formatShard(id) + " moved during the write")));
+flushReceivedRows(() -> manifestWriter.runAfterEdits(this::closeTable));
         }
         return release;
     }
 
-    private void closeTable(boolean isDropped) {
+    private void closeTable() {
         context.handleResult(
                 context.continueOnLoop(CompletableFuture.runAsync(table::close, serialExecutor))
                         .thenCompose(_ -> shardSet.listAsDraining(id, table)),
-                _ -> manifestWriter.editManifest(manifest -> StoredManifest.removeOwner(manifest, isDropped), () -> {
+                _ -> manifestWriter.editManifest(manifest -> StoredManifest.removeOwner(manifest, false), () -> {
                     LOGGER.info(
-                            "{} {}", isDropped ? "Dropped" : "Released", StoredManifest.describeShard(getManifest()));
+                            "Released {}", StoredManifest.describeShard(getManifest()));
                     shardSet.removeShard(id);
                     backlog.close();
                     release.complete(null);
@@ -243,10 +296,11 @@ public final class OwnedShard {
 
     /** Ends the term without any write, because the node has been fenced. */
     void abandonShard(MergepoolException error) {
-        isServing = false;
+        hasStoppedServing = true;
         jobs.removeAllJobs();
         backlog.close();
-        writer.failWrites(error);
+        detachFromLog();
+writer.failWrites(error);
         mutationSequencer.failRequests(error);
         executeSerially(table::close);
     }

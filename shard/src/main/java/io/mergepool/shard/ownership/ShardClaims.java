@@ -1,5 +1,6 @@
 package io.mergepool.shard.ownership;
 
+import io.mergepool.shard.wal.GroupLog;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -12,7 +13,7 @@ import io.mergepool.protocol.WalSection;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.ledger.LedgerStates;
-import io.mergepool.shard.wal.LogRecovery;
+import io.mergepool.shard.wal.Version1LogRecovery;
 import io.mergepool.shard.write.ShardFlusher;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,15 +28,17 @@ final class ShardClaims {
 
     private final HostContext context;
     private final GroupLeases membership;
-    private final LogRecovery recovery;
+    private final Version1LogRecovery recovery;
+private final GroupLog log;
 
-    ShardClaims(HostContext context, GroupLeases membership, LogRecovery recovery) {
+    ShardClaims(HostContext context, GroupLeases membership, Version1LogRecovery recovery, GroupLog log) {
         this.context = context;
         this.membership = membership;
         this.recovery = recovery;
+this.log = log;
     }
 
-    /** Makes this node the owner under a new epoch, with every acknowledged row in the manifest's files. */
+    /** Makes this node the owner under a new epoch. Every acknowledged row is in the manifest's files or its log stream. */
     CompletableFuture<StoredManifest> claimShard(ShardId shard) {
         return StoredManifest.readManifest(context.store, shard).thenCompose(result -> {
             StoredManifest previous = result.filter(stored -> !stored.manifest().getIsDropped())
@@ -45,11 +48,7 @@ final class ShardClaims {
             return recoverRows(previous.manifest())
                     .thenCompose(recovered -> previous.swapManifest(
                             context.store,
-                            recovered.toBuilder()
-                                    .setEpoch(recovered.getEpoch() + 1)
-                                    .setOwnerId(context.nodeId)
-                                    .setOwnerName(context.configuration.nodeName())
-                                    .build()))
+                            setOwner(recovered)))
                     .exceptionallyCompose(error -> ignoreErrorIfReplaced(previous, error))
                     .thenCompose(claimed ->
                             claimed.map(CompletableFuture::completedFuture).orElseGet(() -> claimShard(shard)));
@@ -70,7 +69,12 @@ final class ShardClaims {
                         : CompletableFuture.completedFuture(Optional.empty()));
     }
 
-    /** Marks a shard dropped without opening it, so that a shard with damaged files can be dropped too. */
+    private Manifest setOwner(Manifest manifest) {
+return (manifest.hasLog() ? manifest : StoredManifest.joinStream(manifest, log.getPreferredStreamIndex())).toBuilder()
+.setEpoch(manifest.getEpoch() + 1).setOwnerId(context.nodeId).setOwnerName(context.configuration.nodeName()).build();
+}
+
+/** Marks a shard dropped without opening it, so that a shard with damaged files can be dropped too. */
     CompletableFuture<Void> dropShard(ShardId shard) {
         return StoredManifest.readManifest(context.store, shard).thenCompose(result -> {
             if (result.isEmpty()) {
@@ -87,16 +91,19 @@ final class ShardClaims {
                 return CompletableFuture.completedFuture(null);
             }
             return findRevokedOwner(manifest)
-                    .thenCompose(
-                            lease -> lease.map(this::fenceLog).orElseGet(() -> CompletableFuture.completedFuture(null)))
-                    .thenCompose(
-                            _ -> result.get().swapManifest(context.store, StoredManifest.removeOwner(manifest, true)))
+                    .thenCompose(lease -> lease.filter(_ -> !manifest.hasLog()).map(this::fenceLog).orElseGet(() -> CompletableFuture.completedFuture(null)))
+.thenCompose(_ -> result.get().swapManifest(context.store, setOwner(manifest)))
+.thenCompose(claim -> claim.map(this::dropClaimedShard).orElseGet(() -> CompletableFuture.completedFuture(claim)))
                     .thenCompose(dropped ->
                             dropped.isPresent() ? CompletableFuture.completedFuture(null) : dropShard(shard));
         });
     }
 
-    /** Keeps a paused owner from acknowledging writes to a dropped shard. A damaged log does not prevent the drop. */
+    private CompletableFuture<Optional<StoredManifest>> dropClaimedShard(StoredManifest claimed) {
+return log.closeForDrop(claimed.manifest()).thenCompose(_ -> claimed.swapManifest(context.store, StoredManifest.removeOwner(claimed.manifest(), true)));
+}
+
+/** Keeps a paused owner of format version 1 from acknowledging writes to a dropped shard. A damaged log does not prevent the drop. */
     private CompletableFuture<Void> fenceLog(LeaseRecord revokedLease) {
         return recovery.recoverLog(revokedLease).handle((_, _) -> null);
     }
@@ -117,12 +124,15 @@ final class ShardClaims {
         });
     }
 
-    /** Returns {@code manifest} with whatever its owner logged and did not flush. */
+    /** Returns {@code manifest} with whatever an owner of format version 1 logged and did not flush. */
     private CompletableFuture<Manifest> recoverRows(Manifest manifest) {
         return findRevokedOwner(manifest)
-                .thenCompose(lease -> lease.isEmpty()
-                        ? CompletableFuture.completedFuture(manifest)
-                        : recovery.recoverLog(lease.get()).thenCompose(sections -> flushSections(manifest, sections)));
+                .thenCompose(lease -> {
+if (lease.isEmpty()) { return CompletableFuture.completedFuture(manifest); }
+LOGGER.info("Taking over {} from node {}", StoredManifest.describeShard(manifest), manifest.getOwnerId());
+context.metrics.takeovers.increment();
+return manifest.hasLog() ? CompletableFuture.completedFuture(manifest) : recovery.recoverLog(lease.get()).thenCompose(sections -> flushSections(manifest, sections));
+});
     }
 
     private CompletableFuture<Manifest> flushSections(Manifest manifest, List<WalSection> sections) {
@@ -155,12 +165,7 @@ final class ShardClaims {
                 }
             }
         }
-        LOGGER.info(
-                "Taking over {} from node {} with {} unflushed rows",
-                StoredManifest.describeShard(manifest),
-                manifest.getOwnerId(),
-                nextSequence - manifest.getFlushedSequence() - 1);
-        context.metrics.takeovers.increment();
+        
         Manifest recovered = LedgerStates.setLedger(
                 manifest, LedgerStates.addRequests(LedgerStates.fromManifest(manifest), producers));
         if (encodedBatches.isEmpty()) {

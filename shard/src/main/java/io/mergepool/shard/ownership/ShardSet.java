@@ -1,5 +1,7 @@
 package io.mergepool.shard.ownership;
 
+import io.mergepool.shard.wal.GroupLog;
+import io.mergepool.shard.wal.ShardLog;
 import com.google.common.collect.Lists;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -9,8 +11,7 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.compaction.JobDirectory;
 import io.mergepool.shard.gc.GroupCollector;
-import io.mergepool.shard.wal.LogRecovery;
-import io.mergepool.shard.wal.WriteAheadLog;
+import io.mergepool.shard.wal.Version1LogRecovery;
 import io.mergepool.shard.write.Backlog;
 import io.mergepool.shard.write.FlushPolicy;
 import io.mergepool.shard.write.FlushSchedule;
@@ -43,7 +44,7 @@ public final class ShardSet {
 
     public final NodeLease lease;
     public final GroupLeases membership;
-    public final WriteAheadLog log;
+    public final GroupLog log;
     final Backlog backlog;
     final FlushPolicy flushPolicy;
     final SnapshotTracker snapshotTracker;
@@ -52,7 +53,7 @@ public final class ShardSet {
 
     private final HostContext context;
     private final ShardClaims claims;
-    private final LogRecovery recovery;
+    
     private final TableOpener tableOpener;
     private final UnreadableShards unreadableShards;
     /** For other threads; {@code orderedShards} has the same shards in a deterministic order. */
@@ -66,14 +67,14 @@ public final class ShardSet {
     private CompletableFuture<Void> deletion = CompletableFuture.completedFuture(null);
     private CompletableFuture<Void> snapshotUpdate = CompletableFuture.completedFuture(null);
     private long lastDeletionNanos;
-    private long lastLogSweepNanos;
+    private CompletableFuture<Void> streamChange = CompletableFuture.completedFuture(null);
     private boolean isStopping;
 
     public ShardSet(HostContext context) {
         this.context = context;
         lease = new NodeLease(context);
         membership = new GroupLeases(context);
-        log = new WriteAheadLog(context, lease);
+        log = new GroupLog(context);
         backlog = new Backlog(
                 context.environment.random(),
                 context.configuration.backlogBound(),
@@ -81,14 +82,14 @@ public final class ShardSet {
         flushPolicy = new FlushPolicy(backlog, () -> Lists.transform(orderedShards, OwnedShard::getFlusher));
         snapshotTracker = new SnapshotTracker(context.environment.memory());
         jobDirectory = new JobDirectory(context, lease, shardsById::get);
-        recovery = new LogRecovery(context);
+        Version1LogRecovery recovery = new Version1LogRecovery(context);
         unreadableShards = new UnreadableShards(context);
         context.metrics.registerGauge("unreadable.shards", unreadableShards::getShardCount);
         tableOpener = new TableOpener(context);
-        claims = new ShardClaims(context, membership, recovery);
-        groupCollector = new GroupCollector(context, membership, recovery);
+        claims = new ShardClaims(context, membership, recovery, log);
+        groupCollector = new GroupCollector(context, membership, recovery, log);
         lastDeletionNanos = context.loop.getNanoTime();
-        lastLogSweepNanos = lastDeletionNanos;
+        
     }
 
     /** Thread-safe. Throws NOT_OWNER. */
@@ -117,6 +118,8 @@ public final class ShardSet {
         return orderedShards.size();
     }
 
+public List<ShardLog> listServingLogs() { return orderedShards.stream().filter(OwnedShard::isServing).map(OwnedShard::getLog).toList(); }
+
     private CompletableFuture<Void> runTransition(ShardId id, Supplier<CompletableFuture<Void>> transition) {
         CompletableFuture<Void> result = transitions
                 .getOrDefault(id, CompletableFuture.completedFuture(null))
@@ -133,16 +136,14 @@ public final class ShardSet {
                 : tableOpener.prefetchTable(id);
     }
 
-    public CompletableFuture<Void> prefetchLog(String nodeId) {
-        return membership.checkLease(nodeId, false).thenAccept(current -> current.ifPresent(recovery::prefetchLog));
-    }
+    
 
     public CompletableFuture<Void> acquireShard(ShardId id) {
         return runTransition(id, () -> {
             OwnedShard shard = shardsById.get(id);
             return shard != null && shard.isServing()
                     ? CompletableFuture.completedFuture(null)
-                    : releaseIfOwned(id, false).thenCompose(_ -> claimAndOpenShard(id));
+                    : releaseIfOwned(id).thenCompose(_ -> claimAndOpenShard(id));
         });
     }
 
@@ -176,7 +177,7 @@ public final class ShardSet {
                         "{} {}",
                         shard.isLoaded() ? "Serving" : "Merging the backlog, which does not fit in memory, of",
                         StoredManifest.describeShard(manifest));
-                result.complete(null);
+HostContext.forwardOutcome(shard.startServing(), result);
             } else {
                 shardBacklog.close();
                 LOGGER.error("Cannot open {}", StoredManifest.describeShard(manifest), error);
@@ -192,12 +193,12 @@ public final class ShardSet {
     }
 
     public CompletableFuture<Void> releaseShard(ShardId id) {
-        return runTransition(id, () -> releaseIfOwned(id, false));
+        return runTransition(id, () -> releaseIfOwned(id));
     }
 
-    private CompletableFuture<Void> releaseIfOwned(ShardId id, boolean isDropped) {
+    private CompletableFuture<Void> releaseIfOwned(ShardId id) {
         OwnedShard shard = shardsById.get(id);
-        return shard == null ? CompletableFuture.completedFuture(null) : shard.releaseShard(isDropped);
+        return shard == null ? CompletableFuture.completedFuture(null) : shard.releaseShard();
     }
 
     public CompletableFuture<Void> dropShard(ShardId id) {
@@ -205,7 +206,7 @@ public final class ShardSet {
                 id,
                 () -> groupCollector
                         .createDropMarker(id)
-                        .thenCompose(_ -> releaseIfOwned(id, true))
+                        .thenCompose(_ -> releaseIfOwned(id))
                         .thenCompose(_ -> claims.dropShard(id))
                         .thenRun(() -> unreadableShards.removeShard(id)));
     }
@@ -243,7 +244,7 @@ public final class ShardSet {
             if (!flusher.isFlushing()) {
                 flusher.findOldestPosition()
                         .ifPresent(position -> candidates.add(new FlushSchedule.Candidate<>(
-                                flusher, log.computeRetentionFraction(position), flusher.getWaitingBytes())));
+                                flusher, shard.getLog().computeRetentionFraction(position), flusher.getWaitingBytes())));
             }
         }
         FlushSchedule.selectDueShards(candidates).forEach(ShardFlusher::startFlush);
@@ -252,18 +253,14 @@ public final class ShardSet {
     public void handleTick() {
         unreadableShards.removeExpiredShards();
         flushOldShards();
-        long oldestUnflushedSlot = Long.MAX_VALUE;
-        for (OwnedShard shard : List.copyOf(orderedShards)) {
-            oldestUnflushedSlot = Math.min(oldestUnflushedSlot, shard.getOldestUnflushedSlot());
-            shard.handleTick();
-        }
+        List.copyOf(orderedShards).forEach(OwnedShard::handleTick);
         flushPolicy.flushLargestShards();
         if (snapshotUpdate.isDone() && snapshotTracker.hasSnapshots()) {
             snapshotUpdate =
                     CompletableFuture.runAsync(snapshotTracker::updateSnapshots, context.environment.background());
             context.handleResult(snapshotUpdate, _ -> {});
         }
-        log.trimLog(oldestUnflushedSlot);
+        moveShardToPreferredStream();
         jobDirectory.getSyntheticJobs().expireAttempts();
         for (DrainingShard shard : List.copyOf(drainingShards)) {
             if (shard.table().getPinnedFileNames().isEmpty()) {
@@ -276,7 +273,15 @@ public final class ShardSet {
         }
     }
 
-    private void deleteGarbage() {
+    /** One at a time, because the writers of a table wait while one of its shards changes its stream. */
+private void moveShardToPreferredStream() {
+int streamIndex = log.getPreferredStreamIndex();
+if (streamChange.isDone()) {
+orderedShards.stream().filter(shard -> shard.isServing() && shard.getStreamIndex() != streamIndex).findFirst().ifPresent(shard -> streamChange = shard.changeStream(streamIndex));
+}
+}
+
+private void deleteGarbage() {
         lastDeletionNanos = context.loop.getNanoTime();
         // A shard that is being released has dropped its jobs' pins, and leaves its garbage to the next owner.
         List<String> garbage = orderedShards.stream()
@@ -285,10 +290,7 @@ public final class ShardSet {
                 .toList();
         context.metrics.deletedFiles.increment(garbage.size());
         deletion = context.store.delete(garbage);
-        if (context.hasElapsed(lastLogSweepNanos, context.configuration.sweepInterval())) {
-            lastLogSweepNanos = lastDeletionNanos;
-            deletion = deletion.thenCompose(_ -> log.sweepLog());
-        }
+        
     }
 
     public void abandonShards(MergepoolException error) {

@@ -1,5 +1,6 @@
 package io.mergepool.shard.ownership;
 
+import io.mergepool.protocol.ShardLogState;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Interner;
@@ -89,7 +90,16 @@ public record StoredManifest(Manifest manifest, String etag) {
         return result.build();
     }
 
-    /** Returns the text that identifies a shard in logs and error messages. */
+    public static Manifest setNextSlot(Manifest manifest, long nextSlot) {
+return manifest.toBuilder().setLog(manifest.getLog().toBuilder().setNextSlot(nextSlot)).build();
+}
+
+/** {@code manifest} must cover every entry that the shard has in its previous stream, if any. */
+static Manifest joinStream(Manifest manifest, int streamIndex) {
+return manifest.toBuilder().setLog(ShardLogState.newBuilder().setStreamIndex(streamIndex).setGeneration(manifest.getLog().getGeneration() + 1)).build();
+}
+
+/** Returns the text that identifies a shard in logs and error messages. */
     public static String describeShard(Manifest manifest) {
         return "tenant=%s table=%s shard=%s epoch=%d"
                 .formatted(

@@ -4,12 +4,12 @@ import io.mergepool.protocol.ProducerState;
 import java.util.List;
 
 /**
- * One shard's batches in one WAL slot, once they are committed.
+ * One shard's batches of one delivery from the log, once they are applied.
  *
  * @param encodedBatches leaves out the batches that changed nothing
  */
 public record Commit(
-        WriteAheadLog.Position position,
+        LogPosition position,
         List<byte[]> encodedBatches,
         long rowCount,
         long expandedBytes,

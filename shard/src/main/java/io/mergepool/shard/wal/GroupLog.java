@@ -1,8 +1,25 @@
 package io.mergepool.shard.wal;
 
+import io.mergepool.shard.BucketLayout;
+import com.google.protobuf.UnsafeByteOperations;
+import io.mergepool.format.batch.EncodedBatch;
+import io.mergepool.protocol.BatchPiece;
+import io.mergepool.protocol.DirectAppend;
+import io.mergepool.protocol.LogEntry;
+import io.mergepool.protocol.LogRequest;
+import io.mergepool.protocol.LogResponse;
+import io.mergepool.protocol.LogVolume;
+import io.mergepool.protocol.Manifest;
+import io.mergepool.shard.HostContext;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 /** A node's part in its group's log streams, as a writer, a follower and a leader; see docs/protocol.md. */
 public final class GroupLog {
+public static final int MAX_STREAM_COUNT = 16;
+
     // The parts of a tenant's credit that are divided evenly among the node's shards, and by their recent rows. The
     // rest is left for writes through the owner.
     private static final double EVEN_CREDIT_FRACTION = 0.3;
@@ -27,6 +44,8 @@ public final class GroupLog {
         public Optional<LogVolume> computeCredit() {
             return Optional.empty();
         }
+
+@Override public boolean acceptsDirectAppends() { return false; }
     };
 
     private final HostContext context;
@@ -40,7 +59,12 @@ public final class GroupLog {
         var _ = context.termination.thenRun(() -> followersByStream.values().forEach(follower -> follower.connection.failCalls()));
     }
 
-    public int getPreferredStreamIndex() {
+    public static BatchPiece createPiece(int shardIndex, byte[] encodedRows) {
+EncodedBatch batch = new EncodedBatch(encodedRows, 0, encodedRows.length);
+return BatchPiece.newBuilder().setShardIndex(shardIndex).setRowCount(batch.getRowCount()).setRows(UnsafeByteOperations.unsafeWrap(encodedRows)).setExpandedBytes(batch.getExpandedBytes()).build();
+}
+
+public int getPreferredStreamIndex() {
         return preferredStreamIndex;
     }
 
@@ -62,8 +86,7 @@ public final class GroupLog {
     /** Completes once the log accepts no more writes to a shard that this node has claimed in order to drop it. */
     public CompletableFuture<Void> closeForDrop(Manifest claimed) {
         ShardLog log = createShardLog(claimed, DISCARDING_SUBSCRIBER);
-        var _ = log.attachShard(claimed);
-        return log.closeShard().thenRun(() -> log.detachShard(context.createNotOwnerError(claimed.getShard())));
+        return log.attachShard(claimed).thenRun(() -> log.detachShard(context.createNotOwnerError(claimed.getShard())));
     }
 
     /** Thread-safe. */
@@ -76,7 +99,17 @@ public final class GroupLog {
         return leaders.handleRequest(request);
     }
 
-    public CompletableFuture<Void> resignStreams() {
+    /** Makes sure that every stream has a leader. One whose last shard has left would otherwise never be trimmed. */
+public void checkLeaders() {
+for (int streamIndex = 0; streamIndex < MAX_STREAM_COUNT; streamIndex++) { checkLeader(streamIndex); }
+}
+
+private void checkLeader(int streamIndex) {
+context.handleResult(context.store.get(StoredStream.getRecordKey(BucketLayout.getStreamPrefix(context.configuration.groupName(), streamIndex))),
+record -> record.ifPresent(_ -> getFollower(streamIndex).connection.checkLeader()));
+}
+
+public CompletableFuture<Void> resignStreams() {
         return context.continueOnLoop(leaders.resignStreams());
     }
 

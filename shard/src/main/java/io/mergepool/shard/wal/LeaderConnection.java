@@ -1,5 +1,17 @@
 package io.mergepool.shard.wal;
 
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.LogRequest;
+import io.mergepool.protocol.LogResponse;
+import io.mergepool.protocol.StreamRecord;
+import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.HostContext;
+import java.util.Comparator;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 /**
  * A node's connection to whichever node leads one stream. It notices a silent leader, finds the successor, and may become
  * it. Silence is counted in ticks, so a pause of this node is one tick. Event loop only, except {@link #callLeader}.
@@ -29,6 +41,7 @@ final class LeaderConnection {
     private int recentClaimCount;
     private int ticksSinceClaim;
     private boolean isFindingLeader;
+private boolean isCheckingLeader;
 
     LeaderConnection(HostContext context, StreamLeaders localLeaders, int streamIndex) {
         this.context = context;
@@ -69,8 +82,16 @@ final class LeaderConnection {
         return call.result();
     }
 
-    /** @param mayLead whether this node may become the leader */
-    void handleTick(boolean mayLead) {
+    /** Replaces the leader if it has failed, even if this node has no shard in the stream. */
+void checkLeader() {
+isCheckingLeader = true;
+var _ = callLeader(LogRequest.newBuilder());
+}
+
+/** @param hasShards whether this node follows the stream, and so may become its leader */
+void handleTick(boolean hasShards) {
+isCheckingLeader &= !hasResponse;
+boolean mayLead = hasShards || isCheckingLeader;
         if (++ticksSinceClaim == TICKS_TO_FORGET_CLAIMS) {
             recentClaimCount = 0;
         }

@@ -1,5 +1,9 @@
 package io.mergepool.shard.wal;
 
+import io.mergepool.protocol.StreamRecord;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 /**
  * Lets a leader vouch for reads. Reading the stream's record and finding the own term there renews the lease, from when
  * that request was sent. A successor serves nothing until such a lease has run out. Renewal thus costs GETs, not PUTs.

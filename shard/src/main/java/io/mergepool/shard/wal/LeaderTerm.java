@@ -1,5 +1,20 @@
 package io.mergepool.shard.wal;
 
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.EventLoop;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.LogSlot;
+import io.mergepool.protocol.StreamRecord;
+import io.mergepool.shard.HostContext;
+import io.mergepool.store.RetryingStore;
+import io.mergepool.store.StoredMessages;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 /** What the parts of a stream's leader share during one term. They all run on the leader loop. */
 final class LeaderTerm {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeaderTerm.class);

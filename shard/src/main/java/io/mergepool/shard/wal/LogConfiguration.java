@@ -1,5 +1,7 @@
 package io.mergepool.shard.wal;
 
+import java.time.Duration;
+import static com.google.common.base.Preconditions.checkArgument;
 /**
  * Settings of the group log. The three retention limits bound what a takeover has to read: a shard is flushed when its
  * oldest unflushed row is further behind in its stream than any of them.

@@ -1,5 +1,24 @@
 package io.mergepool.shard.wal;
 
+import com.google.common.collect.Maps;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.mergepool.protocol.FetchPosition;
+import io.mergepool.protocol.LogFetch;
+import io.mergepool.protocol.LogResponse;
+import io.mergepool.protocol.LogSection;
+import io.mergepool.protocol.LogSlot;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.shard.HostContext;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 /**
  * Answers the fetches of owners. A section stays in memory until its owner has it. What a new owner has to replay is
  * read from the store, once for all shards, starting as soon as the old owner falls silent.

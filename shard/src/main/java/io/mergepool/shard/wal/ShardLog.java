@@ -1,5 +1,27 @@
 package io.mergepool.shard.wal;
 
+import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.FetchPosition;
+import io.mergepool.protocol.LogEntry;
+import io.mergepool.protocol.LogRequest;
+import io.mergepool.protocol.LogSection;
+import io.mergepool.protocol.LogVolume;
+import io.mergepool.protocol.Manifest;
+import io.mergepool.protocol.OwnerAppend;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.shard.HostContext;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import static com.google.common.base.Preconditions.checkState;
 /** An owner's view of its shard in the group log: it appends entries in order, and receives all entries in log order. */
 public final class ShardLog {
     /** The shard's state machine. */
@@ -15,6 +37,9 @@ public final class ShardLog {
 
         /** Returns how much the shard's tenant may add to the node's backlog, or nothing while it is not served. */
         Optional<LogVolume> computeCredit();
+
+/** Returns false while the owner must see each batch before it is logged. Once true, it stays true. */
+boolean acceptsDirectAppends();
     }
 
     private record PendingEntry(LogEntry.Builder entry, CompletableFuture<Void> receipt) {}
@@ -67,7 +92,9 @@ public final class ShardLog {
         return manifest.getEpoch() + manifest.getLog().getGeneration();
     }
 
-    ShardId getId() {
+    static boolean isControlEntry(LogEntry entry) { return entry.getKind() == LogEntry.Kind.OPEN || entry.getKind() == LogEntry.Kind.CLOSE; }
+
+ShardId getId() {
         return id;
     }
 
@@ -96,7 +123,7 @@ public final class ShardLog {
         storedAppendNumber = 0;
         isSuspended = false;
         // A deferred entry may be the result of a statement, which no direct append may precede.
-        boolean isOpen = closeCount == 0 && deferredEntries.isEmpty();
+        boolean isOpen = closeCount == 0 && subscriber.acceptsDirectAppends() &&  deferredEntries.isEmpty();
         CompletableFuture<Void> receipt = appendControl(isOpen ? LogEntry.Kind.OPEN : LogEntry.Kind.CLOSE);
         closing = isOpen ? null : receipt;
         deferredEntries.forEach(this::addEntry);
@@ -140,7 +167,7 @@ public final class ShardLog {
     }
 
     void reopenIfDue() {
-        if (closing != null && closeCount == 0 && !isSuspended && context.hasElapsed(lastCloseNanos, REOPEN_DELAY)) {
+        if (closing != null && closeCount == 0 && subscriber.acceptsDirectAppends() &&  !isSuspended && context.hasElapsed(lastCloseNanos, REOPEN_DELAY)) {
             closing = null;
             var _ = appendControl(LogEntry.Kind.OPEN);
         }
@@ -207,18 +234,19 @@ public final class ShardLog {
                 _ -> sentAppendNumber = Math.min(sentAppendNumber, storedAppendNumber));
     }
 
-    /** Completes {@code read} when every write that was acknowledged before this call is visible. */
-    public void addRead(CompletableFuture<Void> read) {
-        waitingReads.add(read);
-    }
+    /** Completes, on any thread, when every write that was acknowledged before this call is visible in {@code shards}. */
+public static CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardLog> shards) {
+List<CompletableFuture<Void>> reads = new ArrayList<>(shards.size());
+for (ShardLog shard : shards) {
+reads.add(new CompletableFuture<>());
+shard.waitingReads.add(reads.getLast());
+shard.follower.addWaitingShard(shard);
+}
+shards.forEach(shard -> shard.follower.startFetch());
+return HostContext.combineFutures(reads);
+}
 
-    /** Call it after {@link #addRead} on all shards of a query, so that they share one request. */
-    public static void fetchForReads(List<ShardLog> shards) {
-        shards.forEach(shard -> shard.follower.addWaitingShard(shard));
-        shards.forEach(shard -> shard.follower.startFetch());
-    }
-
-    List<CompletableFuture<Void>> listWaitingReads() {
+List<CompletableFuture<Void>> listWaitingReads() {
         return waitingReads.isEmpty() ? List.of() : List.copyOf(waitingReads);
     }
 
@@ -238,10 +266,10 @@ public final class ShardLog {
                 .setNeededSlot(Math.min(nextSlot, subscriber.findOldestUnflushedSlot()));
         if (includesCredit) {
             subscriber.computeCredit().ifPresent(credit -> position
-                    .setHasCredit(credit.getRowCount() > 0 && credit.getHeapBytes() > 0)
+                    .setHasCredit(credit.getRowCount() > 0 && credit.getExpandedBytes() > 0)
                     .getVolumeLimitBuilder()
                     .setRowCount(receivedVolume.getRowCount() + (long) (creditFraction * credit.getRowCount()))
-                    .setHeapBytes(receivedVolume.getHeapBytes() + (long) (creditFraction * credit.getHeapBytes())));
+                    .setExpandedBytes(receivedVolume.getExpandedBytes() + (long) (creditFraction * credit.getExpandedBytes())));
         }
         return position.build();
     }
@@ -266,7 +294,7 @@ public final class ShardLog {
                             pending.entry().getAppendNumber());
                     receivedEntries.add(pending);
                 }
-                if (entry.getKind() == LogEntry.Kind.BATCH) {
+                if (!isControlEntry(entry)) {
                     batches.add(entry);
                     recentRowCount += entry.getRowCount();
                 }

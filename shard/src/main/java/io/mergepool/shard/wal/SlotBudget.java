@@ -66,8 +66,8 @@ final class SlotBudget {
         tokenCount = Math.max(-1, tokenCount - 1);
     }
 
-    /** The store's client reports throttling as it does any other failure, and both call for fewer requests. */
-    void recordFailure() {
+    /** Call it for each slot that starts while the store is throttling. */
+void recordThrottling() {
         throttledIntervalNanos =
                 Math.clamp(2 * throttledIntervalNanos, MIN_THROTTLED_INTERVAL_NANOS, MAX_THROTTLED_INTERVAL_NANOS);
     }

@@ -1,5 +1,22 @@
 package io.mergepool.shard.wal;
 
+import io.mergepool.protocol.LogCheckpoint;
+import io.mergepool.protocol.LogEntry;
+import io.mergepool.protocol.LogSection;
+import io.mergepool.protocol.LogSlot;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.store.StoredMessages;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import static java.util.Objects.requireNonNull;
 /**
  * A leader's pipelined group commit into numbered objects. A slot is committed when it and all earlier slots are stored.
  * A slot that holds anything else is a fence, and ends the term.
@@ -14,7 +31,8 @@ final class SlotPipeline {
         /** For a slot with a checkpoint: the lowest slot that a leader who recovers from it may read. */
         long neededSlot;
 
-        boolean isStored;
+        long sendNanos;
+boolean isStored;
 
         Slot(long number) {
             this.number = number;
@@ -79,7 +97,13 @@ final class SlotPipeline {
         return trimmableEndSlot;
     }
 
-    boolean isFull() {
+    /** Returns whether a slot with rows has waited for the store for {@code timeoutCount} leader timeouts. */
+boolean hasStalledRows(double timeoutCount) {
+Slot oldest = sentSlots.peek();
+return oldest != null && term.hasElapsed(oldest.sendNanos, timeoutCount) && oldest.content.getSectionsList().stream().flatMap(section -> section.getEntriesList().stream()).anyMatch(entry -> entry.getRowCount() > 0);
+}
+
+boolean isFull() {
         return uncommittedBytes >= MAX_UNCOMMITTED_BYTES;
     }
 
@@ -136,6 +160,7 @@ final class SlotPipeline {
     }
 
     private boolean isCheckpointDue() {
+if (term.store.findRefusal().isPresent()) { return false; }
         long slotCount = openSlot.number - lastCheckpointSlot;
         long sizeBytes = bytesSinceCheckpoint + openSlot.sizeBytes;
         return slotCount >= MAX_CHECKPOINT_SLOT_COUNT
@@ -170,7 +195,7 @@ final class SlotPipeline {
         byte[] body = StoredMessages.encodeMessage(slot.content);
         sentSlots.add(slot);
         budget.recordSlot(body.length, uploader.getMedianLatency());
-        long startNanos = term.loop.getNanoTime();
+        slot.sendNanos =  term.loop.getNanoTime();
         term.handleResult(uploader.uploadSlot(term.getStream().getSlotKey(slot.number), body), isStored -> {
             if (!isStored) {
                 LOGGER.info("Found a fence in slot {} of log stream {}", slot.number, term.streamIndex);
@@ -178,7 +203,7 @@ final class SlotPipeline {
                 return;
             }
             term.host.metrics.logBytes.increment(body.length);
-            term.host.metrics.logAppendDuration.record(term.loop.getNanoTime() - startNanos, TimeUnit.NANOSECONDS);
+            term.host.metrics.logAppendDuration.record(term.loop.getNanoTime() - slot.sendNanos, TimeUnit.NANOSECONDS);
             storedBytes += body.length;
             slot.isStored = true;
             while (!sentSlots.isEmpty() && sentSlots.getFirst().isStored) {

@@ -46,6 +46,7 @@ final class SlotUploader {
     CompletableFuture<Boolean> uploadSlot(String key, byte[] body) {
         CompletableFuture<Boolean> result = new CompletableFuture<>();
         long startNanos = loop.getNanoTime();
+if (retryingStore.isThrottled()) { budget.recordThrottling(); }
         hedgeAllowance = Math.min(MAX_HEDGE_BURST_COUNT, hedgeAllowance + MAX_HEDGED_FRACTION);
         Duration hedgeDelay = Comparators.max(
                         Duration.ofNanos((long) (HEDGE_LATENCY_FACTOR * medianNanos)),
@@ -56,13 +57,13 @@ final class SlotUploader {
                 .thenAccept(outcome -> result.complete(outcome.isApplied())));
         sendPut(key, body, result, resolution);
         EventLoop.Timer hedge = loop.schedule(hedgeDelay, () -> {
-            if (hedgeAllowance >= 1) {
+            if (hedgeAllowance >= 1 && !retryingStore.isThrottled()) {
                 hedgeAllowance--;
                 budget.recordHedge();
                 sendPut(key, body, result, resolution);
             }
         });
-        EventLoop.Timer timeout = loop.schedule(hedgeDelay.multipliedBy(8), resolution::get);
+        EventLoop.Timer timeout = loop.schedule(hedgeDelay.multipliedBy(8), () -> { var _ = resolution.get(); });
         return result.whenComplete((_, _) -> {
             hedge.cancel();
             timeout.cancel();
@@ -74,9 +75,7 @@ final class SlotUploader {
     private void sendPut(String key, byte[] body, CompletableFuture<Boolean> result, Supplier<?> resolution) {
         var _ = store.putIfAbsent(key, ByteBuffer.wrap(body))
                 .whenComplete((etag, error) -> loop.execute(() -> {
-                    if (error != null) {
-                        budget.recordFailure();
-                    } else if (etag.isPresent()) {
+                    if (error == null && etag.isPresent()) {
                         result.complete(true);
                     }
                     if (!result.isDone()) {

@@ -1,5 +1,15 @@
 package io.mergepool.shard.wal;
 
+import io.mergepool.protocol.LogSegment;
+import io.mergepool.protocol.StreamRecord;
+import io.mergepool.shard.BucketLayout;
+import io.mergepool.store.ObjectStore.StoredObject;
+import io.mergepool.store.RetryingStore;
+import io.mergepool.store.StoredMessages;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 /** A stream's record and the ETag under which it is stored, which is null before the stream's first leader. */
 record StoredStream(String prefix, StreamRecord record, @Nullable String etag) {
     static String getRecordKey(String prefix) {

@@ -1,10 +1,28 @@
 package io.mergepool.shard.wal;
 
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.BatchPiece;
+import io.mergepool.protocol.DirectAppend;
+import io.mergepool.protocol.LogEntry;
+import io.mergepool.protocol.LogResponse;
+import io.mergepool.protocol.Manifest;
+import io.mergepool.protocol.OwnerAppend;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.ownership.StoredManifest;
+import io.mergepool.shard.write.BacklogBound;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 /** Decides which entries a leader logs. */
 final class StreamAdmission {
     // In leader timeouts: how long after an owner's last credit its shards may exceed it, and until when.
     private static final double OVERDRAFT_START = 0.4;
     private static final double OVERDRAFT_END = 30;
+// A row takes two to four times its expanded size on the heap, and at least about 128 bytes.
+private static final long BOUND_BYTES_PER_OVERDRAFT_BYTE = 8;
+private static final long BOUND_BYTES_PER_OVERDRAFT_ROW = 512;
 
     private final LeaderTerm term;
     private final Map<ShardId, StreamShard> shards;
@@ -32,7 +50,7 @@ final class StreamAdmission {
         LogResponse.Builder response = LogResponse.newBuilder();
         ShardId.Builder id = ShardId.newBuilder().setTableId(append.getTableId());
         LogEntry.Builder entryBuilder = LogEntry.newBuilder().setProducer(append.getProducer());
-        boolean isFull = pipeline.isFull();
+        boolean isFull = pipeline.isFull() || term.store.findRefusal().isPresent();
         for (BatchPiece piece : append.getPiecesList()) {
             StreamShard shard = shards.get(id.setShardIndex(piece.getShardIndex()).build());
             if (isFull || shard == null || !shard.isOpen || !takeCredit(shard, piece)) {
@@ -42,7 +60,7 @@ final class StreamAdmission {
             LogEntry entry = entryBuilder
                     .setRowCount(piece.getRowCount())
                     .setRows(piece.getRows())
-                    .setHeapBytes(piece.getHeapBytes())
+                    .setExpandedBytes(piece.getExpandedBytes())
                     .build();
             shard.recordEntry(entry, pipeline.getOpenSlot());
             pipeline.addEntry(shard.id, entry);
@@ -55,20 +73,20 @@ final class StreamAdmission {
         }
     }
 
-    /** Together, the shards of silent owners may exceed their credit by one node's row bound and half its byte bound. */
+    /** Together, the shards of silent owners may exceed their credit by one node's row bound and about half its byte bound. */
     private boolean takeCredit(StreamShard shard, BatchPiece piece) {
         if (shard.rowCount + piece.getRowCount() <= shard.volumeLimit.getRowCount()
-                && shard.heapBytes + piece.getHeapBytes() <= shard.volumeLimit.getHeapBytes()) {
+                && shard.expandedBytes + piece.getExpandedBytes() <= shard.volumeLimit.getExpandedBytes()) {
             return true;
         }
         if (!shard.hasCredit
                 || !isInOverdraftPeriod(shard)
-                || overdraftRowCount + piece.getRowCount() > bound.maxRowCount()
-                || overdraftBytes + piece.getHeapBytes() > bound.maxBytes() / 2) {
+                || overdraftRowCount + piece.getRowCount() > Math.min(bound.maxRowCount(), bound.maxBytes() / BOUND_BYTES_PER_OVERDRAFT_ROW)
+                || overdraftBytes + piece.getExpandedBytes() > bound.maxBytes() / BOUND_BYTES_PER_OVERDRAFT_BYTE) {
             return false;
         }
         overdraftRowCount += piece.getRowCount();
-        overdraftBytes += piece.getHeapBytes();
+        overdraftBytes += piece.getExpandedBytes();
         return true;
     }
 
@@ -82,7 +100,7 @@ final class StreamAdmission {
         for (StreamShard shard : shards.values()) {
             if (isInOverdraftPeriod(shard)) {
                 overdraftRowCount += Math.max(0, shard.rowCount - shard.volumeLimit.getRowCount());
-                overdraftBytes += Math.max(0, shard.heapBytes - shard.volumeLimit.getHeapBytes());
+                overdraftBytes += Math.max(0, shard.expandedBytes - shard.volumeLimit.getExpandedBytes());
             }
         }
     }
@@ -112,7 +130,11 @@ final class StreamAdmission {
             refuseAppend(append, "too many bytes are waiting for the store", result);
             return;
         }
-        StreamShard shard = shards.get(append.getShard());
+        if (term.store.findRefusal().isPresent() && append.getEntriesList().stream().anyMatch(entry -> entry.getRowCount() > 0)) {
+refuseAppend(append, "the store refuses writes", result);
+return;
+}
+StreamShard shard = shards.get(append.getShard());
         for (LogEntry entry : append.getEntriesList()) {
             if (shard != null && entry.getAttachment() < shard.attachment) {
                 refuseAppend(append, "it has a later attachment", result);

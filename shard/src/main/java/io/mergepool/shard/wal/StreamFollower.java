@@ -1,5 +1,20 @@
 package io.mergepool.shard.wal;
 
+import java.util.SequencedSet;
+import com.google.common.primitives.Doubles;
+import io.mergepool.protocol.FetchPosition;
+import io.mergepool.protocol.LogFetch;
+import io.mergepool.protocol.LogRequest;
+import io.mergepool.protocol.LogResponse;
+import io.mergepool.protocol.LogSection;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.shard.HostContext;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 /**

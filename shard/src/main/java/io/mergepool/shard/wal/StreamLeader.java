@@ -1,5 +1,25 @@
 package io.mergepool.shard.wal;
 
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.memory.MemoryManager;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
+import io.mergepool.protocol.LogRequest;
+import io.mergepool.protocol.LogResponse;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.protocol.StreamRecord;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 /**
  * One term as the leader of a stream: claiming, recovering, serving, and then ended. Requests wait while it is not yet
  * serving. Leader loop only.
@@ -10,6 +30,8 @@ final class StreamLeader {
     private record Parts(SlotPipeline pipeline, StreamAdmission admission, SectionDelivery delivery, StreamTrimmer trimmer) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(StreamLeader.class);
+/** In leader timeouts. */
+private static final double REFUSED_SLOT_TIMEOUT = 6;
 
     private final LeaderTerm term;
     private final LeaderLease lease;
@@ -64,7 +86,12 @@ final class StreamLeader {
     }
 
     private void handleTick() {
-        lease.handleTick();
+        if (parts != null && term.store.findRefusal().isPresent() && parts.pipeline().hasStalledRows(REFUSED_SLOT_TIMEOUT)) {
+// The next term fences the slot. A full store may still take the small slots that a drop or takeover needs.
+term.endTerm();
+return;
+}
+lease.handleTick();
         if (parts != null && !isResigning) {
             parts.admission().handleTick();
             parts.delivery().handleTick();

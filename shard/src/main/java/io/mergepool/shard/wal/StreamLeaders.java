@@ -1,5 +1,18 @@
 package io.mergepool.shard.wal;
 
+import io.mergepool.common.EventLoop;
+import io.mergepool.protocol.LogRequest;
+import io.mergepool.protocol.LogResponse;
+import io.mergepool.protocol.StreamRecord;
+import io.mergepool.shard.HostContext;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 /** The streams that this node leads. Thread-safe: it moves each call to the leader loop. */
 final class StreamLeaders {
     private final HostContext host;

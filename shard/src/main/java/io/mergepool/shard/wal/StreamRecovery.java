@@ -1,5 +1,23 @@
 package io.mergepool.shard.wal;
 
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.LogSection;
+import io.mergepool.protocol.LogSegment;
+import io.mergepool.protocol.LogSlot;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.protocol.StreamRecord;
+import io.mergepool.shard.HostContext;
+import io.mergepool.store.StoredMessages;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 /** The start of a term: it fences the previous leader's slots and rebuilds the shards' state from the last checkpoint. */
 final class StreamRecovery {
     /** @param endSlot the first slot of the new term */

@@ -1,5 +1,10 @@
 package io.mergepool.shard.wal;
 
+import io.mergepool.protocol.LogEntry;
+import io.mergepool.protocol.LogVolume;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.protocol.StreamShardState;
+import java.util.Map;
 /** A leader's state of one shard. The stored part is a function of the log and of the owner's flush reports. */
 final class StreamShard {
     final ShardId id;
@@ -10,7 +15,7 @@ final class StreamShard {
     long neededSlot;
     long endSlot;
     long rowCount;
-    long heapBytes;
+    long expandedBytes;
 
     // Not stored.
     final SectionBuffer sections = new SectionBuffer();
@@ -28,7 +33,7 @@ final class StreamShard {
         neededSlot = state.getNeededSlot();
         endSlot = state.getEndSlot();
         rowCount = state.getVolume().getRowCount();
-        heapBytes = state.getVolume().getHeapBytes();
+        expandedBytes = state.getVolume().getExpandedBytes();
     }
 
     /** Updates {@code shards} for an entry that is logged in {@code slot}, and returns the entry's shard. */
@@ -47,7 +52,7 @@ final class StreamShard {
             attachment = entry.getAttachment();
             appendNumber = entry.getAppendNumber();
         }
-        if (entry.getKind() != LogEntry.Kind.BATCH) {
+        if (ShardLog.isControlEntry(entry)) {
             isOpen = entry.getKind() == LogEntry.Kind.OPEN;
         }
         if (!needsSlots()) {
@@ -55,7 +60,7 @@ final class StreamShard {
         }
         endSlot = slot + 1;
         rowCount += entry.getRowCount();
-        heapBytes += entry.getHeapBytes();
+        expandedBytes += entry.getExpandedBytes();
     }
 
     boolean needsSlots() {
@@ -69,7 +74,7 @@ return missingSlot < endSlot ? missingSlot : Long.MAX_VALUE;
 }
 
 LogVolume getVolume() {
-        return LogVolume.newBuilder().setRowCount(rowCount).setHeapBytes(heapBytes).build();
+        return LogVolume.newBuilder().setRowCount(rowCount).setExpandedBytes(expandedBytes).build();
     }
 
     StreamShardState toMessage() {

@@ -1,5 +1,11 @@
 package io.mergepool.shard.wal;
 
+import io.mergepool.protocol.ShardId;
+import io.mergepool.store.ObjectStore.ObjectSummary;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 /** Deletes the slots that no shard needs, and finds the shards that have left the stream. */
 final class StreamTrimmer {
     // In leader timeouts.

@@ -93,7 +93,7 @@ public final class MutationSequencer {
         this.keyCodec = new KeyCodec(shard.getSchema());
     }
 
-    void submitWrite(ShardWriter.Write write) {
+    public void submitWrite(ShardWriter.Write write) {
         submitWrite(write, write.producer() == null ? null : new RequestLookup(write.producer()));
     }
 
@@ -345,7 +345,7 @@ public final class MutationSequencer {
                         .setResumeKey(outcome.resumeKey())
                         .build();
         ShardWriter.Write write =
-                new ShardWriter.Write(changes.rowCount(), changes.encodedRows(), request, new CompletableFuture<>());
+                ShardWriter.Write.createWrite(changes.encodedRows(), request, true);
         HostContext.forwardOutcome(write.completion().thenApply(_ -> outcome), statement.completion);
         admitWrite(write);
     }

@@ -1,5 +1,6 @@
 package io.mergepool.shard.write;
 
+import io.mergepool.shard.wal.LogPosition;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.mergepool.format.batch.DeltaFile;
@@ -15,7 +16,6 @@ import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.ownership.OwnedShard;
 import io.mergepool.shard.ownership.StoredManifest;
 import io.mergepool.shard.wal.Commit;
-import io.mergepool.shard.wal.WriteAheadLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -131,7 +131,7 @@ public final class ShardFlusher {
         return flushingName.equals(name);
     }
 
-    public Optional<WriteAheadLog.Position> findOldestPosition() {
+    public Optional<LogPosition> findOldestPosition() {
         return Optional.ofNullable(isFlushing() ? flushingCommits.getFirst() : waitingCommits.peek())
                 .map(Commit::position);
     }
@@ -235,7 +235,7 @@ public final class ShardFlusher {
 
     private void recordFlush(UnaryOperator<Manifest> addFile, LedgerState ledger) {
         shard.getManifestWriter()
-                .editManifest(manifest -> LedgerStates.setLedger(addFile.apply(manifest), ledger), () -> {
+                .editManifest(manifest -> StoredManifest.setNextSlot(LedgerStates.setLedger(addFile.apply(manifest), ledger), flushingCommits.getLast().position().endSlot()), () -> {
                     shard.getCollector()
                             .addCandidates(shard.getLedger().commitCheckpoint(ledger, listFlushingRequests()));
                     finishFlush();

@@ -17,7 +17,7 @@ class SlotBudgetTest {
             nowNanos += delayNanos;
             budget.recordSlot(bytesPerSecond * delayNanos / 1_000_000_000, Duration.ofMillis(20));
             if (isThrottled) {
-                budget.recordFailure();
+                budget.recordThrottling();
             }
         }
         return slotCount;

@@ -18,8 +18,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Fences and reads the logs of revoked nodes. One read serves all the shards that are taken over from a node. */
-public final class LogRecovery {
+/** Fences and reads the WALs of revoked nodes of format version 1. One read serves all the shards that are taken over from a node. */
+public final class Version1LogRecovery {
     public static final byte[] FENCE = StoredMessages.encodeMessage(WalObject.getDefaultInstance());
 
     private static final int READ_AHEAD_SLOT_COUNT = 32;
@@ -27,26 +27,10 @@ public final class LogRecovery {
 
     private final HostContext context;
     private final Map<String, CompletableFuture<List<WalSection>>> logsByNodeId = new HashMap<>();
-    private final Map<String, Reader> prefetchesByNodeId = new HashMap<>();
+    
 
-    public LogRecovery(HostContext context) {
+    public Version1LogRecovery(HostContext context) {
         this.context = context;
-    }
-
-    /** Reads a log up to its first empty slot without fencing it, for a recovery that follows soon. */
-    public void prefetchLog(LeaseRecord lease) {
-        String nodeId = lease.getHolderId();
-        if (!logsByNodeId.containsKey(nodeId) && !prefetchesByNodeId.containsKey(nodeId)) {
-            Reader reader = startReader(lease);
-            prefetchesByNodeId.put(nodeId, reader);
-            context.scheduleTask(CACHE_DURATION, () -> prefetchesByNodeId.remove(nodeId, reader));
-        }
-    }
-
-    private Reader startReader(LeaseRecord lease) {
-        Reader reader = new Reader(lease);
-        reader.readNextSlot();
-        return reader;
     }
 
     /** Returns the sections from log_start_slot to the first fence, in order, creating that fence if there is none. */
@@ -54,27 +38,21 @@ public final class LogRecovery {
         String nodeId = revokedLease.getHolderId();
         CompletableFuture<List<WalSection>> log = logsByNodeId.get(nodeId);
         if (log == null) {
-            Reader reader = prefetchesByNodeId.remove(nodeId);
-            // The owner deletes slots only below a stored log_start_slot, so an equal one means that the prefetch
-            // saw no deleted slot.
-            if (reader == null || reader.startSlot != revokedLease.getNode().getLogStartSlot()) {
-                reader = startReader(revokedLease);
-            }
-            log = reader.result;
+            Reader reader = new Reader(revokedLease);
+log = reader.result;
             logsByNodeId.put(nodeId, log);
             context.handleResult(
                     log,
                     _ -> context.scheduleTask(CACHE_DURATION, () -> logsByNodeId.remove(nodeId)),
                     error -> logsByNodeId.remove(nodeId));
-            reader.revocation.complete(null);
+            reader.readNextSlot();
         }
         return log;
     }
 
     private final class Reader {
         final CompletableFuture<List<WalSection>> result = new CompletableFuture<>();
-        /** The fence waits for this. */
-        final CompletableFuture<Void> revocation = new CompletableFuture<>();
+        
 
         final long startSlot;
         private final List<WalSection> sections = new ArrayList<>();
@@ -104,8 +82,7 @@ public final class LogRecovery {
 
         /** Returns the fence, or the owner's object if that arrived first. */
         private CompletableFuture<Optional<StoredObject>> createFence(String key) {
-            return revocation
-                    .thenCompose(_ -> context.store.writeConditionally(key, FENCE, null))
+            return context.store.writeConditionally(key, FENCE, null)
                     .thenApply(WriteResult::current);
         }
 
