@@ -87,11 +87,15 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
     }
 
     private CompletableFuture<ShardResults> answerLogRequest(ShardOperations request) {
-ShardResults.Builder results = ShardResults.newBuilder().setCallId(request.getCallId());
-return host.handleLogRequest(request.getLogRequest()).handle((response, error) -> (error == null ? results.setLogResponse(response) : results.addResults(ShardErrors.createResult(error))).build());
-}
+        ShardResults.Builder results = ShardResults.newBuilder().setCallId(request.getCallId());
+        return host.handleLogRequest(request.getLogRequest())
+                .handle((response, error) -> (error == null
+                                ? results.setLogResponse(response)
+                                : results.addResults(ShardErrors.createResult(error)))
+                        .build());
+    }
 
-/** Ends the operation streams, which would otherwise keep the server from terminating. */
+    /** Ends the operation streams, which would otherwise keep the server from terminating. */
     void endStreams() {
         openStreams.forEach(ResponseStream::endStream);
     }
@@ -187,7 +191,9 @@ return host.handleLogRequest(request.getLogRequest()).handle((response, error) -
         @Override
         public void onNext(RequestBatch batch) {
             for (ShardOperations request : batch.getRequestsList()) {
-                if (request.hasLogRequest()) { var _ = answerLogRequest(request).thenAccept(responses::sendResponse); } else if (request.hasScan()) {
+                if (request.hasLogRequest()) {
+                    var _ = answerLogRequest(request).thenAccept(responses::sendResponse);
+                } else if (request.hasScan()) {
                     executor.execute(() -> responses.sendResponse(runSmallScan(request)));
                 } else {
                     var _ = localOwner.executeOperations(request).thenAccept(responses::sendResponse);

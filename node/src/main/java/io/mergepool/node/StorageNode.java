@@ -1,8 +1,5 @@
 package io.mergepool.node;
 
-import io.mergepool.node.routing.BatchRouter;
-import io.mergepool.protocol.LogRequest;
-import io.mergepool.protocol.LogResponse;
 import io.grpc.ManagedChannel;
 import io.grpc.Server;
 import io.grpc.ServerInterceptors;
@@ -24,6 +21,7 @@ import io.mergepool.node.catalog.Tenants;
 import io.mergepool.node.membership.Membership;
 import io.mergepool.node.query.GroupQueryCluster;
 import io.mergepool.node.query.QueryGrpcService;
+import io.mergepool.node.routing.BatchRouter;
 import io.mergepool.node.routing.GroupWarehouse;
 import io.mergepool.node.routing.LocalShardOwner;
 import io.mergepool.node.routing.Peers;
@@ -38,6 +36,8 @@ import io.mergepool.node.rpc.StoreFailureInterceptor;
 import io.mergepool.poolclient.PoolJobQueue;
 import io.mergepool.protocol.GroupMember;
 import io.mergepool.protocol.JobServiceGrpc;
+import io.mergepool.protocol.LogRequest;
+import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.PeerServiceGrpc;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.execution.QueryEngine;
@@ -80,7 +80,7 @@ final class StorageNode implements AutoCloseable {
             Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors(), createThreadFactory("worker"));
     private final NetworkThreads networkThreads = new NetworkThreads();
     private final ThreadEventLoop shardLoop;
-private final ThreadEventLoop leaderLoop;
+    private final ThreadEventLoop leaderLoop;
     private final ThreadEventLoop controlLoop;
     private final List<ManagedChannel> schedulerChannels;
     private final PoolJobQueue jobQueue;
@@ -111,7 +111,7 @@ private final ThreadEventLoop leaderLoop;
         GrpcChannels channels = new GrpcChannels(settings.tls(), clusterSecret);
         shardLoop = new ThreadEventLoop("shard-loop", fatalErrorHandler);
         leaderLoop = new ThreadEventLoop("log-leader-loop", fatalErrorHandler);
-controlLoop = new ThreadEventLoop("control-loop", fatalErrorHandler);
+        controlLoop = new ThreadEventLoop("control-loop", fatalErrorHandler);
         schedulerChannels = settings.schedulerAddresses().stream()
                 .map(channels::createChannel)
                 .toList();
@@ -131,7 +131,9 @@ controlLoop = new ThreadEventLoop("control-loop", fatalErrorHandler);
                         .withSweepInterval(settings.sweepInterval())
                         .withLog(LogConfiguration.DEFAULT.withPutsPerSecond(settings.walPutsPerSecond())),
                 new ShardHostEnvironment(
-                        shardLoop, leaderLoop, this::callLeader,
+                        shardLoop,
+                        leaderLoop,
+                        this::callLeader,
                         new SplittableRandom(new SecureRandom().nextLong()),
                         store,
                         fileCache,
@@ -178,7 +180,8 @@ controlLoop = new ThreadEventLoop("control-loop", fatalErrorHandler);
         StatementStore statements = new StatementStore(store, BucketLayout.getStatementPrefix(settings.groupName()));
         new StatementSweeper(statements, host, controlLoop, backgroundThreads).scheduleSweep();
         sql = new FlightSqlService(
-                new GroupWarehouse(catalog, tenants, tables, router, new BatchRouter(catalog, host, router), this::decodeMutation),
+                new GroupWarehouse(
+                        catalog, tenants, tables, router, new BatchRouter(catalog, host, router), this::decodeMutation),
                 statements,
                 settings.sqlLimits(),
                 memory);
@@ -234,7 +237,7 @@ controlLoop = new ThreadEventLoop("control-loop", fatalErrorHandler);
         try {
             Futures.awaitResult(membership.leaveGroup(), SHUTDOWN_STEP_TIMEOUT, "hand over the shards");
             Futures.awaitResult(host.resignStreams(), SHUTDOWN_STEP_TIMEOUT, "hand over the log streams");
-server.shutdown();
+            server.shutdown();
             peerService.endStreams();
             queryService.endStreams();
             server.awaitTermination(SHUTDOWN_STEP_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
@@ -258,7 +261,7 @@ server.shutdown();
         sql.close();
         queryEngine.close();
         shardLoop.close();
-leaderLoop.close();
+        leaderLoop.close();
         controlLoop.close();
         // The next incarnation binds the same port.
         networkThreads.closeSockets(SHUTDOWN_STEP_TIMEOUT);
@@ -270,10 +273,11 @@ leaderLoop.close();
     }
 
     private CompletableFuture<LogResponse> callLeader(String nodeId, String leaderAddress, LogRequest request) {
-return Futures.startOperation(() -> peers.getConnection(nodeId, leaderAddress).callLeader(request));
-}
+        return Futures.startOperation(
+                () -> peers.getConnection(nodeId, leaderAddress).callLeader(request));
+    }
 
-/** The lease names the node's address before the listener starts, so port 0 is replaced with a free port. */
+    /** The lease names the node's address before the listener starts, so port 0 is replaced with a free port. */
     private static InetSocketAddress resolvePort(InetSocketAddress address) throws IOException {
         if (address.getPort() != 0) {
             return address;

@@ -101,8 +101,11 @@ public final class StorageNodeCommand implements Callable<Integer> {
     private long sweepIntervalSeconds = ShardHostConfiguration.DEFAULT_SWEEP_INTERVAL.toSeconds();
 
     @Option(
-            names = "--wal-puts-per-second", paramLabel = "COUNT", description = "The sustained PUT rate of a log stream at low load. A lower one costs write latency and saves requests. Default: ${DEFAULT-VALUE}.")
-private int walPutsPerSecond = LogConfiguration.DEFAULT.putsPerSecond();
+            names = "--wal-puts-per-second",
+            paramLabel = "COUNT",
+            description =
+                    "The sustained PUT rate of a log stream at low load. A lower one costs write latency and saves requests. Default: ${DEFAULT-VALUE}.")
+    private int walPutsPerSecond = LogConfiguration.DEFAULT.putsPerSecond();
 
     @Mixin
     private ListenerOptions listener;

@@ -1,6 +1,5 @@
 package io.mergepool.node;
 
-import io.mergepool.shard.wal.LogConfiguration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +16,7 @@ import io.mergepool.protocol.NodeReference;
 import io.mergepool.protocol.StoreLocation;
 import io.mergepool.protocol.TenantUpdate;
 import io.mergepool.query.SqlLimits;
+import io.mergepool.shard.wal.LogConfiguration;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.storage.cache.BlockCache;
 import io.mergepool.store.InMemoryObjectStore;

@@ -44,11 +44,11 @@ public final class BucketLayout {
     }
 
     public static String getStreamPrefix(String groupName, int streamIndex) {
-return addHash("groups/" + groupName + "/wal/" + streamIndex + "/");
-}
+        return addHash("groups/" + groupName + "/wal/" + streamIndex + "/");
+    }
 
-/** The WAL of a node of format version 1. */
-public static String getLogPrefix(String nodeId) {
+    /** The WAL of a node of format version 1. */
+    public static String getLogPrefix(String nodeId) {
         return addHash("wal/" + nodeId + "/");
     }
 

@@ -1,13 +1,13 @@
 package io.mergepool.shard;
 
-import io.mergepool.protocol.DirectAppend;
-import io.mergepool.protocol.LogRequest;
-import io.mergepool.protocol.LogResponse;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.RowMutation;
 import io.mergepool.protocol.AttemptGrant;
 import io.mergepool.protocol.BeginAttemptRequest;
+import io.mergepool.protocol.DirectAppend;
 import io.mergepool.protocol.JobDelay;
+import io.mergepool.protocol.LogRequest;
+import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.RenewAttemptRequest;
@@ -58,8 +58,6 @@ public interface ShardHost {
      *     expired, before the silence timeout. A wrong value costs availability, never safety
      */
     CompletableFuture<Void> checkLease(String nodeId, boolean isStopped);
-
-    
 
     /** Reads the files of another node's shard, which shortens an acquisition in the next seconds. Writes nothing. */
     CompletableFuture<Void> prefetchShard(ShardId shard);
@@ -116,22 +114,22 @@ public interface ShardHost {
     CompletableFuture<Long> findLastBatchNumber(ShardId shard, String producerId);
 
     /** Chooses the log stream into which this node moves its shards. */
-void setPreferredStream(int streamIndex);
+    void setPreferredStream(int streamIndex);
 
-/** Returns the log stream of a served shard. Throws NOT_OWNER. */
-int getStreamIndex(ShardId shard);
+    /** Returns the log stream of a served shard. Throws NOT_OWNER. */
+    int getStreamIndex(ShardId shard);
 
-/** Sends pieces of any nodes' shards to their stream's leader. Completes when those that it accepts are durable. */
-CompletableFuture<LogResponse> appendDirectly(int streamIndex, DirectAppend append);
+    /** Sends pieces of any nodes' shards to their stream's leader. Completes when those that it accepts are durable. */
+    CompletableFuture<LogResponse> appendDirectly(int streamIndex, DirectAppend append);
 
-/** Answers a call from another node's {@link LogTransport}. */
-CompletableFuture<LogResponse> handleLogRequest(LogRequest request);
+    /** Answers a call from another node's {@link LogTransport}. */
+    CompletableFuture<LogResponse> handleLogRequest(LogRequest request);
 
-/** Completes when snapshots of {@code shards} have every write that was acknowledged before this call. */
-CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardId> shards);
+    /** Completes when snapshots of {@code shards} have every write that was acknowledged before this call. */
+    CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardId> shards);
 
-/** Call {@link #awaitAcknowledgedWrites} first. Returns a snapshot that the caller must close.
-* Throws NOT_OWNER, or UNAVAILABLE while the lease is invalid. */
+    /** Call {@link #awaitAcknowledgedWrites} first. Returns a snapshot that the caller must close.
+     * Throws NOT_OWNER, or UNAVAILABLE while the lease is invalid. */
     ShardSnapshot acquireSnapshot(ShardId shard);
 
     CompletableFuture<AttemptGrant> beginAttempt(BeginAttemptRequest request);

@@ -1,9 +1,9 @@
 package io.mergepool.shard;
 
-import io.mergepool.shard.wal.LogTransport;
 import io.mergepool.common.EventLoop;
 import io.mergepool.common.JobQueue;
 import io.mergepool.memory.MemoryManager;
+import io.mergepool.shard.wal.LogTransport;
 import io.mergepool.storage.cache.FileCache;
 import io.mergepool.store.ObjectStore;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -20,7 +20,9 @@ import java.util.random.RandomGenerator;
  * @param background runs long or blocking work: opening shards, flushes, install preparation and mutation scans
  */
 public record ShardHostEnvironment(
-        EventLoop loop, EventLoop leaderLoop, LogTransport logTransport,
+        EventLoop loop,
+        EventLoop leaderLoop,
+        LogTransport logTransport,
         RandomGenerator random,
         ObjectStore store,
         FileCache fileCache,

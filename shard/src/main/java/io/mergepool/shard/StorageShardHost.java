@@ -1,17 +1,15 @@
 package io.mergepool.shard;
 
-import io.mergepool.protocol.DirectAppend;
-import io.mergepool.protocol.LogRequest;
-import io.mergepool.protocol.LogResponse;
-import io.mergepool.shard.wal.ShardLog;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
-import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.format.batch.RowMutation;
 import io.mergepool.protocol.AttemptGrant;
 import io.mergepool.protocol.BeginAttemptRequest;
+import io.mergepool.protocol.DirectAppend;
 import io.mergepool.protocol.JobDelay;
+import io.mergepool.protocol.LogRequest;
+import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.ProducerState;
@@ -29,6 +27,7 @@ import io.mergepool.shard.ownership.NodeMember;
 import io.mergepool.shard.ownership.OwnedShard;
 import io.mergepool.shard.ownership.ShardSet;
 import io.mergepool.shard.ownership.StoredManifest;
+import io.mergepool.shard.wal.ShardLog;
 import io.mergepool.shard.write.ShardWriter;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.ShardTable;
@@ -48,12 +47,12 @@ import org.jspecify.annotations.Nullable;
 public final class StorageShardHost implements ShardHost {
     /** How long a stopping node keeps its lease for queries that still read its released shards. */
     private static final Duration QUERY_DRAIN_TIMEOUT = Duration.ofSeconds(10);
-/** A status is reported even while a log stream has no leader. */
-private static final Duration STATUS_FETCH_TIMEOUT = Duration.ofSeconds(1);
+    /** A status is reported even while a log stream has no leader. */
+    private static final Duration STATUS_FETCH_TIMEOUT = Duration.ofSeconds(1);
 
     private final HostContext context;
     private final ShardSet shards;
-    
+
     private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
     /** Calls other than writes, which fail if the host ends first. */
     private final Map<Long, CompletableFuture<?>> pendingCalls = new LinkedHashMap<>();
@@ -65,7 +64,7 @@ private static final Duration STATUS_FETCH_TIMEOUT = Duration.ofSeconds(1);
     public StorageShardHost(ShardHostConfiguration configuration, ShardHostEnvironment environment) {
         context = new HostContext(configuration, environment);
         shards = new ShardSet(context);
-        
+
         status = createStatus();
         context.metrics.registerGauges(this::getStatus, this::isLeaseValid);
         var _ = context.termination.thenAccept(isFenced -> {
@@ -122,11 +121,13 @@ private static final Duration STATUS_FETCH_TIMEOUT = Duration.ofSeconds(1);
 
     @Override
     public CompletableFuture<Void> start() {
-        return callAsync(() -> shards.membership.checkNoVersion1Nodes().thenCompose(_ -> shards.lease.getLease().acquire())
+        return callAsync(() -> shards.membership
+                .checkNoVersion1Nodes()
+                .thenCompose(_ -> shards.lease.getLease().acquire())
                 .thenCompose(_ -> shards.membership.readAllLeases())
                 .thenRun(() -> {
                     shards.membership.pollPeriodically();
-shards.log.tickPeriodically();
+                    shards.log.tickPeriodically();
                     shards.groupCollector.collectPeriodically();
                     context.executeOnLoop(this::handleTick);
                 }));
@@ -156,7 +157,9 @@ shards.log.tickPeriodically();
             return;
         }
         context.handleResult(
-                shards.log.resignStreams().thenCompose(_ -> shards.lease.getLease().release()),
+                shards.log
+                        .resignStreams()
+                        .thenCompose(_ -> shards.lease.getLease().release()),
                 _ -> context.termination.complete(false));
     }
 
@@ -184,8 +187,6 @@ shards.log.tickPeriodically();
     public CompletableFuture<Void> checkLease(String nodeId, boolean isStopped) {
         return callAsync(() -> shards.membership.checkLease(nodeId, isStopped).thenAccept(_ -> {}));
     }
-
-    
 
     @Override
     public CompletableFuture<Void> prefetchShard(ShardId shard) {
@@ -241,50 +242,73 @@ shards.log.tickPeriodically();
 
     @Override
     public CompletableFuture<Void> write(ShardId shard, byte[] encodedRows, @Nullable RequestId requestId) {
-        ShardWriter.Write write = ShardWriter.Write.createWrite(encodedRows, requestId == null ? null : LedgerStates.createRequest(requestId), false);
-return submitTask(result -> {
-shards.getServingShard(shard).getMutationSequencer().submitWrite(write);
-HostContext.forwardOutcome(write.completion().thenAccept(_ -> {}), result);
-});
-}
+        ShardWriter.Write write = ShardWriter.Write.createWrite(
+                encodedRows, requestId == null ? null : LedgerStates.createRequest(requestId), false);
+        return submitTask(result -> {
+            shards.getServingShard(shard).getMutationSequencer().submitWrite(write);
+            HostContext.forwardOutcome(write.completion().thenAccept(_ -> {}), result);
+        });
+    }
 
-@Override public void setPreferredStream(int streamIndex) { shards.log.setPreferredStreamIndex(streamIndex); }
+    @Override
+    public void setPreferredStream(int streamIndex) {
+        shards.log.setPreferredStreamIndex(streamIndex);
+    }
 
-@Override public int getStreamIndex(ShardId shard) { return shards.getServingShard(shard).getStreamIndex(); }
+    @Override
+    public int getStreamIndex(ShardId shard) {
+        return shards.getServingShard(shard).getStreamIndex();
+    }
 
-@Override public CompletableFuture<LogResponse> appendDirectly(int streamIndex, DirectAppend append) { return shards.log.appendDirectly(streamIndex, append); }
+    @Override
+    public CompletableFuture<LogResponse> appendDirectly(int streamIndex, DirectAppend append) {
+        return shards.log.appendDirectly(streamIndex, append);
+    }
 
-@Override public CompletableFuture<LogResponse> handleLogRequest(LogRequest request) { return shards.log.handleRequest(request); }
+    @Override
+    public CompletableFuture<LogResponse> handleLogRequest(LogRequest request) {
+        return shards.log.handleRequest(request);
+    }
 
-/** Hands over the streams that this node leads, and claims no other. It must own no shard. */
-public CompletableFuture<Void> resignStreams() { return callAsync(shards.log::resignStreams); }
+    /** Hands over the streams that this node leads, and claims no other. It must own no shard. */
+    public CompletableFuture<Void> resignStreams() {
+        return callAsync(shards.log::resignStreams);
+    }
 
-@Override public CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardId> shardIds) {
-return callAsync(() -> ShardLog.awaitAcknowledgedWrites(shardIds.stream().map(shard -> shards.getServingShard(shard).getLog()).toList()));
-}
+    @Override
+    public CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardId> shardIds) {
+        return callAsync(() -> ShardLog.awaitAcknowledgedWrites(shardIds.stream()
+                .map(shard -> shards.getServingShard(shard).getLog())
+                .toList()));
+    }
 
-private <T> CompletableFuture<T> callAfterAcknowledgedWrites(ShardId shard, Supplier<CompletableFuture<T>> call) {
-return awaitAcknowledgedWrites(List.of(shard)).thenCompose(_ -> callAsync(call));
-}
+    private <T> CompletableFuture<T> callAfterAcknowledgedWrites(ShardId shard, Supplier<CompletableFuture<T>> call) {
+        return awaitAcknowledgedWrites(List.of(shard)).thenCompose(_ -> callAsync(call));
+    }
 
     @Override
     public CompletableFuture<RequestOutcome> mutate(
             ShardId shard, RowMutation mutation, boolean isChecked, @Nullable RequestId requestId) {
         ProducerState request = requestId == null ? null : LedgerStates.createRequest(requestId);
         return submitTask(result -> {
-OwnedShard owned = shards.getServingShard(shard);
-owned.runWhileClosed(result, () -> owned.getMutationSequencer().submitMutation(mutation, isChecked, request, result));
-});
+            OwnedShard owned = shards.getServingShard(shard);
+            owned.runWhileClosed(
+                    result, () -> owned.getMutationSequencer().submitMutation(mutation, isChecked, request, result));
+        });
     }
 
     @Override
-    public CompletableFuture<Void> checkMutation(ShardId shard, @Nullable RowMutation mutation) { return callAfterAcknowledgedWrites(shard, () -> shards.getServingShard(shard)
-                .getMutationSequencer()
-                .checkMutation(mutation, () -> acquireSnapshot(shard)));
+    public CompletableFuture<Void> checkMutation(ShardId shard, @Nullable RowMutation mutation) {
+        return callAfterAcknowledgedWrites(
+                shard,
+                () -> shards.getServingShard(shard)
+                        .getMutationSequencer()
+                        .checkMutation(mutation, () -> acquireSnapshot(shard)));
     }
 
     @Override
-    public CompletableFuture<Long> findLastBatchNumber(ShardId shard, String producerId) { return callAfterAcknowledgedWrites(shard, () -> {
+    public CompletableFuture<Long> findLastBatchNumber(ShardId shard, String producerId) {
+        return callAfterAcknowledgedWrites(shard, () -> {
             shards.lease.checkValid();
             OwnedShard owned = shards.getServingShard(shard);
             return owned.getLedger()
@@ -332,11 +356,14 @@ owned.runWhileClosed(result, () -> owned.getMutationSequencer().submitMutation(m
 
     @Override
     public CompletableFuture<ShardCompaction> requestCompaction(
-            ShardId shard, boolean isFull, OptionalLong targetSequence) { return callAfterAcknowledgedWrites(shard, () -> {
-OwnedShard owned = shards.getServingShard(shard);
-long committedSequence = owned.getApplier().getCommittedSequence();
-return CompletableFuture.completedFuture(owned.getJobs().getPlanner().requestCompaction(isFull, Math.min(committedSequence, targetSequence.orElse(committedSequence))));
-});
+            ShardId shard, boolean isFull, OptionalLong targetSequence) {
+        return callAfterAcknowledgedWrites(shard, () -> {
+            OwnedShard owned = shards.getServingShard(shard);
+            long committedSequence = owned.getApplier().getCommittedSequence();
+            return CompletableFuture.completedFuture(owned.getJobs()
+                    .getPlanner()
+                    .requestCompaction(isFull, Math.min(committedSequence, targetSequence.orElse(committedSequence))));
+        });
     }
 
     @Override
@@ -369,12 +396,15 @@ return CompletableFuture.completedFuture(owned.getJobs().getPlanner().requestCom
     @Override
     public CompletableFuture<NodeStatus> readStatus() {
         return callAsync(() -> {
-// The backlog includes acknowledged rows that this node has yet to fetch.
-CompletableFuture<Void> fetch = new CompletableFuture<>();
-context.scheduleTask(STATUS_FETCH_TIMEOUT, () -> fetch.complete(null));
-context.handleResult(ShardLog.awaitAcknowledgedWrites(shards.listServingLogs()), fetch::complete, _ -> fetch.complete(null));
-return fetch.thenApply(_ -> createStatus());
-});
+            // The backlog includes acknowledged rows that this node has yet to fetch.
+            CompletableFuture<Void> fetch = new CompletableFuture<>();
+            context.scheduleTask(STATUS_FETCH_TIMEOUT, () -> fetch.complete(null));
+            context.handleResult(
+                    ShardLog.awaitAcknowledgedWrites(shards.listServingLogs()),
+                    fetch::complete,
+                    _ -> fetch.complete(null));
+            return fetch.thenApply(_ -> createStatus());
+        });
     }
 
     @Override

@@ -1,15 +1,14 @@
 package io.mergepool.simulation;
 
-import io.mergepool.protocol.LogSlot;
-import io.mergepool.protocol.StreamRecord;
-import java.util.HexFormat;
 import com.google.common.collect.Maps;
 import io.mergepool.format.batch.DeltaFile;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.LeaseRecord;
+import io.mergepool.protocol.LogSlot;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ShardId;
+import io.mergepool.protocol.StreamRecord;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.simulation.InvariantViolation.Invariant;
@@ -18,6 +17,7 @@ import io.mergepool.store.ObjectStore.ObjectSummary;
 import io.mergepool.store.StoredMessages;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -94,9 +94,13 @@ final class BucketChecker implements SimulatedBucket.Listener {
         boolean hasNewVisibility = !manifest.getVisibility().equals(history.manifest.getVisibility());
         liveNames.remove(history.manifest.getVisibility().getName());
         liveNames.add(manifest.getVisibility().getName());
-        
-        if (history.manifest.hasLog() && history.manifest.getLog().getGeneration() != manifest.getLog().getGeneration()) { simulator.recordEvent("stream changed", ""); }
-history.manifest = manifest;
+
+        if (history.manifest.hasLog()
+                && history.manifest.getLog().getGeneration()
+                        != manifest.getLog().getGeneration()) {
+            simulator.recordEvent("stream changed", "");
+        }
+        history.manifest = manifest;
         for (FileMetadata file : removed) {
             liveNames.remove(file.getName());
             retiredNames.add(file.getName());
@@ -168,19 +172,27 @@ history.manifest = manifest;
     }
 
     /** An idle log stream keeps its record and one checkpoint without rows. */
-private boolean isStreamState(String key) {
-if (!key.contains("/wal/") || key.endsWith("/leader")) { return key.endsWith("/leader"); }
-String recordKey = key.substring(0, key.indexOf("/slots/")) + "/leader";
-long startSlot = StoredMessages.decodeMessage(recordKey, bucket.readObject(recordKey).orElseThrow(), StreamRecord.parser()).getStartSlot();
-return key.endsWith(HexFormat.of().toHexDigits(startSlot)) && StoredMessages.decodeMessage(key, bucket.readObject(key).orElseThrow(), LogSlot.parser()).getSectionsCount() == 0;
-}
+    private boolean isStreamState(String key) {
+        if (!key.contains("/wal/") || key.endsWith("/leader")) {
+            return key.endsWith("/leader");
+        }
+        String recordKey = key.substring(0, key.indexOf("/slots/")) + "/leader";
+        long startSlot = StoredMessages.decodeMessage(
+                        recordKey, bucket.readObject(recordKey).orElseThrow(), StreamRecord.parser())
+                .getStartSlot();
+        return key.endsWith(HexFormat.of().toHexDigits(startSlot))
+                && StoredMessages.decodeMessage(key, bucket.readObject(key).orElseThrow(), LogSlot.parser())
+                                .getSectionsCount()
+                        == 0;
+    }
 
-/** Returns the objects other than live files, manifests, leases and fences. */
+    /** Returns the objects other than live files, manifests, leases and fences. */
     List<String> listGarbage() {
         return bucket.getContents().list("").join().stream()
                 .filter(object ->
                         !(object.key().contains("/wal/") && object.sizeBytes() == StoredMessages.ENVELOPE_BYTES))
-                .map(ObjectSummary::key).filter(key -> !isStreamState(key))
+                .map(ObjectSummary::key)
+                .filter(key -> !isStreamState(key))
                 .filter(key ->
                         !liveNames.contains(key) && !historiesByKey.containsKey(key) && !key.startsWith(leasePrefix))
                 .toList();

@@ -25,7 +25,10 @@ final class FaultInjector {
         KILL_SCHEDULER,
         PAUSE_SCHEDULER,
         PARTITION_FROM_STORE,
-        PARTITION_PEERS, PARTITION_NODES, ISOLATE_NODE, CHANGE_STREAM,
+        PARTITION_PEERS,
+        PARTITION_NODES,
+        ISOLATE_NODE,
+        CHANGE_STREAM,
         STORE_OUTAGE,
         DISTURB_CLOCK,
         MOVE_SHARD,
@@ -116,14 +119,16 @@ final class FaultInjector {
                                 .drawElement(List.of(executor.process, executor.process, scheduler))
                                 .getName());
             case PARTITION_NODES -> partitionProcesses(node.process.getName(), drawNodeName());
-case ISOLATE_NODE -> {
-// If it leads a stream, one node replaces it while another may still ask it for reads.
-Duration duration = simulator.drawMillis(0, MAX_FAULT_MILLIS / 4);
-blockLink(node.process.getName(), drawNodeName(), duration);
-simulator.loop.schedule(simulator.drawMillis(0, 1000), () -> blockLink(node.process.getName(), SimulatedNetwork.STORE_NAME, duration));
-}
-case CHANGE_STREAM -> node.host.setPreferredStream(simulator.random.nextInt(2));
-case STORE_OUTAGE -> {
+            case ISOLATE_NODE -> {
+                // If it leads a stream, one node replaces it while another may still ask it for reads.
+                Duration duration = simulator.drawMillis(0, MAX_FAULT_MILLIS / 4);
+                blockLink(node.process.getName(), drawNodeName(), duration);
+                simulator.loop.schedule(
+                        simulator.drawMillis(0, 1000),
+                        () -> blockLink(node.process.getName(), SimulatedNetwork.STORE_NAME, duration));
+            }
+            case CHANGE_STREAM -> node.host.setPreferredStream(simulator.random.nextInt(2));
+            case STORE_OUTAGE -> {
                 Duration duration = simulator.drawMillis(0, MAX_FAULT_MILLIS / 2);
                 cluster.getNodes()
                         .forEach(each -> blockLink(each.process.getName(), SimulatedNetwork.STORE_NAME, duration));
@@ -151,9 +156,11 @@ case STORE_OUTAGE -> {
         }
     }
 
-    private String drawNodeName() { return simulator.drawElement(List.copyOf(cluster.getNodes())).process.getName(); }
+    private String drawNodeName() {
+        return simulator.drawElement(List.copyOf(cluster.getNodes())).process.getName();
+    }
 
-/** Applies {@code fault} now or, more often, while one of the next writes of {@code process} is in flight. */
+    /** Applies {@code fault} now or, more often, while one of the next writes of {@code process} is in flight. */
     private void interruptProcess(SimulatedProcess process, Runnable fault) {
         if (simulator.drawBoolean(0.3)) {
             fault.run();

@@ -56,7 +56,10 @@ final class RandomScenario {
                 simulator.drawElement(List.of(60L, 200L, 2000L)), 1 << 20, simulator.drawElement(List.of(12L, 1000L)));
         LogConfiguration log = new LogConfiguration(
                 simulator.drawMillis(0, 10),
-                simulator.drawElement(List.of(5, 100)), simulator.random.nextInt(1, 6), LogConfiguration.DEFAULT.leaderTimeout().multipliedBy(simulator.drawElement(List.of(1, 3))), 20,
+                simulator.drawElement(List.of(5, 100)),
+                simulator.random.nextInt(1, 6),
+                LogConfiguration.DEFAULT.leaderTimeout().multipliedBy(simulator.drawElement(List.of(1, 3))),
+                20,
                 1 << 20,
                 simulator.drawMillis(500, 15_000));
         JobConfiguration defaults = JobConfiguration.DEFAULT;

@@ -1,16 +1,15 @@
 package io.mergepool.simulation;
 
-import java.util.ArrayList;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.simulation.InvariantViolation.Invariant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a shard may contain, judged only from what clients sent and were told. Each id has one writer, with one request
@@ -22,11 +21,11 @@ final class ReferenceShard {
 
     private static final class WriterState {
         /** The rows after each request. */
-final List<Map<Long, Long>> versions = new ArrayList<>(List.of(Map.of()));
-/** No snapshot may be older than this version. */
-int visibleIndex;
-/** No read that starts now may be older than this version. */
-int acknowledgedIndex;
+        final List<Map<Long, Long>> versions = new ArrayList<>(List.of(Map.of()));
+        /** No snapshot may be older than this version. */
+        int visibleIndex;
+        /** No read that starts now may be older than this version. */
+        int acknowledgedIndex;
     }
 
     final ShardId id;
@@ -64,30 +63,32 @@ int acknowledgedIndex;
     }
 
     /** The owner has acknowledged the last write, so no snapshot may lack it. */
-void confirmWrite(int writerIndex) {
-confirmDirectAppend(writerIndex);
-writers.get(writerIndex).visibleIndex = writers.get(writerIndex).acknowledgedIndex;
-hasChanged = true;
-}
+    void confirmWrite(int writerIndex) {
+        confirmDirectAppend(writerIndex);
+        writers.get(writerIndex).visibleIndex = writers.get(writerIndex).acknowledgedIndex;
+        hasChanged = true;
+    }
 
-/** The stream's leader has acknowledged the last write. */
-void confirmDirectAppend(int writerIndex) {
-writers.get(writerIndex).acknowledgedIndex = writers.get(writerIndex).versions.size() - 1;
-}
+    /** The stream's leader has acknowledged the last write. */
+    void confirmDirectAppend(int writerIndex) {
+        writers.get(writerIndex).acknowledgedIndex =
+                writers.get(writerIndex).versions.size() - 1;
+    }
 
-/** Returns the action for when the read may take its snapshot, which must have what is acknowledged now. */
-Runnable beginRead() {
-List<Integer> indexes = writers.stream().map(writer -> writer.acknowledgedIndex).toList();
-return () -> {
-for (int writerIndex = 0; writerIndex < writers.size(); writerIndex++) {
-WriterState writer = writers.get(writerIndex);
-writer.visibleIndex = Math.max(writer.visibleIndex, indexes.get(writerIndex));
-}
-hasChanged = true;
-};
-}
+    /** Returns the action for when the read may take its snapshot, which must have what is acknowledged now. */
+    Runnable beginRead() {
+        List<Integer> indexes =
+                writers.stream().map(writer -> writer.acknowledgedIndex).toList();
+        return () -> {
+            for (int writerIndex = 0; writerIndex < writers.size(); writerIndex++) {
+                WriterState writer = writers.get(writerIndex);
+                writer.visibleIndex = Math.max(writer.visibleIndex, indexes.get(writerIndex));
+            }
+            hasChanged = true;
+        };
+    }
 
-void beginIncrement() {
+    void beginIncrement() {
         maxCounter++;
     }
 
@@ -138,9 +139,12 @@ void beginIncrement() {
         for (int writerIndex = 0; writerIndex < writers.size(); writerIndex++) {
             WriterState writer = writers.get(writerIndex);
             Map<Long, Long> values = valuesByWriter.get(writerIndex);
-            List<Map<Long, Long>> allowedVersions = writer.versions.subList(writer.visibleIndex, writer.versions.size());
-checkThat(allowedVersions.contains(values), () -> "%s has %s, expected one of %s".formatted(nodeName, values, allowedVersions));
-writer.visibleIndex += Math.max(0, allowedVersions.indexOf(values));
+            List<Map<Long, Long>> allowedVersions =
+                    writer.versions.subList(writer.visibleIndex, writer.versions.size());
+            checkThat(
+                    allowedVersions.contains(values),
+                    () -> "%s has %s, expected one of %s".formatted(nodeName, values, allowedVersions));
+            writer.visibleIndex += Math.max(0, allowedVersions.indexOf(values));
         }
     }
 

@@ -1,17 +1,17 @@
 package io.mergepool.simulation;
 
-import io.mergepool.protocol.DirectAppend;
-import io.mergepool.shard.ledger.LedgerStates;
-import io.mergepool.shard.wal.GroupLog;
 import com.google.common.base.Throwables;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowMutation;
+import io.mergepool.protocol.DirectAppend;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.shard.ShardHost;
+import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.ledger.RequestOutcome;
+import io.mergepool.shard.wal.GroupLog;
 import io.mergepool.simulation.InvariantViolation.Invariant;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -42,7 +42,7 @@ final class SimulatedClient {
     private final SimulatedProcess process;
     private final List<Function<ShardHost, CompletableFuture<Void>>> answeredRequests = new ArrayList<>();
     private long batchNumber;
-private int streamIndex;
+    private int streamIndex;
     private long requestCount;
     private boolean isStopping;
     private boolean isBusy;
@@ -109,40 +109,53 @@ private int streamIndex;
         RowBatch rows = cluster.table.createBatch(changes);
         reference.beginWrite(writerIndex, changes);
         sendRows(BatchCodec.encode(rows), requestId);
-}
+    }
 
-/** Tries the leader first, as a node's router does, often with an outdated idea of the shard's stream. */
-private void sendRows(byte[] rows, RequestId requestId) {
-SimulatedNode node = simulator.drawElement(List.copyOf(cluster.getNodes()));
-if (simulator.drawBoolean(0.2)) {
-sendRequest(host -> host.write(reference.id, rows, requestId), _ -> reference.confirmWrite(writerIndex));
-return;
-}
-if (simulator.drawBoolean(0.3)) { streamIndex = cluster.bucketChecker.getManifest(reference.id).getLog().getStreamIndex(); }
-int targetIndex = streamIndex;
-boolean wasDropped = reference.isDropped();
-DirectAppend append = DirectAppend.newBuilder().setTableId(reference.id.getTableId()).setProducer(LedgerStates.createRequest(requestId)).addPieces(GroupLog.createPiece(reference.id.getShardIndex(), rows)).build();
-var _ = cluster.network.callServer(process, node.process, () -> node.host.appendDirectly(targetIndex, append)).whenComplete((response, error) -> {
-if (error != null || response.getDeclinedShardIndexesCount() > 0) {
-process.schedule(simulator.drawMillis(0, 50), () -> sendRows(rows, requestId));
-return;
-}
-simulator.checkInvariant(!wasDropped, Invariant.ANSWERS_EQUAL_REFERENCE, () -> "a write to a dropped shard was acknowledged");
-simulator.recordEvent("direct append acknowledged", node.process.getName());
-answeredRequests.add(host -> host.appendDirectly(targetIndex, append).thenRun(() -> {}));
-reference.confirmDirectAppend(writerIndex);
-cluster.findClaimants(reference.id).forEach(this::startRead);
-process.execute(this::scheduleRequest);
-});
-}
+    /** Tries the leader first, as a node's router does, often with an outdated idea of the shard's stream. */
+    private void sendRows(byte[] rows, RequestId requestId) {
+        SimulatedNode node = simulator.drawElement(List.copyOf(cluster.getNodes()));
+        if (simulator.drawBoolean(0.2)) {
+            sendRequest(host -> host.write(reference.id, rows, requestId), _ -> reference.confirmWrite(writerIndex));
+            return;
+        }
+        if (simulator.drawBoolean(0.3)) {
+            streamIndex =
+                    cluster.bucketChecker.getManifest(reference.id).getLog().getStreamIndex();
+        }
+        int targetIndex = streamIndex;
+        boolean wasDropped = reference.isDropped();
+        DirectAppend append = DirectAppend.newBuilder()
+                .setTableId(reference.id.getTableId())
+                .setProducer(LedgerStates.createRequest(requestId))
+                .addPieces(GroupLog.createPiece(reference.id.getShardIndex(), rows))
+                .build();
+        var _ = cluster.network
+                .callServer(process, node.process, () -> node.host.appendDirectly(targetIndex, append))
+                .whenComplete((response, error) -> {
+                    if (error != null || response.getDeclinedShardIndexesCount() > 0) {
+                        process.schedule(simulator.drawMillis(0, 50), () -> sendRows(rows, requestId));
+                        return;
+                    }
+                    simulator.checkInvariant(
+                            !wasDropped,
+                            Invariant.ANSWERS_EQUAL_REFERENCE,
+                            () -> "a write to a dropped shard was acknowledged");
+                    simulator.recordEvent("direct append acknowledged", node.process.getName());
+                    answeredRequests.add(
+                            host -> host.appendDirectly(targetIndex, append).thenRun(() -> {}));
+                    reference.confirmDirectAppend(writerIndex);
+                    cluster.findClaimants(reference.id).forEach(this::startRead);
+                    process.execute(this::scheduleRequest);
+                });
+    }
 
-private void startRead(SimulatedNode node) {
-Runnable requireAcknowledgedWrites = reference.beginRead();
-var _ = node.host.awaitAcknowledgedWrites(List.of(reference.id)).thenRun(() -> {
-simulator.recordEvent("read after direct append", node.process.getName());
-requireAcknowledgedWrites.run();
-});
-}
+    private void startRead(SimulatedNode node) {
+        Runnable requireAcknowledgedWrites = reference.beginRead();
+        var _ = node.host.awaitAcknowledgedWrites(List.of(reference.id)).thenRun(() -> {
+            simulator.recordEvent("read after direct append", node.process.getName());
+            requireAcknowledgedWrites.run();
+        });
+    }
 
     private void sendDelete(RequestId requestId) {
         long firstId = simulator.random.nextInt(ID_COUNT);

@@ -1,13 +1,12 @@
 package io.mergepool.simulation;
 
-import io.mergepool.protocol.LogRequest;
-import io.mergepool.protocol.LogResponse;
-import java.util.concurrent.CompletableFuture;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.executor.JobOwner;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.poolclient.PoolJobQueue;
+import io.mergepool.protocol.LogRequest;
+import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.scheduler.Scheduler;
@@ -24,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** One incarnation of a storage node: the production shard host and job queue on a simulated process. */
 final class SimulatedNode {
@@ -58,7 +58,9 @@ final class SimulatedNode {
         host = new StorageShardHost(
                 configuration,
                 new ShardHostEnvironment(
-                        process, process, (_, address, request) -> callLeader(address, request),
+                        process,
+                        process,
+                        (_, address, request) -> callLeader(address, request),
                         simulator.random,
                         cluster.bucket.createClient(process),
                         fileCache,
@@ -79,11 +81,11 @@ final class SimulatedNode {
     }
 
     private CompletableFuture<LogResponse> callLeader(String address, LogRequest request) {
-SimulatedNode leader = cluster.getNode(address);
-return cluster.network.callServer(process, leader.process, () -> leader.host.handleLogRequest(request));
-}
+        SimulatedNode leader = cluster.getNode(address);
+        return cluster.network.callServer(process, leader.process, () -> leader.host.handleLogRequest(request));
+    }
 
-private void runWorkerTask(Runnable task, Duration delay) {
+    private void runWorkerTask(Runnable task, Duration delay) {
         process.schedule(delay, () -> {
             runWithReadFaults(task);
             hasChangedTable = true;
@@ -133,7 +135,6 @@ private void runWorkerTask(Runnable task, Duration delay) {
         for (NodeMember member : host.getLiveNodes()) {
             if (!member.nodeId().equals(host.getNodeId())) {
                 var _ = host.checkLease(member.nodeId(), true);
-                
             }
         }
     }

@@ -1,6 +1,5 @@
 package io.mergepool.simulation;
 
-import java.util.concurrent.CompletableFuture;
 import static io.mergepool.simulation.ScriptedCluster.COLLECTION_DURATION;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +16,7 @@ import io.mergepool.storage.ShardSnapshot;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,15 +56,16 @@ class CollectionFieldBugTest {
         script.upsertRows(2, 1);
         script.compactFully();
         simulator.advanceTime(COLLECTION_DURATION);
-        assertThat(script.cluster.bucket.listKeys(BucketLayout.getStreamPrefix(SimulatedCluster.GROUP_NAME, 0) + "slots/0000000000000001-"))
+        assertThat(script.cluster.bucket.listKeys(
+                        BucketLayout.getStreamPrefix(SimulatedCluster.GROUP_NAME, 0) + "slots/0000000000000001-"))
                 .hasSize(1);
 
         deposed.process.resume();
         assertThat(deposed.findSnapshot(SHARD)).isEmpty();
         CompletableFuture<Void> write = deposed.host.write(SHARD, BatchCodec.encode(script.createUpserts(3, 1)), null);
-simulator.advanceTime(COLLECTION_DURATION);
-script.cluster.bucket.releaseHeldRequests();
-assertThatThrownBy(() -> simulator.waitForResult(write)).hasMessageContaining("lost its lease");
+        simulator.advanceTime(COLLECTION_DURATION);
+        script.cluster.bucket.releaseHeldRequests();
+        assertThatThrownBy(() -> simulator.waitForResult(write)).hasMessageContaining("lost its lease");
     }
 
     @Test

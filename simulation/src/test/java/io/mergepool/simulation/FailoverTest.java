@@ -3,11 +3,7 @@ package io.mergepool.simulation;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergepool.simulation.SimulatedBucket.Fault;
-import io.mergepool.simulation.SimulatedBucket.Operation;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -71,15 +67,14 @@ class FailoverTest {
         script.beginDeltaMerge().installResult();
         simulator.advanceTime(Duration.ofSeconds(3));
         script.upsertRows(2, 1);
-        
+
         prefetchShard();
-        
+
         script.deleteRows(2);
         script.owner.process.kill();
         waitForRevocation(true);
 
         assertSuccessorServesAllRows();
-        
     }
 
     @Test

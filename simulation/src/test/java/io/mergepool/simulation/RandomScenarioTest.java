@@ -26,7 +26,10 @@ class RandomScenarioTest {
         }
         assertThat(eventKinds)
                 .contains(
-                        "install", "direct append acknowledged", "read after direct append", "stream changed",
+                        "install",
+                        "direct append acknowledged",
+                        "read after direct append",
+                        "stream changed",
                         "node fenced",
                         "merge resumed",
                         "report COMPLETED rejected",

@@ -1,6 +1,5 @@
 package io.mergepool.simulation;
 
-import java.util.Collections;
 import static io.mergepool.simulation.ScriptedCluster.COLLECTION_DURATION;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static io.mergepool.simulation.ScriptedCluster.createRequestId;
@@ -23,8 +22,8 @@ import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -67,7 +66,11 @@ class ShardHostTest {
     @Test
     void acknowledgesNeitherDuplicateNorLaterSlotBeforeEarlierSlot() {
         List<String> slotKeys = new ArrayList<>();
-bucket.setFaultScript(request -> request.key().contains("/slots/") && slotKeys.add(request.key()) && request.key().equals(slotKeys.getFirst()) ? Fault.HOLD : Fault.NONE);
+        bucket.setFaultScript(request -> request.key().contains("/slots/")
+                        && slotKeys.add(request.key())
+                        && request.key().equals(slotKeys.getFirst())
+                ? Fault.HOLD
+                : Fault.NONE);
         List<CompletableFuture<Void>> writes = new ArrayList<>();
         for (RequestId id : List.of(createRequestId("a", 1), createRequestId("a", 1), createRequestId("b", 1))) {
             writes.add(script.owner.host.write(SHARD, BatchCodec.encode(script.createUpserts(1, 1)), id));
@@ -79,8 +82,6 @@ bucket.setFaultScript(request -> request.key().contains("/slots/") && slotKeys.a
         bucket.releaseHeldRequests();
         writes.forEach(simulator::waitForResult);
     }
-
-    
 
     @Test
     void repeatsAnswerOfStatementThatChangedNothingAfterTakeover() {
@@ -166,7 +167,7 @@ bucket.setFaultScript(request -> request.key().contains("/slots/") && slotKeys.a
         shards.stream().map(successor.host::acquireShard).toList().forEach(simulator::waitForResult);
 
         // The new leader reads the slots after the last checkpoint a second time.
-assertThat(readKeys).isNotEmpty().allMatch(key -> Collections.frequency(readKeys, key) <= 2);
+        assertThat(readKeys).isNotEmpty().allMatch(key -> Collections.frequency(readKeys, key) <= 2);
         assertThat(shards)
                 .allMatch(shard -> TestTable.readRows(simulator, successor.host.acquireSnapshot(shard))
                         .containsKey(1L));

@@ -64,6 +64,8 @@ final class FailureMonitor {
     private void prefetchShards(String failedNodeId) {
         GroupCatalog.Builder next = catalog.getSnapshot().getMessage().toBuilder();
         Membership.removeMembers(next, member -> member.getNodeId().equals(failedNodeId));
-        for (ShardId shard : Placement.listGainedShards(next.build(), host.getNodeId())) { var _ = host.prefetchShard(shard); }
+        for (ShardId shard : Placement.listGainedShards(next.build(), host.getNodeId())) {
+            var _ = host.prefetchShard(shard);
+        }
     }
 }

@@ -72,9 +72,11 @@ public final class Membership implements AutoCloseable {
     /** Joins the group in place of any earlier incarnation with the same name, whose shards stay assigned here. */
     public void joinGroup() {
         catalog.addChangeListener(snapshot -> {
-snapshot.findMember(self.getNodeName()).filter(this::isSelf).ifPresent(member -> host.setPreferredStream(member.getStreamIndex()));
-wakeUps.release();
-});
+            snapshot.findMember(self.getNodeName())
+                    .filter(this::isSelf)
+                    .ifPresent(member -> host.setPreferredStream(member.getStreamIndex()));
+            wakeUps.release();
+        });
         lastStepNanos = System.nanoTime();
         peers.publishUpdate((_, builder) -> addSelf(builder));
         thread.start();
@@ -231,12 +233,18 @@ wakeUps.release();
                 .toList();
     }
 
-    private boolean isSelf(GroupMember member) { return member.getNodeId().equals(self.getNodeId()); }
+    private boolean isSelf(GroupMember member) {
+        return member.getNodeId().equals(self.getNodeId());
+    }
 
-private static List<String> listNodeIds(CatalogSnapshot snapshot) { return snapshot.getMessage().getMembersList().stream().map(GroupMember::getNodeId).toList(); }
+    private static List<String> listNodeIds(CatalogSnapshot snapshot) {
+        return snapshot.getMessage().getMembersList().stream()
+                .map(GroupMember::getNodeId)
+                .toList();
+    }
 
-private void addSelf(GroupCatalog.Builder builder) {
-int streamIndex = Placement.selectStream(builder.getMembersList(), self.getNodeName());
+    private void addSelf(GroupCatalog.Builder builder) {
+        int streamIndex = Placement.selectStream(builder.getMembersList(), self.getNodeName());
         removeMembers(builder, member -> member.getNodeName().equals(self.getNodeName()));
         List<GroupMember> members = new ArrayList<>(builder.getMembersList());
         members.add(self.toBuilder().setStreamIndex(streamIndex).build());

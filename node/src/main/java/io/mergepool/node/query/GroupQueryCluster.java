@@ -5,6 +5,7 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogSnapshot;
 import io.mergepool.node.routing.Peers;
+import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.QueryNode;
 import io.mergepool.protocol.QueryServiceGrpc;
 import io.mergepool.protocol.ShardId;
@@ -81,6 +82,7 @@ public final class GroupQueryCluster implements QueryCluster {
 
     @Override
     public List<ShardSnapshot> acquireSnapshots(List<ShardId> shards) {
+        Futures.awaitResult(host.awaitAcknowledgedWrites(shards), "read the log of the shards");
         List<ShardSnapshot> snapshots = new ArrayList<>();
         try {
             shards.forEach(shard -> snapshots.add(host.acquireSnapshot(shard)));

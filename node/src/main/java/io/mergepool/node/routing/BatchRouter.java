@@ -1,5 +1,6 @@
 package io.mergepool.node.routing;
 
+import io.grpc.Context;
 import io.mergepool.common.Backoff;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -31,8 +32,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import io.grpc.Context;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+
 /**
  * Sends a batch to the leaders of its shards' log streams, and the pieces that a leader declines to their owners. Sending
  * a piece again, either way, is safe because it has a request id. Thread-safe.
@@ -58,20 +59,24 @@ public final class BatchRouter {
         this.catalog = catalog;
         this.host = host;
         this.ownerRouter = ownerRouter;
-        catalog.addChangeListener(snapshot -> streamIndexesByTable.keySet().removeIf(tableId -> snapshot.findTable(tableId).isEmpty()));
+        catalog.addChangeListener(snapshot -> streamIndexesByTable
+                .keySet()
+                .removeIf(tableId -> snapshot.findTable(tableId).isEmpty()));
     }
 
     /** Completes when all pieces are stored. If any fails, the future fails, but only after every piece has ended. */
-    CompletableFuture<Void> writeBatch(TableDefinition table, SortedMap<Integer, byte[]> rowsByShard, RequestId requestId) {
-        AtomicIntegerArray streamIndexes = streamIndexesByTable.computeIfAbsent(table.tableId(), _ -> listOwnerStreams(table));
+    CompletableFuture<Void> writeBatch(
+            TableDefinition table, SortedMap<Integer, byte[]> rowsByShard, RequestId requestId) {
+        AtomicIntegerArray streamIndexes =
+                streamIndexesByTable.computeIfAbsent(table.tableId(), _ -> listOwnerStreams(table));
         ProducerState request = LedgerStates.createRequest(requestId);
         Map<Integer, List<BatchPiece>> piecesByStream = new TreeMap<>();
         rowsByShard.forEach((shardIndex, rows) -> piecesByStream
                 .computeIfAbsent(streamIndexes.get(shardIndex), _ -> new ArrayList<>())
                 .add(GroupLog.createPiece(shardIndex, rows)));
         List<CompletableFuture<List<ShardOutcome>>> writes = new ArrayList<>();
-        piecesByStream.forEach((streamIndex, pieces) -> writes.add(new StreamWrite(table, requestId, request, streamIndex, streamIndexes)
-                .sendPieces(pieces)));
+        piecesByStream.forEach((streamIndex, pieces) ->
+                writes.add(new StreamWrite(table, requestId, request, streamIndex, streamIndexes).sendPieces(pieces)));
         return Futures.collectResults(writes).thenAccept(results -> {
             List<ShardOutcome> outcomes = results.stream().flatMap(List::stream).toList();
             ShardOutcome.checkOutcomes(outcomes, outcomes.stream().anyMatch(ShardOutcome::isComplete));
@@ -81,7 +86,9 @@ public final class BatchRouter {
     private AtomicIntegerArray listOwnerStreams(TableDefinition table) {
         CatalogSnapshot snapshot = catalog.getSnapshot();
         return new AtomicIntegerArray(snapshot.getActiveTable(table).entry().getNodeNamesList().stream()
-                .mapToInt(name -> snapshot.findMember(name).map(GroupMember::getStreamIndex).orElse(0))
+                .mapToInt(name -> snapshot.findMember(name)
+                        .map(GroupMember::getStreamIndex)
+                        .orElse(0))
                 .toArray());
     }
 
@@ -103,7 +110,12 @@ public final class BatchRouter {
         private int leaderFailureCount;
         private int ownerWaitCount;
 
-        StreamWrite(TableDefinition table, RequestId requestId, ProducerState request, int streamIndex, AtomicIntegerArray streamIndexes) {
+        StreamWrite(
+                TableDefinition table,
+                RequestId requestId,
+                ProducerState request,
+                int streamIndex,
+                AtomicIntegerArray streamIndexes) {
             this.table = table;
             this.requestId = requestId;
             this.request = request;
@@ -112,9 +124,15 @@ public final class BatchRouter {
         }
 
         CompletableFuture<List<ShardOutcome>> sendPieces(List<BatchPiece> pieces) {
-            DirectAppend append = DirectAppend.newBuilder().setTableId(table.tableId()).setProducer(request).addAllPieces(pieces).build();
-            return host.appendDirectly(streamIndex, append).orTimeout(Futures.REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                    .handle((response, error) -> error == null ? handleResponse(pieces, response) : handleLeaderFailure(pieces))
+            DirectAppend append = DirectAppend.newBuilder()
+                    .setTableId(table.tableId())
+                    .setProducer(request)
+                    .addAllPieces(pieces)
+                    .build();
+            return host.appendDirectly(streamIndex, append)
+                    .orTimeout(Futures.REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .handle((response, error) ->
+                            error == null ? handleResponse(pieces, response) : handleLeaderFailure(pieces))
                     .thenCompose(result -> result);
         }
 
@@ -125,15 +143,19 @@ public final class BatchRouter {
             }
             return declinedIndexes.isEmpty()
                     ? CompletableFuture.completedFuture(outcomes)
-                    : sendToOwners(pieces.stream().filter(piece -> declinedIndexes.contains(piece.getShardIndex())).toList());
+                    : sendToOwners(pieces.stream()
+                            .filter(piece -> declinedIndexes.contains(piece.getShardIndex()))
+                            .toList());
         }
 
         private CompletableFuture<List<ShardOutcome>> handleLeaderFailure(List<BatchPiece> pieces) {
             if (System.nanoTime() - startNanos > Futures.REQUEST_TIMEOUT.toNanos()) {
-String message = "The log of table %s was unavailable for %d s".formatted(table.name(), Futures.REQUEST_TIMEOUT.toSeconds());
-return CompletableFuture.completedFuture(List.of(new ShardOutcome(0, false, new MergepoolException(ErrorCode.UNAVAILABLE, message))));
-}
-Duration delay = LEADER_BACKOFF.computeDelay(leaderFailureCount++, ThreadLocalRandom.current());
+                String message = "The log of table %s was unavailable for %d s"
+                        .formatted(table.name(), Futures.REQUEST_TIMEOUT.toSeconds());
+                return CompletableFuture.completedFuture(
+                        List.of(new ShardOutcome(0, false, new MergepoolException(ErrorCode.UNAVAILABLE, message))));
+            }
+            Duration delay = LEADER_BACKOFF.computeDelay(leaderFailureCount++, ThreadLocalRandom.current());
             return System.nanoTime() - startNanos > LEADER_TIMEOUT.toNanos()
                     ? sendToOwners(pieces)
                     : new CompletableFuture<Boolean>()
@@ -143,35 +165,43 @@ Duration delay = LEADER_BACKOFF.computeDelay(leaderFailureCount++, ThreadLocalRa
 
         private CompletableFuture<List<ShardOutcome>> sendToOwners(List<BatchPiece> pieces) {
             Duration timeout = OWNER_WAIT.computeDelay(ownerWaitCount++, ThreadLocalRandom.current());
-            return Futures.collectResults(pieces.stream().map(this::getOwnerWrite).toList())
+            return Futures.collectResults(
+                            pieces.stream().map(this::getOwnerWrite).toList())
                     .completeOnTimeout(List.of(), timeout.toNanos(), TimeUnit.NANOSECONDS)
                     .thenCompose(_ -> {
                         List<BatchPiece> remainingPieces = new ArrayList<>();
                         for (BatchPiece piece : pieces) {
                             if (getOwnerWrite(piece).isDone()) {
-                                outcomes.add(accountForLeaderFailures(getOwnerWrite(piece).join()));
+                                outcomes.add(accountForLeaderFailures(
+                                        getOwnerWrite(piece).join()));
                             } else {
                                 remainingPieces.add(piece);
                             }
                         }
-                        return remainingPieces.isEmpty() ? CompletableFuture.completedFuture(outcomes) : sendPieces(remainingPieces);
+                        return remainingPieces.isEmpty()
+                                ? CompletableFuture.completedFuture(outcomes)
+                                : sendPieces(remainingPieces);
                     });
         }
 
         private CompletableFuture<ShardOutcome> getOwnerWrite(BatchPiece piece) {
-            return ownerWrites.computeIfAbsent(piece.getShardIndex(), shardIndex -> CompletableFuture.completedFuture(
-                            ShardOperation.newBuilder().setShardIndex(shardIndex).setRows(piece.getRows()).build())
-                    .thenComposeAsync(
-                            operation -> ownerRouter.collectResults(table, List.of(operation), requestId),
-                            callContext.fixedContextExecutor(Runnable::run))
-                    .thenApply(results -> results.firstEntry().getValue())
-                    .exceptionally(ShardErrors::createResult)
-                    .thenApply(result -> {
-                        if (result.hasStreamIndex()) {
-                            streamIndexes.set(shardIndex, result.getStreamIndex());
-                        }
-                        return ShardErrors.getOutcome(result);
-                    }));
+            return ownerWrites.computeIfAbsent(
+                    piece.getShardIndex(),
+                    shardIndex -> CompletableFuture.completedFuture(ShardOperation.newBuilder()
+                                    .setShardIndex(shardIndex)
+                                    .setRows(piece.getRows())
+                                    .build())
+                            .thenComposeAsync(
+                                    operation -> ownerRouter.collectResults(table, List.of(operation), requestId),
+                                    callContext.fixedContextExecutor(Runnable::run))
+                            .thenApply(results -> results.firstEntry().getValue())
+                            .exceptionally(ShardErrors::createResult)
+                            .thenApply(result -> {
+                                if (result.hasStreamIndex()) {
+                                    streamIndexes.set(shardIndex, result.getStreamIndex());
+                                }
+                                return ShardErrors.getOutcome(result);
+                            }));
         }
 
         /** A refusal promises that nothing was applied, which a call to the leader with an unknown outcome may have. */
@@ -179,7 +209,10 @@ Duration delay = LEADER_BACKOFF.computeDelay(leaderFailureCount++, ThreadLocalRa
             MergepoolException error = outcome.error();
             return error == null || leaderFailureCount == 0 || error.getCode() == ErrorCode.NOT_FOUND
                     ? outcome
-                    : new ShardOutcome(0, false, new MergepoolException(ErrorCode.UNAVAILABLE, String.valueOf(error.getMessage()), error));
+                    : new ShardOutcome(
+                            0,
+                            false,
+                            new MergepoolException(ErrorCode.UNAVAILABLE, String.valueOf(error.getMessage()), error));
         }
     }
 }

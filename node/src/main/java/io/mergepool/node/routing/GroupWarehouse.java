@@ -1,9 +1,7 @@
 package io.mergepool.node.routing;
 
-import java.util.SortedMap;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.BatchIterator;
@@ -24,12 +22,12 @@ import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.TableSnapshot;
 import io.mergepool.query.Warehouse;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -41,7 +39,7 @@ public final class GroupWarehouse implements Warehouse {
     private final Tenants tenants;
     private final Tables tables;
     private final ShardRouter router;
-private final BatchRouter batchRouter;
+    private final BatchRouter batchRouter;
     private final BiFunction<TableDefinition, byte[], RowMutation> mutationDecoder;
     private final ProducerPool producers = new ProducerPool();
 
@@ -49,13 +47,14 @@ private final BatchRouter batchRouter;
             Catalog catalog,
             Tenants tenants,
             Tables tables,
-            ShardRouter router, BatchRouter batchRouter,
+            ShardRouter router,
+            BatchRouter batchRouter,
             BiFunction<TableDefinition, byte[], RowMutation> mutationDecoder) {
         this.catalog = catalog;
         this.tenants = tenants;
         this.tables = tables;
         this.router = router;
-this.batchRouter = batchRouter;
+        this.batchRouter = batchRouter;
         this.mutationDecoder = mutationDecoder;
     }
 
@@ -95,9 +94,13 @@ this.batchRouter = batchRouter;
         return Futures.startOperation(() -> {
             KeyCodec keyCodec = catalog.getSnapshot().getActiveTable(table).keyCodec();
             SortedMap<Integer, byte[]> rowsByShard = BatchCodec.encodeByShard(rows, keyCodec, table.shardCount());
-if (clientRequestId != null) { return batchRouter.writeBatch(table, rowsByShard, clientRequestId); }
-RequestId requestId = producers.acquireRequestId();
-return batchRouter.writeBatch(table, rowsByShard, requestId).whenComplete((_, _) -> producers.releaseRequestId(requestId));
+            if (clientRequestId != null) {
+                return batchRouter.writeBatch(table, rowsByShard, clientRequestId);
+            }
+            RequestId requestId = producers.acquireRequestId();
+            return batchRouter
+                    .writeBatch(table, rowsByShard, requestId)
+                    .whenComplete((_, _) -> producers.releaseRequestId(requestId));
         });
     }
 

@@ -71,9 +71,12 @@ public final class LocalShardOwner implements ShardOwner {
         RequestId requestId = request.hasRequestId() ? request.getRequestId() : null;
         return switch (operation.getOperationCase()) {
             case ROWS -> {
-ShardResult result = ShardResult.newBuilder().setStreamIndex(host.getStreamIndex(shard)).build();
-yield host.write(shard, operation.getRows().toByteArray(), requestId).thenApply(_ -> result);
-}
+                ShardResult result = ShardResult.newBuilder()
+                        .setStreamIndex(host.getStreamIndex(shard))
+                        .build();
+                yield host.write(shard, operation.getRows().toByteArray(), requestId)
+                        .thenApply(_ -> result);
+            }
             case MUTATION -> applyMutation(shard, operation.getMutation(), false, requestId);
             case CHECKED_MUTATION -> applyMutation(shard, operation.getCheckedMutation(), true, requestId);
             case CHECK ->
@@ -147,8 +150,12 @@ yield host.write(shard, operation.getRows().toByteArray(), requestId).thenApply(
     }
 
     private List<ShardSnapshot> acquireSnapshots(long tableId, List<Integer> shardIndexes) {
-        Futures.awaitResult(host.awaitAcknowledgedWrites(shardIndexes.stream().map(shardIndex -> CatalogSnapshot.createShardId(tableId, shardIndex)).toList()), "read the log of the shards");
-List<ShardSnapshot> snapshots = new ArrayList<>();
+        Futures.awaitResult(
+                host.awaitAcknowledgedWrites(shardIndexes.stream()
+                        .map(shardIndex -> CatalogSnapshot.createShardId(tableId, shardIndex))
+                        .toList()),
+                "read the log of the shards");
+        List<ShardSnapshot> snapshots = new ArrayList<>();
         try {
             for (int shardIndex : shardIndexes) {
                 snapshots.add(host.acquireSnapshot(CatalogSnapshot.createShardId(tableId, shardIndex)));

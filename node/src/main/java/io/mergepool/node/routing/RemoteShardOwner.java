@@ -1,11 +1,5 @@
 package io.mergepool.node.routing;
 
-import io.mergepool.node.routing.ShardOwner.SnapshotHandle;
-import io.mergepool.protocol.LogRequest;
-import io.mergepool.protocol.LogResponse;
-import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.grpc.ConnectivityState;
@@ -19,10 +13,13 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.node.routing.ShardOwner.SnapshotHandle;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.node.rpc.NetworkThreads;
 import io.mergepool.node.rpc.OperationStream;
 import io.mergepool.node.rpc.ShardErrors;
+import io.mergepool.protocol.LogRequest;
+import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.PeerServiceGrpc;
 import io.mergepool.protocol.ScanChunk;
 import io.mergepool.protocol.ScanRequest;
@@ -34,7 +31,10 @@ import io.mergepool.protocol.SnapshotReference;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -45,11 +45,10 @@ public final class RemoteShardOwner implements ShardOwner {
 
     private final ManagedChannel channel;
     /** One for shard operations and one for each kind of log request, so that no kind queues behind another. */
-private final Map<Optional<LogRequest.OperationCase>, OperationStream> streams = new ConcurrentHashMap<>();
+    private final Map<Optional<LogRequest.OperationCase>, OperationStream> streams = new ConcurrentHashMap<>();
 
     public RemoteShardOwner(NettyChannelBuilder builder, EventLoop networkThread) {
         this.channel = NetworkThreads.bindChannel(builder, networkThread).build();
-        
     }
 
     public PeerServiceGrpc.PeerServiceStub createStub(Duration timeout) {
@@ -59,18 +58,22 @@ private final Map<Optional<LogRequest.OperationCase>, OperationStream> streams =
     @Override
     public CompletableFuture<ShardResults> executeOperations(ShardOperations operations) {
         return getStream(Optional.empty()).sendOperations(operations);
-}
+    }
 
-public CompletableFuture<LogResponse> callLeader(LogRequest request) {
-return getStream(Optional.of(request.getOperationCase())).sendOperations(ShardOperations.newBuilder().setLogRequest(request).build()).thenApply(results -> {
-results.getResultsList().forEach(ShardErrors::checkResult);
-return results.getLogResponse();
-});
-}
+    public CompletableFuture<LogResponse> callLeader(LogRequest request) {
+        return getStream(Optional.of(request.getOperationCase()))
+                .sendOperations(
+                        ShardOperations.newBuilder().setLogRequest(request).build())
+                .thenApply(results -> {
+                    results.getResultsList().forEach(ShardErrors::checkResult);
+                    return results.getLogResponse();
+                });
+    }
 
-private OperationStream getStream(Optional<LogRequest.OperationCase> kind) {
-return streams.compute(kind, (_, stream) -> stream == null || stream.hasEnded() ? new OperationStream(channel) : stream);
-}
+    private OperationStream getStream(Optional<LogRequest.OperationCase> kind) {
+        return streams.compute(
+                kind, (_, stream) -> stream == null || stream.hasEnded() ? new OperationStream(channel) : stream);
+    }
 
     @Override
     public Supplier<BatchIterator> startScan(ShardScan scan) {
@@ -150,7 +153,9 @@ return streams.compute(kind, (_, stream) -> stream == null || stream.hasEnded() 
 
     public void close() {
         channel.shutdownNow();
-        streams.values().forEach(stream -> stream.failCalls(new MergepoolException(ErrorCode.UNAVAILABLE, "The connection to the shard's owner is closed")));
+        streams.values()
+                .forEach(stream -> stream.failCalls(new MergepoolException(
+                        ErrorCode.UNAVAILABLE, "The connection to the shard's owner is closed")));
     }
 
     private record EncodedBatches(Iterator<ByteString> batches, Runnable cancellation) implements BatchIterator {

@@ -1,6 +1,5 @@
 package io.mergepool.shard.gc;
 
-import io.mergepool.shard.wal.GroupLog;
 import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.WalSection;
@@ -9,6 +8,7 @@ import io.mergepool.shard.HostContext;
 import io.mergepool.shard.ownership.GroupLeases;
 import io.mergepool.shard.ownership.NodeMember;
 import io.mergepool.shard.ownership.StoredManifest;
+import io.mergepool.shard.wal.GroupLog;
 import io.mergepool.shard.wal.Version1LogRecovery;
 import io.mergepool.store.ObjectStore.ObjectSummary;
 import io.mergepool.store.StoredMessages;
@@ -35,19 +35,19 @@ public final class GroupCollector {
     private final GroupLeases membership;
     private final Version1LogRecovery recovery;
     private final GroupLog log;
-private final String markerPrefix;
+    private final String markerPrefix;
     private final Map<String, Long> logDeletionNanosByNodeId = new HashMap<>();
     private final Map<String, Set<ShardId>> loggedShardsByNodeId = new HashMap<>();
     private final Map<String, PreviousEpochPins> gatesByMarker = new HashMap<>();
     private final Map<String, Long> fileDeletionNanosByMarker = new HashMap<>();
-private long lastLeaderCheckNanos;
+    private long lastLeaderCheckNanos;
 
     public GroupCollector(HostContext context, GroupLeases membership, Version1LogRecovery recovery, GroupLog log) {
         this.context = context;
         this.membership = membership;
         this.recovery = recovery;
-this.log = log;
-this.lastLeaderCheckNanos = context.loop.getNanoTime();
+        this.log = log;
+        this.lastLeaderCheckNanos = context.loop.getNanoTime();
         this.markerPrefix = BucketLayout.getDropMarkerPrefix(context.configuration.groupName());
     }
 
@@ -65,11 +65,13 @@ this.lastLeaderCheckNanos = context.loop.getNanoTime();
                 return;
             }
             if (context.hasElapsed(lastLeaderCheckNanos, context.configuration.sweepInterval())) {
-lastLeaderCheckNanos = context.loop.getNanoTime();
-log.checkLeaders();
-}
-List<CompletableFuture<Void>> passes = new ArrayList<>(List.of(collectDroppedShards()));
-            List.copyOf(membership.getRevokedLeases()).stream().filter(lease -> !lease.getNode().getUsesGroupLog()).forEach(lease -> passes.add(collectLog(lease)));
+                lastLeaderCheckNanos = context.loop.getNanoTime();
+                log.checkLeaders();
+            }
+            List<CompletableFuture<Void>> passes = new ArrayList<>(List.of(collectDroppedShards()));
+            List.copyOf(membership.getRevokedLeases()).stream()
+                    .filter(lease -> !lease.getNode().getUsesGroupLog())
+                    .forEach(lease -> passes.add(collectLog(lease)));
             context.handleResult(HostContext.combineFutures(passes), _ -> collectPeriodically(), error -> {
                 LOGGER.error("Garbage collection of group {} was aborted", context.configuration.groupName(), error);
                 collectPeriodically();

@@ -87,24 +87,31 @@ public final class GroupLeases {
     }
 
     /** Waits until the leases of format version 1 have expired. Fails if the holder of one is still running. */
-public CompletableFuture<Void> checkNoVersion1Nodes() {
-return readAllLeases().thenCompose(_ -> HostContext.combineFutures(List.copyOf(unrevokedLeases.values()).stream().map(Observation::lease)
-.filter(lease -> !lease.getNode().getUsesGroupLog()).map(this::awaitExpiry).toList()));
-}
+    public CompletableFuture<Void> checkNoVersion1Nodes() {
+        return readAllLeases()
+                .thenCompose(_ -> HostContext.combineFutures(List.copyOf(unrevokedLeases.values()).stream()
+                        .map(Observation::lease)
+                        .filter(lease -> !lease.getNode().getUsesGroupLog())
+                        .map(this::awaitExpiry)
+                        .toList()));
+    }
 
-private CompletableFuture<Void> awaitExpiry(LeaseRecord lease) {
-CompletableFuture<Void> delay = new CompletableFuture<>();
-context.scheduleTask(context.configuration.tickInterval(), () -> delay.complete(null));
-return delay.thenCompose(_ -> checkLease(lease.getHolderId(), false)).thenCompose(current -> {
-// One renewal may have been in flight when the holder stopped.
-if (current.isPresent() && current.get().getVersion() > lease.getVersion() + 1) {
-throw new MergepoolException(ErrorCode.INVALID_ARGUMENT, "Node %s of group %s runs a release of format version 1: stop all of the group's nodes before starting this release".formatted(lease.getNode().getNodeName(), context.configuration.groupName()));
-}
-return current.isEmpty() ? CompletableFuture.completedFuture(null) : awaitExpiry(lease);
-});
-}
+    private CompletableFuture<Void> awaitExpiry(LeaseRecord lease) {
+        CompletableFuture<Void> delay = new CompletableFuture<>();
+        context.scheduleTask(context.configuration.tickInterval(), () -> delay.complete(null));
+        return delay.thenCompose(_ -> checkLease(lease.getHolderId(), false)).thenCompose(current -> {
+            // One renewal may have been in flight when the holder stopped.
+            if (current.isPresent() && current.get().getVersion() > lease.getVersion() + 1) {
+                throw new MergepoolException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "Node %s of group %s runs a release of format version 1: stop all of the group's nodes before starting this release"
+                                .formatted(lease.getNode().getNodeName(), context.configuration.groupName()));
+            }
+            return current.isEmpty() ? CompletableFuture.completedFuture(null) : awaitExpiry(lease);
+        });
+    }
 
-/** Returns the shards that some unrevoked lease lists as draining, from reads that start now. */
+    /** Returns the shards that some unrevoked lease lists as draining, from reads that start now. */
     public CompletableFuture<Set<ShardId>> readDrainingShards() {
         return readAllLeases()
                 .thenApply(_ -> unrevokedLeases.values().stream()

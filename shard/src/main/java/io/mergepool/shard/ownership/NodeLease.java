@@ -20,7 +20,9 @@ public final class NodeLease {
 
     NodeLease(HostContext context) {
         ShardHostConfiguration configuration = context.configuration;
-        state = NodeLeaseState.newBuilder().setNodeName(configuration.nodeName()).setUsesGroupLog(true);
+        state = NodeLeaseState.newBuilder()
+                .setNodeName(configuration.nodeName())
+                .setUsesGroupLog(true);
         lease = new Lease(
                 context.store,
                 context.loop,
@@ -53,8 +55,6 @@ public final class NodeLease {
     public CompletableFuture<Void> markDraining() {
         return lease.storeNodeState(state.setIsDraining(true).build(), true);
     }
-
-    
 
     /** A shard that this node released several times may be listed once for each release. */
     CompletableFuture<Void> addDrainingShard(ShardId shard) {

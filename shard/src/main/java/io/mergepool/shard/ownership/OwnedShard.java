@@ -1,9 +1,7 @@
 package io.mergepool.shard.ownership;
 
-import io.mergepool.common.ErrorCode;
-import io.mergepool.shard.wal.ShardLog;
-import io.mergepool.shard.write.LogApplier;
 import com.google.common.util.concurrent.MoreExecutors;
+import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
 import io.mergepool.protocol.Manifest;
@@ -15,6 +13,8 @@ import io.mergepool.shard.compaction.VisibilityCheckpointer;
 import io.mergepool.shard.gc.ShardCollector;
 import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.ledger.RequestLedger;
+import io.mergepool.shard.wal.ShardLog;
+import io.mergepool.shard.write.LogApplier;
 import io.mergepool.shard.write.MutationSequencer;
 import io.mergepool.shard.write.ShardBacklog;
 import io.mergepool.shard.write.ShardFlusher;
@@ -45,8 +45,8 @@ public final class OwnedShard {
     private final ManifestWriter manifestWriter;
     private final RequestLedger ledger;
     private final ShardWriter writer;
-private final LogApplier applier;
-private final ShardLog log;
+    private final LogApplier applier;
+    private final ShardLog log;
     private final MutationSequencer mutationSequencer;
     private final ShardFlusher flusher;
     private final ShardJobs jobs;
@@ -56,8 +56,8 @@ private final ShardLog log;
     private @Nullable Memtable measuredMemtable;
     private MemtableSize memtableSize = MemtableSize.ZERO;
     private volatile boolean hasReplayedLog;
-private volatile boolean hasStoppedServing;
-private volatile int streamIndex;
+    private volatile boolean hasStoppedServing;
+    private volatile int streamIndex;
     private boolean isReleasing;
 
     OwnedShard(HostContext context, ShardSet shardSet, StoredManifest claimed, ShardTable table, ShardBacklog backlog) {
@@ -75,8 +75,8 @@ private volatile int streamIndex;
                 BucketLayout.getEpochPrefix(id, claimed.manifest().getEpoch()),
                 LedgerStates.fromManifest(claimed.manifest()));
         this.writer = new ShardWriter(context, this);
-this.applier = new LogApplier(context, this);
-this.log = shardSet.log.createShardLog(claimed.manifest(), applier);
+        this.applier = new LogApplier(context, this);
+        this.log = shardSet.log.createShardLog(claimed.manifest(), applier);
         this.mutationSequencer = new MutationSequencer(context, this, writer);
         this.flusher = new ShardFlusher(context, this, shardSet.flushPolicy);
         this.jobs = new ShardJobs(context, this, shardSet.jobDirectory, shardSet.backlog);
@@ -120,14 +120,20 @@ this.log = shardSet.log.createShardLog(claimed.manifest(), applier);
         return writer;
     }
 
-    public LogApplier getApplier() { return applier; }
+    public LogApplier getApplier() {
+        return applier;
+    }
 
-public ShardLog getLog() { return log; }
+    public ShardLog getLog() {
+        return log;
+    }
 
-/** Thread-safe. */
-public int getStreamIndex() { return streamIndex; }
+    /** Thread-safe. */
+    public int getStreamIndex() {
+        return streamIndex;
+    }
 
-public MutationSequencer getMutationSequencer() {
+    public MutationSequencer getMutationSequencer() {
         return mutationSequencer;
     }
 
@@ -209,7 +215,7 @@ public MutationSequencer getMutationSequencer() {
     void handleTick() {
         jobs.handleTick();
         checkpointer.handleTick();
-        
+
         if (isServing() && backlog.isReadyToLoad()) {
             // Placement opens the shard again.
             var _ = releaseShard();
@@ -228,45 +234,56 @@ public MutationSequencer getMutationSequencer() {
     }
 
     /** Replays the log from the manifest's position, and completes when the shard is served. */
-CompletableFuture<Void> startServing() {
-streamIndex = getManifest().getLog().getStreamIndex();
-return context.continueOnLoop(log.attachShard(getManifest()).thenCompose(_ -> applier.getPublication())).thenRun(() -> {
-hasReplayedLog = true;
-handleManifestChange();
-});
-}
+    CompletableFuture<Void> startServing() {
+        streamIndex = getManifest().getLog().getStreamIndex();
+        return context.continueOnLoop(log.attachShard(getManifest()).thenCompose(_ -> applier.getPublication()))
+                .thenRun(() -> {
+                    hasReplayedLog = true;
+                    handleManifestChange();
+                });
+    }
 
-/** Writes wait for one flush and one manifest swap meanwhile. Fails if the shard is released first. */
-CompletableFuture<Void> changeStream(int targetIndex) {
-CompletableFuture<Void> result = new CompletableFuture<>();
-Runnable joinStream = () -> {
-if (isReleasing) { result.completeExceptionally(context.createNotOwnerError(id)); return; }
-manifestWriter.editManifest(manifest -> StoredManifest.joinStream(manifest, targetIndex), () -> {
-streamIndex = targetIndex;
-HostContext.forwardOutcome(isReleasing ? CompletableFuture.completedFuture(null) : log.attachShard(getManifest()), result);
-});
-};
-context.handleResult(log.suspendAppends(), _ -> flushReceivedRows(joinStream), result::completeExceptionally);
-return result;
-}
+    /** Writes wait for one flush and one manifest swap meanwhile. Fails if the shard is released first. */
+    CompletableFuture<Void> changeStream(int targetIndex) {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        Runnable joinStream = () -> {
+            if (isReleasing) {
+                result.completeExceptionally(context.createNotOwnerError(id));
+                return;
+            }
+            manifestWriter.editManifest(manifest -> StoredManifest.joinStream(manifest, targetIndex), () -> {
+                streamIndex = targetIndex;
+                HostContext.forwardOutcome(
+                        isReleasing ? CompletableFuture.completedFuture(null) : log.attachShard(getManifest()), result);
+            });
+        };
+        context.handleResult(log.suspendAppends(), _ -> flushReceivedRows(joinStream), result::completeExceptionally);
+        return result;
+    }
 
-private void flushReceivedRows(Runnable continuation) {
-applier.runAfterDeliveries(() -> context.handleResult(flusher.flushAll(), _ -> continuation.run()));
-}
+    private void flushReceivedRows(Runnable continuation) {
+        applier.runAfterDeliveries(() -> context.handleResult(flusher.flushAll(), _ -> continuation.run()));
+    }
 
-/** Runs a statement once direct appends have stopped, so that the owner sees every write that it could conflict with. */
-public <T> void runWhileClosed(CompletableFuture<T> completion, Runnable statement) {
-context.handleResult(completion, _ -> log.reopenShard(), _ -> log.reopenShard());
-var _ = log.closeShard().thenCompose(_ -> applier.getPublication()).whenComplete((_, error) -> context.loop.execute(() -> {
-if (error == null && isServing()) { statement.run(); } else { completion.completeExceptionally(context.createNotOwnerError(id)); }
-}));
-}
+    /** Runs a statement once direct appends have stopped, so that the owner sees every write that it could conflict with. */
+    public <T> void runWhileClosed(CompletableFuture<T> completion, Runnable statement) {
+        context.handleResult(completion, _ -> log.reopenShard(), _ -> log.reopenShard());
+        var _ = log.closeShard()
+                .thenCompose(_ -> applier.getPublication())
+                .whenComplete((_, error) -> context.loop.execute(() -> {
+                    if (error == null && isServing()) {
+                        statement.run();
+                    } else {
+                        completion.completeExceptionally(context.createNotOwnerError(id));
+                    }
+                }));
+    }
 
-private void detachFromLog() {
-MergepoolException error = context.createNotOwnerError(id);
-log.detachShard(error);
-applier.discardUncheckedDeliveries(error);
-}
+    private void detachFromLog() {
+        MergepoolException error = context.createNotOwnerError(id);
+        log.detachShard(error);
+        applier.discardUncheckedDeliveries(error);
+    }
 
     /** The graceful move. Direct appends continue, and reach the next owner. */
     CompletableFuture<Void> releaseShard() {
@@ -275,8 +292,9 @@ applier.discardUncheckedDeliveries(error);
             hasStoppedServing = true;
             jobs.removeAllJobs();
             detachFromLog();
-applier.runAfterDeliveries(() -> writer.failWrites(new MergepoolException(ErrorCode.UNAVAILABLE, "Shard " + BucketLayout.formatShard(id) + " moved during the write")));
-flushReceivedRows(() -> manifestWriter.runAfterEdits(this::closeTable));
+            applier.runAfterDeliveries(() -> writer.failWrites(new MergepoolException(
+                    ErrorCode.UNAVAILABLE, "Shard " + BucketLayout.formatShard(id) + " moved during the write")));
+            flushReceivedRows(() -> manifestWriter.runAfterEdits(this::closeTable));
         }
         return release;
     }
@@ -286,8 +304,7 @@ flushReceivedRows(() -> manifestWriter.runAfterEdits(this::closeTable));
                 context.continueOnLoop(CompletableFuture.runAsync(table::close, serialExecutor))
                         .thenCompose(_ -> shardSet.listAsDraining(id, table)),
                 _ -> manifestWriter.editManifest(manifest -> StoredManifest.removeOwner(manifest, false), () -> {
-                    LOGGER.info(
-                            "Released {}", StoredManifest.describeShard(getManifest()));
+                    LOGGER.info("Released {}", StoredManifest.describeShard(getManifest()));
                     shardSet.removeShard(id);
                     backlog.close();
                     release.complete(null);
@@ -300,7 +317,7 @@ flushReceivedRows(() -> manifestWriter.runAfterEdits(this::closeTable));
         jobs.removeAllJobs();
         backlog.close();
         detachFromLog();
-writer.failWrites(error);
+        writer.failWrites(error);
         mutationSequencer.failRequests(error);
         executeSerially(table::close);
     }

@@ -1,6 +1,5 @@
 package io.mergepool.shard.ownership;
 
-import io.mergepool.shard.wal.GroupLog;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -13,6 +12,7 @@ import io.mergepool.protocol.WalSection;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.ledger.LedgerStates;
+import io.mergepool.shard.wal.GroupLog;
 import io.mergepool.shard.wal.Version1LogRecovery;
 import io.mergepool.shard.write.ShardFlusher;
 import java.util.ArrayList;
@@ -29,13 +29,13 @@ final class ShardClaims {
     private final HostContext context;
     private final GroupLeases membership;
     private final Version1LogRecovery recovery;
-private final GroupLog log;
+    private final GroupLog log;
 
     ShardClaims(HostContext context, GroupLeases membership, Version1LogRecovery recovery, GroupLog log) {
         this.context = context;
         this.membership = membership;
         this.recovery = recovery;
-this.log = log;
+        this.log = log;
     }
 
     /** Makes this node the owner under a new epoch. Every acknowledged row is in the manifest's files or its log stream. */
@@ -46,9 +46,7 @@ this.log = log;
                             ErrorCode.NOT_FOUND,
                             "Shard " + BucketLayout.formatShard(shard) + " is dropped or was never created"));
             return recoverRows(previous.manifest())
-                    .thenCompose(recovered -> previous.swapManifest(
-                            context.store,
-                            setOwner(recovered)))
+                    .thenCompose(recovered -> previous.swapManifest(context.store, setOwner(recovered)))
                     .exceptionallyCompose(error -> ignoreErrorIfReplaced(previous, error))
                     .thenCompose(claimed ->
                             claimed.map(CompletableFuture::completedFuture).orElseGet(() -> claimShard(shard)));
@@ -70,11 +68,15 @@ this.log = log;
     }
 
     private Manifest setOwner(Manifest manifest) {
-return (manifest.hasLog() ? manifest : StoredManifest.joinStream(manifest, log.getPreferredStreamIndex())).toBuilder()
-.setEpoch(manifest.getEpoch() + 1).setOwnerId(context.nodeId).setOwnerName(context.configuration.nodeName()).build();
-}
+        return (manifest.hasLog() ? manifest : StoredManifest.joinStream(manifest, log.getPreferredStreamIndex()))
+                .toBuilder()
+                        .setEpoch(manifest.getEpoch() + 1)
+                        .setOwnerId(context.nodeId)
+                        .setOwnerName(context.configuration.nodeName())
+                        .build();
+    }
 
-/** Marks a shard dropped without opening it, so that a shard with damaged files can be dropped too. */
+    /** Marks a shard dropped without opening it, so that a shard with damaged files can be dropped too. */
     CompletableFuture<Void> dropShard(ShardId shard) {
         return StoredManifest.readManifest(context.store, shard).thenCompose(result -> {
             if (result.isEmpty()) {
@@ -91,19 +93,24 @@ return (manifest.hasLog() ? manifest : StoredManifest.joinStream(manifest, log.g
                 return CompletableFuture.completedFuture(null);
             }
             return findRevokedOwner(manifest)
-                    .thenCompose(lease -> lease.filter(_ -> !manifest.hasLog()).map(this::fenceLog).orElseGet(() -> CompletableFuture.completedFuture(null)))
-.thenCompose(_ -> result.get().swapManifest(context.store, setOwner(manifest)))
-.thenCompose(claim -> claim.map(this::dropClaimedShard).orElseGet(() -> CompletableFuture.completedFuture(claim)))
+                    .thenCompose(lease -> lease.filter(_ -> !manifest.hasLog())
+                            .map(this::fenceLog)
+                            .orElseGet(() -> CompletableFuture.completedFuture(null)))
+                    .thenCompose(_ -> result.get().swapManifest(context.store, setOwner(manifest)))
+                    .thenCompose(claim ->
+                            claim.map(this::dropClaimedShard).orElseGet(() -> CompletableFuture.completedFuture(claim)))
                     .thenCompose(dropped ->
                             dropped.isPresent() ? CompletableFuture.completedFuture(null) : dropShard(shard));
         });
     }
 
     private CompletableFuture<Optional<StoredManifest>> dropClaimedShard(StoredManifest claimed) {
-return log.closeForDrop(claimed.manifest()).thenCompose(_ -> claimed.swapManifest(context.store, StoredManifest.removeOwner(claimed.manifest(), true)));
-}
+        return log.closeForDrop(claimed.manifest())
+                .thenCompose(
+                        _ -> claimed.swapManifest(context.store, StoredManifest.removeOwner(claimed.manifest(), true)));
+    }
 
-/** Keeps a paused owner of format version 1 from acknowledging writes to a dropped shard. A damaged log does not prevent the drop. */
+    /** Keeps a paused owner of format version 1 from acknowledging writes to a dropped shard. A damaged log does not prevent the drop. */
     private CompletableFuture<Void> fenceLog(LeaseRecord revokedLease) {
         return recovery.recoverLog(revokedLease).handle((_, _) -> null);
     }
@@ -126,13 +133,16 @@ return log.closeForDrop(claimed.manifest()).thenCompose(_ -> claimed.swapManifes
 
     /** Returns {@code manifest} with whatever an owner of format version 1 logged and did not flush. */
     private CompletableFuture<Manifest> recoverRows(Manifest manifest) {
-        return findRevokedOwner(manifest)
-                .thenCompose(lease -> {
-if (lease.isEmpty()) { return CompletableFuture.completedFuture(manifest); }
-LOGGER.info("Taking over {} from node {}", StoredManifest.describeShard(manifest), manifest.getOwnerId());
-context.metrics.takeovers.increment();
-return manifest.hasLog() ? CompletableFuture.completedFuture(manifest) : recovery.recoverLog(lease.get()).thenCompose(sections -> flushSections(manifest, sections));
-});
+        return findRevokedOwner(manifest).thenCompose(lease -> {
+            if (lease.isEmpty()) {
+                return CompletableFuture.completedFuture(manifest);
+            }
+            LOGGER.info("Taking over {} from node {}", StoredManifest.describeShard(manifest), manifest.getOwnerId());
+            context.metrics.takeovers.increment();
+            return manifest.hasLog()
+                    ? CompletableFuture.completedFuture(manifest)
+                    : recovery.recoverLog(lease.get()).thenCompose(sections -> flushSections(manifest, sections));
+        });
     }
 
     private CompletableFuture<Manifest> flushSections(Manifest manifest, List<WalSection> sections) {
@@ -165,7 +175,7 @@ return manifest.hasLog() ? CompletableFuture.completedFuture(manifest) : recover
                 }
             }
         }
-        
+
         Manifest recovered = LedgerStates.setLedger(
                 manifest, LedgerStates.addRequests(LedgerStates.fromManifest(manifest), producers));
         if (encodedBatches.isEmpty()) {

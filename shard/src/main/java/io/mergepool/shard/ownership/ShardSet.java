@@ -1,7 +1,5 @@
 package io.mergepool.shard.ownership;
 
-import io.mergepool.shard.wal.GroupLog;
-import io.mergepool.shard.wal.ShardLog;
 import com.google.common.collect.Lists;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -11,6 +9,8 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.compaction.JobDirectory;
 import io.mergepool.shard.gc.GroupCollector;
+import io.mergepool.shard.wal.GroupLog;
+import io.mergepool.shard.wal.ShardLog;
 import io.mergepool.shard.wal.Version1LogRecovery;
 import io.mergepool.shard.write.Backlog;
 import io.mergepool.shard.write.FlushPolicy;
@@ -53,7 +53,7 @@ public final class ShardSet {
 
     private final HostContext context;
     private final ShardClaims claims;
-    
+
     private final TableOpener tableOpener;
     private final UnreadableShards unreadableShards;
     /** For other threads; {@code orderedShards} has the same shards in a deterministic order. */
@@ -89,7 +89,6 @@ public final class ShardSet {
         claims = new ShardClaims(context, membership, recovery, log);
         groupCollector = new GroupCollector(context, membership, recovery, log);
         lastDeletionNanos = context.loop.getNanoTime();
-        
     }
 
     /** Thread-safe. Throws NOT_OWNER. */
@@ -118,7 +117,12 @@ public final class ShardSet {
         return orderedShards.size();
     }
 
-public List<ShardLog> listServingLogs() { return orderedShards.stream().filter(OwnedShard::isServing).map(OwnedShard::getLog).toList(); }
+    public List<ShardLog> listServingLogs() {
+        return orderedShards.stream()
+                .filter(OwnedShard::isServing)
+                .map(OwnedShard::getLog)
+                .toList();
+    }
 
     private CompletableFuture<Void> runTransition(ShardId id, Supplier<CompletableFuture<Void>> transition) {
         CompletableFuture<Void> result = transitions
@@ -135,8 +139,6 @@ public List<ShardLog> listServingLogs() { return orderedShards.stream().filter(O
                 ? CompletableFuture.completedFuture(null)
                 : tableOpener.prefetchTable(id);
     }
-
-    
 
     public CompletableFuture<Void> acquireShard(ShardId id) {
         return runTransition(id, () -> {
@@ -177,7 +179,7 @@ public List<ShardLog> listServingLogs() { return orderedShards.stream().filter(O
                         "{} {}",
                         shard.isLoaded() ? "Serving" : "Merging the backlog, which does not fit in memory, of",
                         StoredManifest.describeShard(manifest));
-HostContext.forwardOutcome(shard.startServing(), result);
+                HostContext.forwardOutcome(shard.startServing(), result);
             } else {
                 shardBacklog.close();
                 LOGGER.error("Cannot open {}", StoredManifest.describeShard(manifest), error);
@@ -244,7 +246,9 @@ HostContext.forwardOutcome(shard.startServing(), result);
             if (!flusher.isFlushing()) {
                 flusher.findOldestPosition()
                         .ifPresent(position -> candidates.add(new FlushSchedule.Candidate<>(
-                                flusher, shard.getLog().computeRetentionFraction(position), flusher.getWaitingBytes())));
+                                flusher,
+                                shard.getLog().computeRetentionFraction(position),
+                                flusher.getWaitingBytes())));
             }
         }
         FlushSchedule.selectDueShards(candidates).forEach(ShardFlusher::startFlush);
@@ -274,14 +278,17 @@ HostContext.forwardOutcome(shard.startServing(), result);
     }
 
     /** One at a time, because the writers of a table wait while one of its shards changes its stream. */
-private void moveShardToPreferredStream() {
-int streamIndex = log.getPreferredStreamIndex();
-if (streamChange.isDone()) {
-orderedShards.stream().filter(shard -> shard.isServing() && shard.getStreamIndex() != streamIndex).findFirst().ifPresent(shard -> streamChange = shard.changeStream(streamIndex));
-}
-}
+    private void moveShardToPreferredStream() {
+        int streamIndex = log.getPreferredStreamIndex();
+        if (streamChange.isDone()) {
+            orderedShards.stream()
+                    .filter(shard -> shard.isServing() && shard.getStreamIndex() != streamIndex)
+                    .findFirst()
+                    .ifPresent(shard -> streamChange = shard.changeStream(streamIndex));
+        }
+    }
 
-private void deleteGarbage() {
+    private void deleteGarbage() {
         lastDeletionNanos = context.loop.getNanoTime();
         // A shard that is being released has dropped its jobs' pins, and leaves its garbage to the next owner.
         List<String> garbage = orderedShards.stream()
@@ -290,7 +297,6 @@ private void deleteGarbage() {
                 .toList();
         context.metrics.deletedFiles.increment(garbage.size());
         deletion = context.store.delete(garbage);
-        
     }
 
     public void abandonShards(MergepoolException error) {

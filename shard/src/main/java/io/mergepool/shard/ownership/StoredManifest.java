@@ -1,6 +1,5 @@
 package io.mergepool.shard.ownership;
 
-import io.mergepool.protocol.ShardLogState;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Interner;
@@ -12,6 +11,7 @@ import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.SchemaMessage;
 import io.mergepool.protocol.ShardId;
+import io.mergepool.protocol.ShardLogState;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.store.RetryingStore;
 import io.mergepool.store.StoredMessages;
@@ -91,15 +91,21 @@ public record StoredManifest(Manifest manifest, String etag) {
     }
 
     public static Manifest setNextSlot(Manifest manifest, long nextSlot) {
-return manifest.toBuilder().setLog(manifest.getLog().toBuilder().setNextSlot(nextSlot)).build();
-}
+        return manifest.toBuilder()
+                .setLog(manifest.getLog().toBuilder().setNextSlot(nextSlot))
+                .build();
+    }
 
-/** {@code manifest} must cover every entry that the shard has in its previous stream, if any. */
-static Manifest joinStream(Manifest manifest, int streamIndex) {
-return manifest.toBuilder().setLog(ShardLogState.newBuilder().setStreamIndex(streamIndex).setGeneration(manifest.getLog().getGeneration() + 1)).build();
-}
+    /** {@code manifest} must cover every entry that the shard has in its previous stream, if any. */
+    static Manifest joinStream(Manifest manifest, int streamIndex) {
+        return manifest.toBuilder()
+                .setLog(ShardLogState.newBuilder()
+                        .setStreamIndex(streamIndex)
+                        .setGeneration(manifest.getLog().getGeneration() + 1))
+                .build();
+    }
 
-/** Returns the text that identifies a shard in logs and error messages. */
+    /** Returns the text that identifies a shard in logs and error messages. */
     public static String describeShard(Manifest manifest) {
         return "tenant=%s table=%s shard=%s epoch=%d"
                 .formatted(

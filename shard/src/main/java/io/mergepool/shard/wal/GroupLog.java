@@ -1,6 +1,5 @@
 package io.mergepool.shard.wal;
 
-import io.mergepool.shard.BucketLayout;
 import com.google.protobuf.UnsafeByteOperations;
 import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.protocol.BatchPiece;
@@ -10,15 +9,17 @@ import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.LogVolume;
 import io.mergepool.protocol.Manifest;
+import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+
 /** A node's part in its group's log streams, as a writer, a follower and a leader; see docs/protocol.md. */
 public final class GroupLog {
-public static final int MAX_STREAM_COUNT = 16;
+    public static final int MAX_STREAM_COUNT = 16;
 
     // The parts of a tenant's credit that are divided evenly among the node's shards, and by their recent rows. The
     // rest is left for writes through the owner.
@@ -45,7 +46,10 @@ public static final int MAX_STREAM_COUNT = 16;
             return Optional.empty();
         }
 
-@Override public boolean acceptsDirectAppends() { return false; }
+        @Override
+        public boolean acceptsDirectAppends() {
+            return false;
+        }
     };
 
     private final HostContext context;
@@ -56,15 +60,21 @@ public static final int MAX_STREAM_COUNT = 16;
     public GroupLog(HostContext context) {
         this.context = context;
         this.leaders = new StreamLeaders(context);
-        var _ = context.termination.thenRun(() -> followersByStream.values().forEach(follower -> follower.connection.failCalls()));
+        var _ = context.termination.thenRun(
+                () -> followersByStream.values().forEach(follower -> follower.connection.failCalls()));
     }
 
     public static BatchPiece createPiece(int shardIndex, byte[] encodedRows) {
-EncodedBatch batch = new EncodedBatch(encodedRows, 0, encodedRows.length);
-return BatchPiece.newBuilder().setShardIndex(shardIndex).setRowCount(batch.getRowCount()).setRows(UnsafeByteOperations.unsafeWrap(encodedRows)).setExpandedBytes(batch.getExpandedBytes()).build();
-}
+        EncodedBatch batch = new EncodedBatch(encodedRows, 0, encodedRows.length);
+        return BatchPiece.newBuilder()
+                .setShardIndex(shardIndex)
+                .setRowCount(batch.getRowCount())
+                .setRows(UnsafeByteOperations.unsafeWrap(encodedRows))
+                .setExpandedBytes(batch.getExpandedBytes())
+                .build();
+    }
 
-public int getPreferredStreamIndex() {
+    public int getPreferredStreamIndex() {
         return preferredStreamIndex;
     }
 
@@ -91,7 +101,9 @@ public int getPreferredStreamIndex() {
 
     /** Thread-safe. */
     public CompletableFuture<LogResponse> appendDirectly(int streamIndex, DirectAppend append) {
-        return getFollower(streamIndex).connection.callLeader(LogRequest.newBuilder().setDirectAppend(append));
+        return getFollower(streamIndex)
+                .connection
+                .callLeader(LogRequest.newBuilder().setDirectAppend(append));
     }
 
     /** Thread-safe. */
@@ -100,24 +112,33 @@ public int getPreferredStreamIndex() {
     }
 
     /** Makes sure that every stream has a leader. One whose last shard has left would otherwise never be trimmed. */
-public void checkLeaders() {
-for (int streamIndex = 0; streamIndex < MAX_STREAM_COUNT; streamIndex++) { checkLeader(streamIndex); }
-}
+    public void checkLeaders() {
+        for (int streamIndex = 0; streamIndex < MAX_STREAM_COUNT; streamIndex++) {
+            checkLeader(streamIndex);
+        }
+    }
 
-private void checkLeader(int streamIndex) {
-context.handleResult(context.store.get(StoredStream.getRecordKey(BucketLayout.getStreamPrefix(context.configuration.groupName(), streamIndex))),
-record -> record.ifPresent(_ -> getFollower(streamIndex).connection.checkLeader()));
-}
+    private void checkLeader(int streamIndex) {
+        context.handleResult(
+                context.store.get(StoredStream.getRecordKey(
+                        BucketLayout.getStreamPrefix(context.configuration.groupName(), streamIndex))),
+                record -> record.ifPresent(
+                        _ -> getFollower(streamIndex).connection.checkLeader()));
+    }
 
-public CompletableFuture<Void> resignStreams() {
+    public CompletableFuture<Void> resignStreams() {
         return context.continueOnLoop(leaders.resignStreams());
     }
 
     public void tickPeriodically() {
-        List<ShardLog> shards = followersByStream.values().stream().flatMap(follower -> follower.getShards().stream()).toList();
-        double recentRowCount = 1 + shards.stream().mapToDouble(shard -> shard.recentRowCount).sum();
+        List<ShardLog> shards = followersByStream.values().stream()
+                .flatMap(follower -> follower.getShards().stream())
+                .toList();
+        double recentRowCount =
+                1 + shards.stream().mapToDouble(shard -> shard.recentRowCount).sum();
         for (ShardLog shard : shards) {
-            shard.creditFraction = EVEN_CREDIT_FRACTION / shards.size() + WEIGHTED_CREDIT_FRACTION * shard.recentRowCount / recentRowCount;
+            shard.creditFraction = EVEN_CREDIT_FRACTION / shards.size()
+                    + WEIGHTED_CREDIT_FRACTION * shard.recentRowCount / recentRowCount;
             shard.recentRowCount *= RECENT_ROWS_DECAY_PER_TICK;
             shard.reopenIfDue();
         }

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+
 /**
  * A node's connection to whichever node leads one stream. It notices a silent leader, finds the successor, and may become
  * it. Silence is counted in ticks, so a pause of this node is one tick. Event loop only, except {@link #callLeader}.
@@ -41,7 +42,7 @@ final class LeaderConnection {
     private int recentClaimCount;
     private int ticksSinceClaim;
     private boolean isFindingLeader;
-private boolean isCheckingLeader;
+    private boolean isCheckingLeader;
 
     LeaderConnection(HostContext context, StreamLeaders localLeaders, int streamIndex) {
         this.context = context;
@@ -67,7 +68,9 @@ private boolean isCheckingLeader;
         } else if (leaderId.equals(context.nodeId)) {
             response = localLeaders.handleRequest(request);
         } else {
-            response = context.environment.logTransport().callLeader(leaderId, current.record().getLeaderAddress(), request);
+            response = context.environment
+                    .logTransport()
+                    .callLeader(leaderId, current.record().getLeaderAddress(), request);
         }
         var _ = response.whenComplete((value, error) -> {
             current.calls().remove(call);
@@ -83,15 +86,15 @@ private boolean isCheckingLeader;
     }
 
     /** Replaces the leader if it has failed, even if this node has no shard in the stream. */
-void checkLeader() {
-isCheckingLeader = true;
-var _ = callLeader(LogRequest.newBuilder());
-}
+    void checkLeader() {
+        isCheckingLeader = true;
+        var _ = callLeader(LogRequest.newBuilder());
+    }
 
-/** @param hasShards whether this node follows the stream, and so may become its leader */
-void handleTick(boolean hasShards) {
-isCheckingLeader &= !hasResponse;
-boolean mayLead = hasShards || isCheckingLeader;
+    /** @param hasShards whether this node follows the stream, and so may become its leader */
+    void handleTick(boolean hasShards) {
+        isCheckingLeader &= !hasResponse;
+        boolean mayLead = hasShards || isCheckingLeader;
         if (++ticksSinceClaim == TICKS_TO_FORGET_CLAIMS) {
             recentClaimCount = 0;
         }
@@ -99,7 +102,8 @@ boolean mayLead = hasShards || isCheckingLeader;
         hasResponse = false;
         hasFailure = false;
         silentTickCount = isSilent ? silentTickCount + 1 : 0;
-        if (silentTickCount >= TICKS_BEFORE_READING_RECORD || (isSilent && target.record().getLeaderId().isEmpty())) {
+        if (silentTickCount >= TICKS_BEFORE_READING_RECORD
+                || (isSilent && target.record().getLeaderId().isEmpty())) {
             findLeader(mayLead);
         }
         if (isSilent && mayLead) {
@@ -119,21 +123,25 @@ boolean mayLead = hasShards || isCheckingLeader;
             return;
         }
         isFindingLeader = true;
-        CompletableFuture<StreamRecord> current = StoredStream.readStream(context.store, prefix).thenCompose(stream -> {
-            boolean hasTimedOut = !hasResponse
-                    && stream.record().getTerm() == target.record().getTerm()
-                    && silentTickCount >= LogConfiguration.TICKS_PER_LEADER_TIMEOUT << recentClaimCount;
-            return mayLead && (hasTimedOut || stream.record().getLeaderId().isEmpty())
-                    ? localLeaders.claimStream(streamIndex, stream)
-                    : CompletableFuture.completedFuture(stream.record());
-        });
+        CompletableFuture<StreamRecord> current = StoredStream.readStream(context.store, prefix)
+                .thenCompose(stream -> {
+                    boolean hasTimedOut = !hasResponse
+                            && stream.record().getTerm() == target.record().getTerm()
+                            && silentTickCount >= LogConfiguration.TICKS_PER_LEADER_TIMEOUT << recentClaimCount;
+                    return mayLead
+                                    && (hasTimedOut
+                                            || stream.record().getLeaderId().isEmpty())
+                            ? localLeaders.claimStream(streamIndex, stream)
+                            : CompletableFuture.completedFuture(stream.record());
+                });
         context.handleResult(current, this::handleRecord);
     }
 
     private void handleRecord(StreamRecord record) {
         isFindingLeader = false;
         Target previous = target;
-        if (record.getTerm() == previous.record().getTerm() && record.getLeaderId().equals(previous.record().getLeaderId())) {
+        if (record.getTerm() == previous.record().getTerm()
+                && record.getLeaderId().equals(previous.record().getLeaderId())) {
             return;
         }
         if (record.getLeaderId().equals(context.nodeId)) {
@@ -158,6 +166,7 @@ boolean mayLead = hasShards || isCheckingLeader;
     }
 
     private MergepoolException createLeaderChangeError() {
-        return new MergepoolException(ErrorCode.UNAVAILABLE, "The leader of log stream " + streamIndex + " is changing");
+        return new MergepoolException(
+                ErrorCode.UNAVAILABLE, "The leader of log stream " + streamIndex + " is changing");
     }
 }

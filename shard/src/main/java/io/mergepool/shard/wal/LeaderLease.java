@@ -4,6 +4,7 @@ import io.mergepool.protocol.StreamRecord;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Lets a leader vouch for reads. Reading the stream's record and finding the own term there renews the lease, from when
  * that request was sent. A successor serves nothing until such a lease has run out. Renewal thus costs GETs, not PUTs.
@@ -77,8 +78,12 @@ final class LeaderLease {
         inFlightCount++;
         String prefix = term.getStream().prefix();
         term.handleResult(
-                term.host.environment.store().get(StoredStream.getRecordKey(prefix))
-                        .thenApply(object -> Optional.of(StoredStream.decodeStream(prefix, object).record()))
+                term.host
+                        .environment
+                        .store()
+                        .get(StoredStream.getRecordKey(prefix))
+                        .thenApply(object -> Optional.of(
+                                StoredStream.decodeStream(prefix, object).record()))
                         .exceptionally(_ -> Optional.empty()),
                 record -> {
                     inFlightCount--;

@@ -15,6 +15,7 @@ import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /** What the parts of a stream's leader share during one term. They all run on the leader loop. */
 final class LeaderTerm {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeaderTerm.class);
@@ -64,10 +65,13 @@ final class LeaderTerm {
     /** Fails with CORRUPT_DATA if the slot is damaged or missing. A later leader may have trimmed it. */
     CompletableFuture<LogSlot> readSlot(long slot) {
         String key = stream.getSlotKey(slot);
-        return store.get(key).thenApply(object -> StoredMessages.decodeMessage(
-                key,
-                object.orElseThrow(() -> new MergepoolException(ErrorCode.CORRUPT_DATA, "Log slot " + key + " is missing")).body(),
-                LogSlot.parser()));
+        return store.get(key)
+                .thenApply(object -> StoredMessages.decodeMessage(
+                        key,
+                        object.orElseThrow(() -> new MergepoolException(
+                                        ErrorCode.CORRUPT_DATA, "Log slot " + key + " is missing"))
+                                .body(),
+                        LogSlot.parser()));
     }
 
     /** Calls {@code handler} on the loop unless the term has ended. A failure ends the term. */
@@ -94,7 +98,8 @@ final class LeaderTerm {
 
     /** Returns whether {@code timeoutCount} leader timeouts have passed since {@code startNanos}. */
     boolean hasElapsed(long startNanos, double timeoutCount) {
-        return loop.getNanoTime() - startNanos >= timeoutCount * configuration.leaderTimeout().toNanos();
+        return loop.getNanoTime() - startNanos
+                >= timeoutCount * configuration.leaderTimeout().toNanos();
     }
 
     void endTerm() {

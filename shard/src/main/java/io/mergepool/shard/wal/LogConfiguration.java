@@ -1,7 +1,9 @@
 package io.mergepool.shard.wal;
 
-import java.time.Duration;
 import static com.google.common.base.Preconditions.checkArgument;
+
+import java.time.Duration;
+
 /**
  * Settings of the group log. The three retention limits bound what a takeover has to read: a shard is flushed when its
  * oldest unflushed row is further behind in its stream than any of them.
@@ -44,7 +46,13 @@ public record LogConfiguration(
 
     public LogConfiguration withPutsPerSecond(int newPutsPerSecond) {
         return new LogConfiguration(
-                minSlotInterval, newPutsPerSecond, maxInFlightSlotCount, leaderTimeout, maxRetainedSlotCount, maxRetainedBytes, maxRetainedAge);
+                minSlotInterval,
+                newPutsPerSecond,
+                maxInFlightSlotCount,
+                leaderTimeout,
+                maxRetainedSlotCount,
+                maxRetainedBytes,
+                maxRetainedAge);
     }
 
     Duration getTickInterval() {

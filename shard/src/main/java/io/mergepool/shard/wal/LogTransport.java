@@ -3,6 +3,7 @@ package io.mergepool.shard.wal;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
 import java.util.concurrent.CompletableFuture;
+
 /** Carries calls to the leaders of a group's log streams. Thread-safe; does not block. */
 public interface LogTransport {
     /** If the future fails, the outcome is unknown. A call may be delayed, reordered or delivered twice. */

@@ -4,6 +4,7 @@ import io.mergepool.protocol.LogSection;
 import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+
 /** The committed sections of one shard that a leader holds in memory for its owner. */
 final class SectionBuffer {
     private final NavigableMap<Long, LogSection> sectionsBySlot = new TreeMap<>();

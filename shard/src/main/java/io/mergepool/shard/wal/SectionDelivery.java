@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
  * Answers the fetches of owners. A section stays in memory until its owner has it. What a new owner has to replay is
  * read from the store, once for all shards, starting as soon as the old owner falls silent.
@@ -117,7 +118,9 @@ final class SectionDelivery {
     }
 
     long computeBufferedBytes() {
-        return shards.values().stream().mapToLong(shard -> shard.sections.getSizeBytes()).sum();
+        return shards.values().stream()
+                .mapToLong(shard -> shard.sections.getSizeBytes())
+                .sum();
     }
 
     void handleTick() {
@@ -162,7 +165,8 @@ final class SectionDelivery {
         }
         isReading = true;
         long firstSlot = Collections.min(missingSlots.values());
-        List<CompletableFuture<LogSlot>> reads = LongStream.range(firstSlot, Math.min(committedEndSlot, firstSlot + readSlotCount))
+        List<CompletableFuture<LogSlot>> reads = LongStream.range(
+                        firstSlot, Math.min(committedEndSlot, firstSlot + readSlotCount))
                 .mapToObj(term::readSlot)
                 .toList();
         term.handleResult(HostContext.combineFutures(reads).handle((_, error) -> Optional.ofNullable(error)), error -> {

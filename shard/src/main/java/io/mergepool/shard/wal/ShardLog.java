@@ -1,5 +1,7 @@
 package io.mergepool.shard.wal;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.FetchPosition;
 import io.mergepool.protocol.LogEntry;
@@ -21,7 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import static com.google.common.base.Preconditions.checkState;
+
 /** An owner's view of its shard in the group log: it appends entries in order, and receives all entries in log order. */
 public final class ShardLog {
     /** The shard's state machine. */
@@ -38,8 +40,8 @@ public final class ShardLog {
         /** Returns how much the shard's tenant may add to the node's backlog, or nothing while it is not served. */
         Optional<LogVolume> computeCredit();
 
-/** Returns false while the owner must see each batch before it is logged. Once true, it stays true. */
-boolean acceptsDirectAppends();
+        /** Returns false while the owner must see each batch before it is logged. Once true, it stays true. */
+        boolean acceptsDirectAppends();
     }
 
     private record PendingEntry(LogEntry.Builder entry, CompletableFuture<Void> receipt) {}
@@ -92,9 +94,11 @@ boolean acceptsDirectAppends();
         return manifest.getEpoch() + manifest.getLog().getGeneration();
     }
 
-    static boolean isControlEntry(LogEntry entry) { return entry.getKind() == LogEntry.Kind.OPEN || entry.getKind() == LogEntry.Kind.CLOSE; }
+    static boolean isControlEntry(LogEntry entry) {
+        return entry.getKind() == LogEntry.Kind.OPEN || entry.getKind() == LogEntry.Kind.CLOSE;
+    }
 
-ShardId getId() {
+    ShardId getId() {
         return id;
     }
 
@@ -123,7 +127,7 @@ ShardId getId() {
         storedAppendNumber = 0;
         isSuspended = false;
         // A deferred entry may be the result of a statement, which no direct append may precede.
-        boolean isOpen = closeCount == 0 && subscriber.acceptsDirectAppends() &&  deferredEntries.isEmpty();
+        boolean isOpen = closeCount == 0 && subscriber.acceptsDirectAppends() && deferredEntries.isEmpty();
         CompletableFuture<Void> receipt = appendControl(isOpen ? LogEntry.Kind.OPEN : LogEntry.Kind.CLOSE);
         closing = isOpen ? null : receipt;
         deferredEntries.forEach(this::addEntry);
@@ -143,7 +147,10 @@ ShardId getId() {
     public void detachShard(MergepoolException error) {
         isDetached = true;
         follower.removeShard(this);
-        Stream.concat(Stream.concat(pendingEntries.stream(), deferredEntries.stream()).map(PendingEntry::receipt), waitingReads.stream())
+        Stream.concat(
+                        Stream.concat(pendingEntries.stream(), deferredEntries.stream())
+                                .map(PendingEntry::receipt),
+                        waitingReads.stream())
                 .toList()
                 .forEach(future -> future.completeExceptionally(error));
     }
@@ -167,7 +174,11 @@ ShardId getId() {
     }
 
     void reopenIfDue() {
-        if (closing != null && closeCount == 0 && subscriber.acceptsDirectAppends() &&  !isSuspended && context.hasElapsed(lastCloseNanos, REOPEN_DELAY)) {
+        if (closing != null
+                && closeCount == 0
+                && subscriber.acceptsDirectAppends()
+                && !isSuspended
+                && context.hasElapsed(lastCloseNanos, REOPEN_DELAY)) {
             closing = null;
             var _ = appendControl(LogEntry.Kind.OPEN);
         }
@@ -235,18 +246,18 @@ ShardId getId() {
     }
 
     /** Completes, on any thread, when every write that was acknowledged before this call is visible in {@code shards}. */
-public static CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardLog> shards) {
-List<CompletableFuture<Void>> reads = new ArrayList<>(shards.size());
-for (ShardLog shard : shards) {
-reads.add(new CompletableFuture<>());
-shard.waitingReads.add(reads.getLast());
-shard.follower.addWaitingShard(shard);
-}
-shards.forEach(shard -> shard.follower.startFetch());
-return HostContext.combineFutures(reads);
-}
+    public static CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardLog> shards) {
+        List<CompletableFuture<Void>> reads = new ArrayList<>(shards.size());
+        for (ShardLog shard : shards) {
+            reads.add(new CompletableFuture<>());
+            shard.waitingReads.add(reads.getLast());
+            shard.follower.addWaitingShard(shard);
+        }
+        shards.forEach(shard -> shard.follower.startFetch());
+        return HostContext.combineFutures(reads);
+    }
 
-List<CompletableFuture<Void>> listWaitingReads() {
+    List<CompletableFuture<Void>> listWaitingReads() {
         return waitingReads.isEmpty() ? List.of() : List.copyOf(waitingReads);
     }
 
@@ -265,11 +276,14 @@ List<CompletableFuture<Void>> listWaitingReads() {
                 .setNextSlot(nextSlot)
                 .setNeededSlot(Math.min(nextSlot, subscriber.findOldestUnflushedSlot()));
         if (includesCredit) {
-            subscriber.computeCredit().ifPresent(credit -> position
-                    .setHasCredit(credit.getRowCount() > 0 && credit.getExpandedBytes() > 0)
-                    .getVolumeLimitBuilder()
-                    .setRowCount(receivedVolume.getRowCount() + (long) (creditFraction * credit.getRowCount()))
-                    .setExpandedBytes(receivedVolume.getExpandedBytes() + (long) (creditFraction * credit.getExpandedBytes())));
+            subscriber
+                    .computeCredit()
+                    .ifPresent(credit -> position.setHasCredit(
+                                    credit.getRowCount() > 0 && credit.getExpandedBytes() > 0)
+                            .getVolumeLimitBuilder()
+                            .setRowCount(receivedVolume.getRowCount() + (long) (creditFraction * credit.getRowCount()))
+                            .setExpandedBytes(receivedVolume.getExpandedBytes()
+                                    + (long) (creditFraction * credit.getExpandedBytes())));
         }
         return position.build();
     }
@@ -302,7 +316,11 @@ List<CompletableFuture<Void>> listWaitingReads() {
         }
         if (!batches.isEmpty()) {
             subscriber.handleBatches(
-                    new LogPosition(sections.getFirst().getSlot(), endSlot, follower.getByteOffset(), context.loop.getNanoTime()),
+                    new LogPosition(
+                            sections.getFirst().getSlot(),
+                            endSlot,
+                            follower.getByteOffset(),
+                            context.loop.getNanoTime()),
                     batches);
         }
         receivedEntries.forEach(pending -> pending.receipt().complete(null));

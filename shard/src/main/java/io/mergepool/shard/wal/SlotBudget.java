@@ -67,7 +67,7 @@ final class SlotBudget {
     }
 
     /** Call it for each slot that starts while the store is throttling. */
-void recordThrottling() {
+    void recordThrottling() {
         throttledIntervalNanos =
                 Math.clamp(2 * throttledIntervalNanos, MIN_THROTTLED_INTERVAL_NANOS, MAX_THROTTLED_INTERVAL_NANOS);
     }

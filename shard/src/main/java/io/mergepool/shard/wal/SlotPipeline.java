@@ -1,5 +1,7 @@
 package io.mergepool.shard.wal;
 
+import static java.util.Objects.requireNonNull;
+
 import io.mergepool.protocol.LogCheckpoint;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.LogSection;
@@ -16,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import static java.util.Objects.requireNonNull;
+
 /**
  * A leader's pipelined group commit into numbered objects. A slot is committed when it and all earlier slots are stored.
  * A slot that holds anything else is a fence, and ends the term.
@@ -32,7 +34,7 @@ final class SlotPipeline {
         long neededSlot;
 
         long sendNanos;
-boolean isStored;
+        boolean isStored;
 
         Slot(long number) {
             this.number = number;
@@ -73,7 +75,8 @@ boolean isStored;
         this.term = term;
         this.shards = shards;
         this.commitListener = commitListener;
-        budget = new SlotBudget(term.loop::getNanoTime, term.configuration.minSlotInterval(), term.configuration.putsPerSecond());
+        budget = new SlotBudget(
+                term.loop::getNanoTime, term.configuration.minSlotInterval(), term.configuration.putsPerSecond());
         uploader = new SlotUploader(term.host.environment.store(), term.store, term.loop, budget);
         openSlot = new Slot(firstSlot);
         lastCheckpointSlot = firstSlot - MAX_CHECKPOINT_SLOT_COUNT;
@@ -98,12 +101,16 @@ boolean isStored;
     }
 
     /** Returns whether a slot with rows has waited for the store for {@code timeoutCount} leader timeouts. */
-boolean hasStalledRows(double timeoutCount) {
-Slot oldest = sentSlots.peek();
-return oldest != null && term.hasElapsed(oldest.sendNanos, timeoutCount) && oldest.content.getSectionsList().stream().flatMap(section -> section.getEntriesList().stream()).anyMatch(entry -> entry.getRowCount() > 0);
-}
+    boolean hasStalledRows(double timeoutCount) {
+        Slot oldest = sentSlots.peek();
+        return oldest != null
+                && term.hasElapsed(oldest.sendNanos, timeoutCount)
+                && oldest.content.getSectionsList().stream()
+                        .flatMap(section -> section.getEntriesList().stream())
+                        .anyMatch(entry -> entry.getRowCount() > 0);
+    }
 
-boolean isFull() {
+    boolean isFull() {
         return uncommittedBytes >= MAX_UNCOMMITTED_BYTES;
     }
 
@@ -160,24 +167,29 @@ boolean isFull() {
     }
 
     private boolean isCheckpointDue() {
-if (term.store.findRefusal().isPresent()) { return false; }
+        if (term.store.findRefusal().isPresent()) {
+            return false;
+        }
         long slotCount = openSlot.number - lastCheckpointSlot;
         long sizeBytes = bytesSinceCheckpoint + openSlot.sizeBytes;
         return slotCount >= MAX_CHECKPOINT_SLOT_COUNT
                 || sizeBytes >= MAX_CHECKPOINT_DISTANCE_BYTES
-                || (slotCount >= MIN_CHECKPOINT_SLOT_COUNT && sizeBytes >= LOG_BYTES_PER_CHECKPOINT_BYTE * lastCheckpointBytes);
+                || (slotCount >= MIN_CHECKPOINT_SLOT_COUNT
+                        && sizeBytes >= LOG_BYTES_PER_CHECKPOINT_BYTE * lastCheckpointBytes);
     }
 
     private void sealSlot(boolean hasCheckpoint) {
         Slot slot = openSlot;
         openSlot = new Slot(slot.number + 1);
         LogSlot.Builder content = LogSlot.newBuilder();
-        slot.sections.forEach((id, section) -> content.addSections(
-                section.setShard(id).setSlot(slot.number).setVolume(requireNonNull(shards.get(id)).getVolume())));
+        slot.sections.forEach((id, section) -> content.addSections(section.setShard(id)
+                .setSlot(slot.number)
+                .setVolume(requireNonNull(shards.get(id)).getVolume())));
         bytesSinceCheckpoint += slot.sizeBytes;
         if (hasCheckpoint) {
             content.setCheckpoint(LogCheckpoint.newBuilder()
-                    .addAllShards(shards.values().stream().map(StreamShard::toMessage).toList()));
+                    .addAllShards(
+                            shards.values().stream().map(StreamShard::toMessage).toList()));
             slot.neededSlot = shards.values().stream()
                     .filter(StreamShard::needsSlots)
                     .mapToLong(shard -> shard.neededSlot)
@@ -195,7 +207,7 @@ if (term.store.findRefusal().isPresent()) { return false; }
         byte[] body = StoredMessages.encodeMessage(slot.content);
         sentSlots.add(slot);
         budget.recordSlot(body.length, uploader.getMedianLatency());
-        slot.sendNanos =  term.loop.getNanoTime();
+        slot.sendNanos = term.loop.getNanoTime();
         term.handleResult(uploader.uploadSlot(term.getStream().getSlotKey(slot.number), body), isStored -> {
             if (!isStored) {
                 LOGGER.info("Found a fence in slot {} of log stream {}", slot.number, term.streamIndex);

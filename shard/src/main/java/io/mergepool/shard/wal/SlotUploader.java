@@ -46,7 +46,9 @@ final class SlotUploader {
     CompletableFuture<Boolean> uploadSlot(String key, byte[] body) {
         CompletableFuture<Boolean> result = new CompletableFuture<>();
         long startNanos = loop.getNanoTime();
-if (retryingStore.isThrottled()) { budget.recordThrottling(); }
+        if (retryingStore.isThrottled()) {
+            budget.recordThrottling();
+        }
         hedgeAllowance = Math.min(MAX_HEDGE_BURST_COUNT, hedgeAllowance + MAX_HEDGED_FRACTION);
         Duration hedgeDelay = Comparators.max(
                         Duration.ofNanos((long) (HEDGE_LATENCY_FACTOR * medianNanos)),
@@ -63,7 +65,9 @@ if (retryingStore.isThrottled()) { budget.recordThrottling(); }
                 sendPut(key, body, result, resolution);
             }
         });
-        EventLoop.Timer timeout = loop.schedule(hedgeDelay.multipliedBy(8), () -> { var _ = resolution.get(); });
+        EventLoop.Timer timeout = loop.schedule(hedgeDelay.multipliedBy(8), () -> {
+            var _ = resolution.get();
+        });
         return result.whenComplete((_, _) -> {
             hedge.cancel();
             timeout.cancel();

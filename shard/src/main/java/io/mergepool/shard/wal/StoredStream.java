@@ -10,8 +10,10 @@ import java.util.HexFormat;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+
 /** A stream's record and the ETag under which it is stored, which is null before the stream's first leader. */
-record StoredStream(String prefix, StreamRecord record, @Nullable String etag) {
+record StoredStream(
+        String prefix, StreamRecord record, @Nullable String etag) {
     static String getRecordKey(String prefix) {
         return prefix + "leader";
     }
@@ -30,7 +32,8 @@ record StoredStream(String prefix, StreamRecord record, @Nullable String etag) {
 
     /** Writes {@code content} under the next version. Returns that record or, on a conflict, the other writer's. */
     CompletableFuture<StoredStream> swapRecord(RetryingStore store, StreamRecord.Builder content) {
-        byte[] body = StoredMessages.encodeMessage(content.setVersion(record.getVersion() + 1).build());
+        byte[] body = StoredMessages.encodeMessage(
+                content.setVersion(record.getVersion() + 1).build());
         return store.writeConditionally(getRecordKey(prefix), body, etag)
                 .thenApply(result -> decodeStream(prefix, result.current()));
     }

@@ -15,14 +15,15 @@ import io.mergepool.shard.write.BacklogBound;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+
 /** Decides which entries a leader logs. */
 final class StreamAdmission {
     // In leader timeouts: how long after an owner's last credit its shards may exceed it, and until when.
     private static final double OVERDRAFT_START = 0.4;
     private static final double OVERDRAFT_END = 30;
-// A row takes two to four times its expanded size on the heap, and at least about 128 bytes.
-private static final long BOUND_BYTES_PER_OVERDRAFT_BYTE = 8;
-private static final long BOUND_BYTES_PER_OVERDRAFT_ROW = 512;
+    // A row takes two to four times its expanded size on the heap, and at least about 128 bytes.
+    private static final long BOUND_BYTES_PER_OVERDRAFT_BYTE = 8;
+    private static final long BOUND_BYTES_PER_OVERDRAFT_ROW = 512;
 
     private final LeaderTerm term;
     private final Map<ShardId, StreamShard> shards;
@@ -41,7 +42,8 @@ private static final long BOUND_BYTES_PER_OVERDRAFT_ROW = 512;
             // The previous leader may have owned the shard, and then no credit arrives before its takeover.
             shard.volumeLimit = shard.getVolume();
             shard.hasCredit = true;
-            shard.lastCreditNanos = term.loop.getNanoTime() - term.configuration.leaderTimeout().toNanos();
+            shard.lastCreditNanos =
+                    term.loop.getNanoTime() - term.configuration.leaderTimeout().toNanos();
             shard.lastFetchNanos = shard.lastCreditNanos;
         }
     }
@@ -52,7 +54,8 @@ private static final long BOUND_BYTES_PER_OVERDRAFT_ROW = 512;
         LogEntry.Builder entryBuilder = LogEntry.newBuilder().setProducer(append.getProducer());
         boolean isFull = pipeline.isFull() || term.store.findRefusal().isPresent();
         for (BatchPiece piece : append.getPiecesList()) {
-            StreamShard shard = shards.get(id.setShardIndex(piece.getShardIndex()).build());
+            StreamShard shard =
+                    shards.get(id.setShardIndex(piece.getShardIndex()).build());
             if (isFull || shard == null || !shard.isOpen || !takeCredit(shard, piece)) {
                 response.addDeclinedShardIndexes(piece.getShardIndex());
                 continue;
@@ -81,7 +84,8 @@ private static final long BOUND_BYTES_PER_OVERDRAFT_ROW = 512;
         }
         if (!shard.hasCredit
                 || !isInOverdraftPeriod(shard)
-                || overdraftRowCount + piece.getRowCount() > Math.min(bound.maxRowCount(), bound.maxBytes() / BOUND_BYTES_PER_OVERDRAFT_ROW)
+                || overdraftRowCount + piece.getRowCount()
+                        > Math.min(bound.maxRowCount(), bound.maxBytes() / BOUND_BYTES_PER_OVERDRAFT_ROW)
                 || overdraftBytes + piece.getExpandedBytes() > bound.maxBytes() / BOUND_BYTES_PER_OVERDRAFT_BYTE) {
             return false;
         }
@@ -91,7 +95,8 @@ private static final long BOUND_BYTES_PER_OVERDRAFT_ROW = 512;
     }
 
     private boolean isInOverdraftPeriod(StreamShard shard) {
-        return term.hasElapsed(shard.lastCreditNanos, OVERDRAFT_START) && !term.hasElapsed(shard.lastCreditNanos, OVERDRAFT_END);
+        return term.hasElapsed(shard.lastCreditNanos, OVERDRAFT_START)
+                && !term.hasElapsed(shard.lastCreditNanos, OVERDRAFT_END);
     }
 
     void handleTick() {
@@ -116,7 +121,8 @@ private static final long BOUND_BYTES_PER_OVERDRAFT_ROW = 512;
         term.handleResult(readManifest(append.getShard()), manifest -> {
             if (manifest.isPresent()
                     && !manifest.get().getIsDropped()
-                    && ShardLog.getAttachment(manifest.get()) == append.getEntries(0).getAttachment()
+                    && ShardLog.getAttachment(manifest.get())
+                            == append.getEntries(0).getAttachment()
                     && removedShardCount == removedCountBeforeRead) {
                 addOwnerEntries(append, result);
             } else {
@@ -130,11 +136,12 @@ private static final long BOUND_BYTES_PER_OVERDRAFT_ROW = 512;
             refuseAppend(append, "too many bytes are waiting for the store", result);
             return;
         }
-        if (term.store.findRefusal().isPresent() && append.getEntriesList().stream().anyMatch(entry -> entry.getRowCount() > 0)) {
-refuseAppend(append, "the store refuses writes", result);
-return;
-}
-StreamShard shard = shards.get(append.getShard());
+        if (term.store.findRefusal().isPresent()
+                && append.getEntriesList().stream().anyMatch(entry -> entry.getRowCount() > 0)) {
+            refuseAppend(append, "the store refuses writes", result);
+            return;
+        }
+        StreamShard shard = shards.get(append.getShard());
         for (LogEntry entry : append.getEntriesList()) {
             if (shard != null && entry.getAttachment() < shard.attachment) {
                 refuseAppend(append, "it has a later attachment", result);
@@ -157,7 +164,8 @@ StreamShard shard = shards.get(append.getShard());
     private void refuseAppend(OwnerAppend append, String cause, CompletableFuture<LogResponse> result) {
         result.completeExceptionally(new MergepoolException(
                 ErrorCode.UNAVAILABLE,
-                "Log stream %d cannot append to shard %s: %s".formatted(term.streamIndex, BucketLayout.formatShard(append.getShard()), cause)));
+                "Log stream %d cannot append to shard %s: %s"
+                        .formatted(term.streamIndex, BucketLayout.formatShard(append.getShard()), cause)));
     }
 
     /** The result is empty for a damaged manifest, which must not stop the stream's other shards. */

@@ -1,6 +1,7 @@
 package io.mergepool.shard.wal;
 
-import java.util.SequencedSet;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Doubles;
 import io.mergepool.protocol.FetchPosition;
 import io.mergepool.protocol.LogFetch;
@@ -13,10 +14,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
+
 /**
  * Fetches one stream's sections for the shards of this node, one request at a time. It fetches for all shards
  * periodically, which lets them apply large batches, and at once for a shard on which a read or a write waits.
@@ -69,7 +70,8 @@ final class StreamFollower {
         return Doubles.max(
                 (double) (committedEndSlot - position.firstSlot()) / configuration.maxRetainedSlotCount(),
                 (double) (byteOffset - position.byteOffset()) / configuration.maxRetainedBytes(),
-                (double) (context.loop.getNanoTime() - position.arrivalNanos()) / configuration.maxRetainedAge().toNanos());
+                (double) (context.loop.getNanoTime() - position.arrivalNanos())
+                        / configuration.maxRetainedAge().toNanos());
     }
 
     void handleTick() {
@@ -80,12 +82,17 @@ final class StreamFollower {
     }
 
     void addWaitingShard(ShardLog shard) {
-if (shards.contains(shard)) { waitingShards.add(shard); }
-}
+        if (shards.contains(shard)) {
+            waitingShards.add(shard);
+        }
+    }
 
-void requestFetch(ShardLog shard) { addWaitingShard(shard); startFetch(); }
+    void requestFetch(ShardLog shard) {
+        addWaitingShard(shard);
+        startFetch();
+    }
 
-void startFetch() {
+    void startFetch() {
         Collection<ShardLog> selectedShards = isFullFetchDue ? shards : waitingShards;
         if (isFetching || selectedShards.isEmpty()) {
             return;

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
  * One term as the leader of a stream: claiming, recovering, serving, and then ended. Requests wait while it is not yet
  * serving. Leader loop only.
@@ -27,11 +28,12 @@ import org.slf4j.LoggerFactory;
 final class StreamLeader {
     private record Call(LogRequest request, CompletableFuture<LogResponse> result) {}
 
-    private record Parts(SlotPipeline pipeline, StreamAdmission admission, SectionDelivery delivery, StreamTrimmer trimmer) {}
+    private record Parts(
+            SlotPipeline pipeline, StreamAdmission admission, SectionDelivery delivery, StreamTrimmer trimmer) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(StreamLeader.class);
-/** In leader timeouts. */
-private static final double REFUSED_SLOT_TIMEOUT = 6;
+    /** In leader timeouts. */
+    private static final double REFUSED_SLOT_TIMEOUT = 6;
 
     private final LeaderTerm term;
     private final LeaderLease lease;
@@ -73,7 +75,8 @@ private static final double REFUSED_SLOT_TIMEOUT = 6;
     }
 
     private void startServing(StreamRecovery.Result recovered) {
-        LOGGER.info("Leading log stream {} in term {} from slot {}", term.streamIndex, term.number, recovered.endSlot());
+        LOGGER.info(
+                "Leading log stream {} in term {} from slot {}", term.streamIndex, term.number, recovered.endSlot());
         term.host.metrics.leaderTerms.increment();
         Map<ShardId, StreamShard> shards = recovered.shards();
         SectionDelivery delivery = new SectionDelivery(term, shards, recovered.endSlot());
@@ -86,18 +89,21 @@ private static final double REFUSED_SLOT_TIMEOUT = 6;
     }
 
     private void handleTick() {
-        if (parts != null && term.store.findRefusal().isPresent() && parts.pipeline().hasStalledRows(REFUSED_SLOT_TIMEOUT)) {
-// The next term fences the slot. A full store may still take the small slots that a drop or takeover needs.
-term.endTerm();
-return;
-}
-lease.handleTick();
+        if (parts != null
+                && term.store.findRefusal().isPresent()
+                && parts.pipeline().hasStalledRows(REFUSED_SLOT_TIMEOUT)) {
+            // The next term fences the slot. A full store may still take the small slots that a drop or takeover needs.
+            term.endTerm();
+            return;
+        }
+        lease.handleTick();
         if (parts != null && !isResigning) {
             parts.admission().handleTick();
             parts.delivery().handleTick();
             parts.trimmer().handleTick();
             // A slot in flight is in memory both as entries and encoded.
-            memory.setBytes(2 * parts.pipeline().getUncommittedBytes() + parts.delivery().computeBufferedBytes());
+            memory.setBytes(2 * parts.pipeline().getUncommittedBytes()
+                    + parts.delivery().computeBufferedBytes());
         }
         term.scheduleTask(term.configuration.getTickInterval(), this::handleTick);
     }
@@ -105,7 +111,8 @@ lease.handleTick();
     void handleRequest(LogRequest request, CompletableFuture<LogResponse> result) {
         if (!lease.isStoreReachable()) {
             result.completeExceptionally(new MergepoolException(
-                    ErrorCode.UNAVAILABLE, "The leader of log stream %d cannot reach the store".formatted(term.streamIndex)));
+                    ErrorCode.UNAVAILABLE,
+                    "The leader of log stream %d cannot reach the store".formatted(term.streamIndex)));
             return;
         }
         dispatchCall(new Call(request, result));
@@ -127,10 +134,11 @@ lease.handleTick();
         } else if (request.hasOwnerAppend()) {
             serving.admission().appendForOwner(request.getOwnerAppend(), call.result());
         } else {
-            call.result().complete(serving.delivery()
-                    .answerFetch(request.getFetch())
-                    .setStoredBytes(serving.pipeline().getStoredBytes())
-                    .build());
+            call.result()
+                    .complete(serving.delivery()
+                            .answerFetch(request.getFetch())
+                            .setStoredBytes(serving.pipeline().getStoredBytes())
+                            .build());
         }
     }
 
@@ -147,8 +155,10 @@ lease.handleTick();
             // The previous leader's lease may still be running, so the record must keep a successor waiting.
             term.endTerm();
         } else {
-            parts.pipeline().runAfterCommit(() -> term.handleResult(
-                    term.editRecord(record -> record.clearLeaderId().clearLeaderAddress()), _ -> term.endTerm()));
+            parts.pipeline()
+                    .runAfterCommit(() -> term.handleResult(
+                            term.editRecord(record -> record.clearLeaderId().clearLeaderAddress()),
+                            _ -> term.endTerm()));
         }
         return term.termination;
     }

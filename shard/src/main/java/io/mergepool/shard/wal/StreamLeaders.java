@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+
 /** The streams that this node leads. Thread-safe: it moves each call to the leader loop. */
 final class StreamLeaders {
     private final HostContext host;
@@ -65,7 +66,9 @@ final class StreamLeaders {
         return callOnLoop(result -> {
             isStopping = true;
             HostContext.forwardOutcome(
-                    HostContext.combineFutures(List.copyOf(leadersByStream.values()).stream().map(StreamLeader::resignTerm).toList()),
+                    HostContext.combineFutures(List.copyOf(leadersByStream.values()).stream()
+                            .map(StreamLeader::resignTerm)
+                            .toList()),
                     result);
         });
     }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+
 /** The start of a term: it fences the previous leader's slots and rebuilds the shards' state from the last checkpoint. */
 final class StreamRecovery {
     /** @param endSlot the first slot of the new term */
@@ -41,10 +42,11 @@ final class StreamRecovery {
     }
 
     CompletableFuture<Result> recoverStream() {
-        return findEndSlot().thenCompose(endSlot -> readToCheckpoint(endSlot)
-                .thenCompose(_ -> term.editRecord(record ->
-                        record.addSegments(LogSegment.newBuilder().setTerm(term.number).setFirstSlot(endSlot))))
-                .thenApply(_ -> new Result(replaySlots(), endSlot)));
+        return findEndSlot()
+                .thenCompose(endSlot -> readToCheckpoint(endSlot)
+                        .thenCompose(_ -> term.editRecord(record -> record.addSegments(
+                                LogSegment.newBuilder().setTerm(term.number).setFirstSlot(endSlot))))
+                        .thenApply(_ -> new Result(replaySlots(), endSlot)));
     }
 
     private CompletableFuture<Long> findEndSlot() {
@@ -54,7 +56,8 @@ final class StreamRecovery {
         }
         return term.store.list(stream.getSlotPrefix()).thenCompose(objects -> {
             objects.forEach(object -> sizesByKey.put(object.key(), object.sizeBytes()));
-            return fenceFirstEmptySlot(Math.max(record.getStartSlot(), record.getSegmentsList().getLast().getFirstSlot()));
+            return fenceFirstEmptySlot(Math.max(
+                    record.getStartSlot(), record.getSegmentsList().getLast().getFirstSlot()));
         });
     }
 
@@ -63,8 +66,10 @@ final class StreamRecovery {
                 .filter(each -> sizesByKey.getOrDefault(stream.getSlotKey(each), 0L) <= FENCE.length)
                 .findFirst()
                 .orElseThrow();
-        return term.store.writeConditionally(stream.getSlotKey(slot), FENCE, null)
-                .thenCompose(result -> result.isApplied() ? CompletableFuture.completedFuture(slot) : fenceFirstEmptySlot(slot + 1));
+        return term.store
+                .writeConditionally(stream.getSlotKey(slot), FENCE, null)
+                .thenCompose(result ->
+                        result.isApplied() ? CompletableFuture.completedFuture(slot) : fenceFirstEmptySlot(slot + 1));
     }
 
     private CompletableFuture<Void> readToCheckpoint(long endSlot) {
@@ -73,13 +78,16 @@ final class StreamRecovery {
         }
         List<CompletableFuture<LogSlot>> reads = new ArrayList<>();
         for (long slot = endSlot - 1, sizeBytes = 0;
-                slot >= stream.record().getStartSlot() && reads.size() < MAX_READ_SLOT_COUNT && sizeBytes < TARGET_READ_BYTES;
+                slot >= stream.record().getStartSlot()
+                        && reads.size() < MAX_READ_SLOT_COUNT
+                        && sizeBytes < TARGET_READ_BYTES;
                 slot--) {
             reads.add(term.readSlot(slot));
             sizeBytes += sizesByKey.getOrDefault(stream.getSlotKey(slot), 0L);
         }
         if (reads.isEmpty()) {
-            throw new MergepoolException(ErrorCode.CORRUPT_DATA, "The log under " + stream.prefix() + " has no checkpoint");
+            throw new MergepoolException(
+                    ErrorCode.CORRUPT_DATA, "The log under " + stream.prefix() + " has no checkpoint");
         }
         return HostContext.combineFutures(reads).thenCompose(_ -> {
             for (CompletableFuture<LogSlot> read : reads) {
@@ -96,10 +104,14 @@ final class StreamRecovery {
         Map<ShardId, StreamShard> shards = new LinkedHashMap<>();
         for (LogSlot slot : lastSlots) {
             if (slot.hasCheckpoint()) {
-                slot.getCheckpoint().getShardsList().forEach(state -> shards.put(state.getShard(), new StreamShard(state)));
+                slot.getCheckpoint()
+                        .getShardsList()
+                        .forEach(state -> shards.put(state.getShard(), new StreamShard(state)));
             } else {
                 for (LogSection section : slot.getSectionsList()) {
-                    section.getEntriesList().forEach(entry -> StreamShard.recordEntry(shards, section.getShard(), entry, section.getSlot()));
+                    section.getEntriesList()
+                            .forEach(entry ->
+                                    StreamShard.recordEntry(shards, section.getShard(), entry, section.getSlot()));
                 }
             }
         }

@@ -5,6 +5,7 @@ import io.mergepool.protocol.LogVolume;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StreamShardState;
 import java.util.Map;
+
 /** A leader's state of one shard. The stored part is a function of the log and of the owner's flush reports. */
 final class StreamShard {
     final ShardId id;
@@ -40,7 +41,10 @@ final class StreamShard {
     static StreamShard recordEntry(Map<ShardId, StreamShard> shards, ShardId id, LogEntry entry, long slot) {
         StreamShard shard = shards.get(id);
         if (shard == null || entry.getGeneration() > shard.generation) {
-            shard = new StreamShard(StreamShardState.newBuilder().setShard(id).setGeneration(entry.getGeneration()).build());
+            shard = new StreamShard(StreamShardState.newBuilder()
+                    .setShard(id)
+                    .setGeneration(entry.getGeneration())
+                    .build());
             shards.put(id, shard);
         }
         shard.recordEntry(entry, slot);
@@ -68,13 +72,16 @@ final class StreamShard {
     }
 
     /** Like {@link SectionBuffer#findMissingSlot}. The slots after the shard's last one may be trimmed, and hold nothing. */
-long findMissingSlot(long startSlot) {
-long missingSlot = sections.findMissingSlot(startSlot);
-return missingSlot < endSlot ? missingSlot : Long.MAX_VALUE;
-}
+    long findMissingSlot(long startSlot) {
+        long missingSlot = sections.findMissingSlot(startSlot);
+        return missingSlot < endSlot ? missingSlot : Long.MAX_VALUE;
+    }
 
-LogVolume getVolume() {
-        return LogVolume.newBuilder().setRowCount(rowCount).setExpandedBytes(expandedBytes).build();
+    LogVolume getVolume() {
+        return LogVolume.newBuilder()
+                .setRowCount(rowCount)
+                .setExpandedBytes(expandedBytes)
+                .build();
     }
 
     StreamShardState toMessage() {

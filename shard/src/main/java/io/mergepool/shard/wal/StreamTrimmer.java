@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+
 /** Deletes the slots that no shard needs, and finds the shards that have left the stream. */
 final class StreamTrimmer {
     // In leader timeouts.
@@ -48,20 +49,25 @@ final class StreamTrimmer {
 
     private void checkSilentShard(StreamShard shard) {
         if (term.hasElapsed(shard.lastFetchNanos, MANIFEST_CHECK_INTERVAL)) {
-            term.handleResult(admission.readManifest(shard.id), result -> result.ifPresent(manifest -> {
-                if (manifest.getIsDropped() || manifest.getLog().getGeneration() > shard.generation) {
-                    admission.removeShard(shard);
-                } else {
-                    shard.neededSlot = Math.max(shard.neededSlot, manifest.getLog().getNextSlot());
-                }
-            }));
+            term.handleResult(
+                    admission.readManifest(shard.id),
+                    result -> result.ifPresent(manifest -> {
+                        if (manifest.getIsDropped() || manifest.getLog().getGeneration() > shard.generation) {
+                            admission.removeShard(shard);
+                        } else {
+                            shard.neededSlot =
+                                    Math.max(shard.neededSlot, manifest.getLog().getNextSlot());
+                        }
+                    }));
         }
     }
 
     private CompletableFuture<Void> trimSlots() {
         StoredStream stream = term.getStream();
         long startSlot = pipeline.getTrimmableEndSlot();
-        List<String> keys = LongStream.range(stream.record().getStartSlot(), startSlot).mapToObj(stream::getSlotKey).toList();
+        List<String> keys = LongStream.range(stream.record().getStartSlot(), startSlot)
+                .mapToObj(stream::getSlotKey)
+                .toList();
         if (keys.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
@@ -79,14 +85,17 @@ final class StreamTrimmer {
         if (term.loop.getNanoTime() - nextSweepNanos < 0) {
             return CompletableFuture.completedFuture(null);
         }
-        nextSweepNanos = term.loop.getNanoTime() + term.host.configuration.sweepInterval().toNanos();
+        nextSweepNanos = term.loop.getNanoTime()
+                + term.host.configuration.sweepInterval().toNanos();
         StoredStream stream = term.getStream();
         String successorPrefix = stream.getTermPrefix(term.number + 1);
-        return term.store.list(stream.getSlotPrefix()).thenCompose(objects -> term.store.delete(objects.stream()
-                // Without its fence, a paused leader could acknowledge writes again.
-                .filter(object -> object.sizeBytes() != StreamRecovery.FENCE.length)
-                .map(ObjectSummary::key)
-                .filter(key -> key.compareTo(successorPrefix) < 0 && !stream.containsSlotKey(key))
-                .toList()));
+        return term.store
+                .list(stream.getSlotPrefix())
+                .thenCompose(objects -> term.store.delete(objects.stream()
+                        // Without its fence, a paused leader could acknowledge writes again.
+                        .filter(object -> object.sizeBytes() != StreamRecovery.FENCE.length)
+                        .map(ObjectSummary::key)
+                        .filter(key -> key.compareTo(successorPrefix) < 0 && !stream.containsSlotKey(key))
+                        .toList()));
     }
 }

@@ -27,7 +27,6 @@ public final class Version1LogRecovery {
 
     private final HostContext context;
     private final Map<String, CompletableFuture<List<WalSection>>> logsByNodeId = new HashMap<>();
-    
 
     public Version1LogRecovery(HostContext context) {
         this.context = context;
@@ -39,7 +38,7 @@ public final class Version1LogRecovery {
         CompletableFuture<List<WalSection>> log = logsByNodeId.get(nodeId);
         if (log == null) {
             Reader reader = new Reader(revokedLease);
-log = reader.result;
+            log = reader.result;
             logsByNodeId.put(nodeId, log);
             context.handleResult(
                     log,
@@ -52,7 +51,6 @@ log = reader.result;
 
     private final class Reader {
         final CompletableFuture<List<WalSection>> result = new CompletableFuture<>();
-        
 
         final long startSlot;
         private final List<WalSection> sections = new ArrayList<>();
@@ -82,8 +80,7 @@ log = reader.result;
 
         /** Returns the fence, or the owner's object if that arrived first. */
         private CompletableFuture<Optional<StoredObject>> createFence(String key) {
-            return context.store.writeConditionally(key, FENCE, null)
-                    .thenApply(WriteResult::current);
+            return context.store.writeConditionally(key, FENCE, null).thenApply(WriteResult::current);
         }
 
         private void handleSlot(WalObject object) {

@@ -31,6 +31,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
  * Applies a shard's committed log entries in order: it drops repeated requests, assigns sequences, publishes the rows and
  * passes them to the flusher. The result depends only on the log, so a later owner reaches the same one.
@@ -99,7 +100,10 @@ public final class LogApplier implements ShardLog.Subscriber {
     public long findOldestUnflushedSlot() {
         collectCommits();
         Delivery oldest = uncollectedDeliveries.isEmpty() ? uncheckedDeliveries.peek() : uncollectedDeliveries.peek();
-        return shard.getFlusher().findOldestPosition().map(LogPosition::firstSlot).orElse(oldest == null ? Long.MAX_VALUE : oldest.position.firstSlot());
+        return shard.getFlusher()
+                .findOldestPosition()
+                .map(LogPosition::firstSlot)
+                .orElse(oldest == null ? Long.MAX_VALUE : oldest.position.firstSlot());
     }
 
     @Override
@@ -109,7 +113,8 @@ public final class LogApplier implements ShardLog.Subscriber {
         }
         Delivery oldest = uncollectedDeliveries.isEmpty() ? uncheckedDeliveries.peek() : uncollectedDeliveries.peek();
         boolean isBehind = oldest != null && context.hasElapsed(oldest.position.arrivalNanos(), MAX_PUBLICATION_LAG);
-        return Optional.of(isBehind ? LogVolume.getDefaultInstance() : shard.getBacklog().computeCredit());
+        return Optional.of(
+                isBehind ? LogVolume.getDefaultInstance() : shard.getBacklog().computeCredit());
     }
 
     @Override
@@ -201,7 +206,9 @@ public final class LogApplier implements ShardLog.Subscriber {
     private void publishDeliveries() {
         Map<Delivery, Commit> commits = new LinkedHashMap<>();
         List<Batch> batches = new ArrayList<>();
-        for (Delivery delivery = unpublishedDeliveries.poll(); delivery != null; delivery = unpublishedDeliveries.poll()) {
+        for (Delivery delivery = unpublishedDeliveries.poll();
+                delivery != null;
+                delivery = unpublishedDeliveries.poll()) {
             commits.put(delivery, createCommit(delivery, batches));
         }
         if (!batches.isEmpty() && tableError == null && shard.isLoaded()) {
@@ -211,7 +218,8 @@ public final class LogApplier implements ShardLog.Subscriber {
             // Set first, so that whoever waits for the publication finds the commit.
             delivery.commit = commit;
             if (tableError == null) {
-                delivery.ownWrites.forEach(write -> write.completion().complete(new RequestOutcome(write.rowCount(), ByteString.EMPTY)));
+                delivery.ownWrites.forEach(
+                        write -> write.completion().complete(new RequestOutcome(write.rowCount(), ByteString.EMPTY)));
                 delivery.publication.complete(null);
             } else {
                 delivery.publication.completeExceptionally(context.createNotOwnerError(shard.getId()));
@@ -230,7 +238,8 @@ public final class LogApplier implements ShardLog.Subscriber {
             expandedBytes += entry.getExpandedBytes();
             if (entry.getRowCount() > 0) {
                 encodedBatches.add(entry.getRows().toByteArray());
-                batches.add(new Batch(encodedBatches.getLast(), entry.getExpandedBytes() + entry.getRowCount() * fixedBytesPerRow));
+                batches.add(new Batch(
+                        encodedBatches.getLast(), entry.getExpandedBytes() + entry.getRowCount() * fixedBytesPerRow));
             }
             if (entry.hasProducer()) {
                 requests.add(entry.getProducer());
@@ -275,6 +284,8 @@ public final class LogApplier implements ShardLog.Subscriber {
     public void discardUncheckedDeliveries(MergepoolException error) {
         uncheckedDeliveries.forEach(delivery -> delivery.publication.completeExceptionally(error));
         uncheckedDeliveries.clear();
-        lastPublication = uncollectedDeliveries.isEmpty() ? CompletableFuture.completedFuture(null) : uncollectedDeliveries.getLast().publication;
+        lastPublication = uncollectedDeliveries.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : uncollectedDeliveries.getLast().publication;
     }
 }

@@ -344,8 +344,7 @@ public final class MutationSequencer {
                         .setChangedRowCount(outcome.changedRowCount())
                         .setResumeKey(outcome.resumeKey())
                         .build();
-        ShardWriter.Write write =
-                ShardWriter.Write.createWrite(changes.encodedRows(), request, true);
+        ShardWriter.Write write = ShardWriter.Write.createWrite(changes.encodedRows(), request, true);
         HostContext.forwardOutcome(write.completion().thenApply(_ -> outcome), statement.completion);
         admitWrite(write);
     }

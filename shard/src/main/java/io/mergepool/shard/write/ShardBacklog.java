@@ -1,6 +1,5 @@
 package io.mergepool.shard.write;
 
-import io.mergepool.protocol.LogVolume;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
@@ -9,6 +8,7 @@ import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
+import io.mergepool.protocol.LogVolume;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.compaction.KeyRanges;
@@ -33,8 +33,8 @@ public final class ShardBacklog implements AutoCloseable {
     private static final Duration UNLOADED_READ_RETRY_AFTER = Duration.ofSeconds(1);
 
     private final Backlog backlog;
-private final BacklogBound bound;
-private final String tenantName;
+    private final BacklogBound bound;
+    private final String tenantName;
     private final TenantUsage tenant;
     private final MemtableSize.Estimator estimator;
     private final MemoryReservation memtableMemory;
@@ -53,8 +53,8 @@ private final String tenantName;
     /** Counts the files of a claimed shard, and decides whether it is loaded. */
     public ShardBacklog(HostContext context, Backlog backlog, Manifest manifest) {
         this.backlog = backlog;
-this.bound = context.configuration.backlogBound();
-this.tenantName = manifest.getTenantName();
+        this.bound = context.configuration.backlogBound();
+        this.tenantName = manifest.getTenantName();
         this.tenant = backlog.getTenant(manifest.getTenantName());
         this.estimator = MemtableSize.createEstimator(TableSchema.fromMessage(manifest.getSchema()));
         this.memtableMemory =
@@ -114,18 +114,22 @@ this.tenantName = manifest.getTenantName();
     }
 
     /** Returns an amount of rows that the tenant may still add. Its rows and its bytes each get half of the byte bound's rest. */
-LogVolume computeCredit() {
-double fraction = backlog.getHeadroomFraction(tenantName);
-double heapBytes = fraction * bound.maxBytes() / 2;
-return LogVolume.newBuilder()
-.setRowCount((long) Math.min(fraction * bound.maxRowCount(), heapBytes / estimator.estimateRowBytes(1, 0)))
-.setExpandedBytes((long) (heapBytes / (estimator.estimateRowBytes(0, 1) + 1))).build();
-}
+    LogVolume computeCredit() {
+        double fraction = backlog.getHeadroomFraction(tenantName);
+        double heapBytes = fraction * bound.maxBytes() / 2;
+        return LogVolume.newBuilder()
+                .setRowCount(
+                        (long) Math.min(fraction * bound.maxRowCount(), heapBytes / estimator.estimateRowBytes(1, 0)))
+                .setExpandedBytes((long) (heapBytes / (estimator.estimateRowBytes(0, 1) + 1)))
+                .build();
+    }
 
-/** Counts rows that were logged before this node served the shard. */
-void recordInheritedRows(long rowCount) { backlog.recordInheritedRows(rowCount); }
+    /** Counts rows that were logged before this node served the shard. */
+    void recordInheritedRows(long rowCount) {
+        backlog.recordInheritedRows(rowCount);
+    }
 
-/** Counts rows that are admitted, or that arrive from the log. */
+    /** Counts rows that are admitted, or that arrive from the log. */
     public void addUnflushedRows(long rowCount, long expandedBytes) {
         tenant.ingestedRows.increment((double) rowCount);
         tenant.ingestedBytes.increment((double) expandedBytes);

@@ -1,6 +1,5 @@
 package io.mergepool.shard.write;
 
-import io.mergepool.shard.wal.LogPosition;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.mergepool.format.batch.DeltaFile;
@@ -16,6 +15,7 @@ import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.ownership.OwnedShard;
 import io.mergepool.shard.ownership.StoredManifest;
 import io.mergepool.shard.wal.Commit;
+import io.mergepool.shard.wal.LogPosition;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -168,8 +168,11 @@ public final class ShardFlusher {
         }
         flushingName =
                 createDeltaName(context, shard.getId(), shard.getManifest().getEpoch());
-        replacedFiles =
-                policy.selectReplacedFiles(shard.getManifest(), shard.getJobs().getJobFileNames(), flushBytes);
+        // A release removes the shard's jobs, although the install of one may still be in flight.
+        replacedFiles = shard.isServing()
+                ? policy.selectReplacedFiles(
+                        shard.getManifest(), shard.getJobs().getJobFileNames(), flushBytes)
+                : List.of();
         if (replacedFiles.isEmpty()) {
             uploadFile(encodedBatches, ledger);
             return;
@@ -235,11 +238,15 @@ public final class ShardFlusher {
 
     private void recordFlush(UnaryOperator<Manifest> addFile, LedgerState ledger) {
         shard.getManifestWriter()
-                .editManifest(manifest -> StoredManifest.setNextSlot(LedgerStates.setLedger(addFile.apply(manifest), ledger), flushingCommits.getLast().position().endSlot()), () -> {
-                    shard.getCollector()
-                            .addCandidates(shard.getLedger().commitCheckpoint(ledger, listFlushingRequests()));
-                    finishFlush();
-                });
+                .editManifest(
+                        manifest -> StoredManifest.setNextSlot(
+                                LedgerStates.setLedger(addFile.apply(manifest), ledger),
+                                flushingCommits.getLast().position().endSlot()),
+                        () -> {
+                            shard.getCollector()
+                                    .addCandidates(shard.getLedger().commitCheckpoint(ledger, listFlushingRequests()));
+                            finishFlush();
+                        });
     }
 
     private void finishFlush() {

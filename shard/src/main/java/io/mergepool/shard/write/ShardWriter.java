@@ -1,7 +1,7 @@
 package io.mergepool.shard.write;
 
-import io.mergepool.common.ErrorCode;
 import com.google.protobuf.UnsafeByteOperations;
+import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.protocol.LogEntry;
@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+
 /** Admits the writes that go through a shard's owner, and answers each when it has come back from the log. */
 public final class ShardWriter {
     /**
@@ -29,10 +30,15 @@ public final class ShardWriter {
             @Nullable ProducerState producer,
             boolean isStatement,
             CompletableFuture<RequestOutcome> completion) {
-        public static Write createWrite(
-                byte[] encodedRows, @Nullable ProducerState producer, boolean isStatement) {
+        public static Write createWrite(byte[] encodedRows, @Nullable ProducerState producer, boolean isStatement) {
             EncodedBatch batch = new EncodedBatch(encodedRows, 0, encodedRows.length);
-            return new Write(batch.getRowCount(), encodedRows, batch.getExpandedBytes(), producer, isStatement, new CompletableFuture<>());
+            return new Write(
+                    batch.getRowCount(),
+                    encodedRows,
+                    batch.getExpandedBytes(),
+                    producer,
+                    isStatement,
+                    new CompletableFuture<>());
         }
     }
 
@@ -54,7 +60,8 @@ public final class ShardWriter {
     }
 
     void removeAnsweredWrites() {
-        while (!unansweredWrites.isEmpty() && unansweredWrites.getFirst().completion().isDone()) {
+        while (!unansweredWrites.isEmpty()
+                && unansweredWrites.getFirst().completion().isDone()) {
             unansweredWrites.removeFirst();
         }
     }
@@ -79,7 +86,11 @@ public final class ShardWriter {
             completion.completeExceptionally(context.createNotOwnerError(shard.getId()));
             return true;
         }
-        Optional<MergepoolException> refusal = context.store.findRefusal().map(cause -> new MergepoolException(ErrorCode.UNAVAILABLE, "The object store refuses writes: " + cause)).or(() -> shard.getBacklog().findRefusal(rowCount, expandedBytes));
+        Optional<MergepoolException> refusal = context.store
+                .findRefusal()
+                .map(cause ->
+                        new MergepoolException(ErrorCode.UNAVAILABLE, "The object store refuses writes: " + cause))
+                .or(() -> shard.getBacklog().findRefusal(rowCount, expandedBytes));
         if (refusal.isPresent()) {
             context.metrics.refusedWrites.increment();
             completion.completeExceptionally(refusal.get());
