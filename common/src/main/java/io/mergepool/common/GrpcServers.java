@@ -4,6 +4,7 @@ import io.grpc.BindableService;
 import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.InternalProtocolNegotiators;
 import io.grpc.netty.NettyServerBuilder;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -28,9 +29,11 @@ public final class GrpcServers {
     /** Applies TLS, keepalive, and the limits on message size, calls and connections. Leaves the executor unset. */
     public static NettyServerBuilder configureBuilder(
             NettyServerBuilder builder, ListenerOptions listener, TlsSettings tls) {
-        if (tls.isEnabled()) {
-            builder.sslContext(tls.buildContext(GrpcSslContexts.configure(tls.createServerContextBuilder())));
-        }
+        builder.protocolNegotiator(UploadFrameListener.wrapNegotiator(
+                tls.isEnabled()
+                        ? InternalProtocolNegotiators.serverTls(
+                                tls.buildContext(GrpcSslContexts.configure(tls.createServerContextBuilder())))
+                        : InternalProtocolNegotiators.serverPlaintext()));
         ConnectionLimiter limiter = new ConnectionLimiter(listener.getMaxConnectionCount());
         return builder.addTransportFilter(limiter)
                 .intercept(limiter)
