@@ -214,7 +214,12 @@ final class BlockFetcher {
 
         boolean isStored = download.file.isClosed
                 || !isRegistered(download)
-                || writer.writeBlocks(download.file.table, download.firstBlock, data, download.length);
+                || writer.writeBlocks(
+                        download.file.table,
+                        download.firstBlock,
+                        data,
+                        download.length,
+                        purpose == Purpose.DELTA_INSTALL);
         if (purpose.isFill && data.length == MAX_DOWNLOAD_BYTES) {
             removeDownload(download);
             download.setBuffer(null);

@@ -41,6 +41,9 @@ final class BlockTable {
     private int missingIndexBlockCount;
     boolean isOpen;
 
+    /** The tick in which a block was last stored. */
+    int writeTick;
+
     BlockTable(HashCode nameHash, int blockCount) {
         this.nameHash = nameHash;
         this.entries = new long[blockCount];

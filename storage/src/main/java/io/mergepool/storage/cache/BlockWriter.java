@@ -114,18 +114,24 @@ final class BlockWriter implements AutoCloseable {
         }
     }
 
-    /** Stores {@code data[0, length)} as the blocks from {@code firstBlock} on. Returns whether all were stored. */
-    boolean writeBlocks(BlockTable table, int firstBlock, byte[] data, int length) {
+    /**
+     * Stores {@code data[0, length)} as the blocks from {@code firstBlock} on. Returns whether all were stored.
+     *
+     * @param isNewFile whether its index may evict another that is in use
+     */
+    boolean writeBlocks(BlockTable table, int firstBlock, byte[] data, int length, boolean isNewFile) {
+        table.writeTick = tick;
         boolean isComplete = table.isOpen;
         for (int offset = 0; offset < length && isComplete; offset += MAX_WRITE_BLOCK_COUNT * BLOCK_BYTES) {
             int partLength = Math.min(length - offset, MAX_WRITE_BLOCK_COUNT * BLOCK_BYTES);
-            isComplete = writePart(table, firstBlock + offset / BLOCK_BYTES, data, offset, partLength);
+            isComplete = writePart(table, firstBlock + offset / BLOCK_BYTES, data, offset, partLength, isNewFile);
         }
         recentEndSlot = Math.max(recentEndSlot, slots.getEndSlot());
         return isComplete;
     }
 
-    private boolean writePart(BlockTable table, int firstBlock, byte[] data, int offset, int length) {
+    private boolean writePart(
+            BlockTable table, int firstBlock, byte[] data, int offset, int length, boolean isNewFile) {
         int[] reservedSlots = new int[BlockFile.countBlocks(length)];
         List<BlockFile.Descriptor> descriptors = new ArrayList<>();
         for (int index = 0; index < reservedSlots.length; index++) {
@@ -134,7 +140,7 @@ final class BlockWriter implements AutoCloseable {
                 // A file that is opened again shares the block table, but not the downloads.
                 slots.evictBlock(BlockTable.getSlot(previousEntry));
             }
-            reservedSlots[index] = slots.reserveSlot(table.isIndexBlock(firstBlock + index));
+            reservedSlots[index] = slots.reserveSlot();
             if (reservedSlots[index] < 0) {
                 break;
             }
@@ -153,6 +159,9 @@ final class BlockWriter implements AutoCloseable {
                         ByteBuffer.wrap(data, offset + start, Math.min(length, endIndex * BLOCK_BYTES) - start),
                         descriptors.subList(index, endIndex));
                 for (; index < endIndex; index++) {
+                    if (table.isIndexBlock(firstBlock + index) && slots.isIndexShareFull()) {
+                        evictIndexBlocks(isNewFile);
+                    }
                     slots.assignSlot(reservedSlots[index], table, descriptors.get(index), /* isVerified= */ true);
                 }
             }
@@ -161,6 +170,14 @@ final class BlockWriter implements AutoCloseable {
             reportError(e);
         }
         return index == reservedSlots.length;
+    }
+
+    private void evictIndexBlocks(boolean isForNewFile) {
+        if (isForNewFile) {
+            slots.evictOneIndex(tick);
+        } else {
+            slots.evictIdleIndexBlock(tick);
+        }
     }
 
     /** Returns the end of the run of consecutive values that starts at {@code values[start]}. */

@@ -4,15 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which block each slot holds. A new block takes the lowest free slot, then a closed file's, then a column's;
- * index blocks are evicted only when the columns are down to their minimum share. Within a rank, a clock evicts the
- * block that was read in the fewest recent ticks. For the writer thread, except where stated.
+ * Decides which block each slot holds. A new block takes the lowest free slot, then a closed file's, then that of the
+ * column block that was read in the fewest recent ticks. For the writer thread, except where stated.
+ *
+ * <p>Writes with random keys read all key indexes in a cycle, so any replacement among indexes that exceed the cache would
+ * miss every time. The resident ones therefore stay while they are in use, and the excess passes through the columns' slots.
  */
 final class SlotAllocator {
     enum Rank {
@@ -29,10 +32,20 @@ final class SlotAllocator {
     /** Bounds the time of one eviction when every block is in use. */
     private static final int MAX_CANDIDATE_COUNT = 16;
 
+    /** An index block that has not been read for this many ticks gives way to one that a reader misses. */
+    private static final int IDLE_TICK_COUNT = 120;
+
     private static final class RankSlots {
         final BitSet slots = new BitSet();
         final AtomicInteger count = new AtomicInteger();
         int clockPosition;
+
+        /** Returns the next slot after skipping {@code distance} positions. There must be one. */
+        int advanceClock(int distance) {
+            int slot = slots.nextSetBit((clockPosition + distance) % slots.length());
+            clockPosition = slot + 1;
+            return slot;
+        }
     }
 
     private final RankSlots[] ranks =
@@ -83,15 +96,12 @@ final class SlotAllocator {
         }
     }
 
-    /**
-     * Reserves a slot, which the caller passes to {@link #assignSlot} or {@link #releaseSlot}. Returns -1 if there is none
-     * for a block of that rank.
-     */
-    int reserveSlot(boolean isIndex) {
+    /** Reserves a slot, which the caller passes to {@link #assignSlot} or {@link #releaseSlot}. Returns -1 if there is none. */
+    int reserveSlot() {
         int slot = usedSlots.nextClearBit(firstFreeSlot);
         firstFreeSlot = slot;
         if (slot >= slotLimit) {
-            RankSlots victims = getSlots(selectVictimRank(isIndex));
+            RankSlots victims = getSlots(getSlotCount(Rank.CLOSED) > 0 ? Rank.CLOSED : Rank.COLUMN);
             if (victims.count.get() == 0) {
                 return -1;
             }
@@ -102,20 +112,45 @@ final class SlotAllocator {
         return slot;
     }
 
-    private Rank selectVictimRank(boolean isIndex) {
-        if (getSlotCount(Rank.CLOSED) > 0) {
-            return Rank.CLOSED;
+    boolean isIndexShareFull() {
+        return getSlotCount(Rank.INDEX) >= getIndexSlotLimit();
+    }
+
+    /** Evicts an index block if one of the next few has not been read recently. */
+    void evictIdleIndexBlock(int tick) {
+        for (int count = Math.min(MAX_CANDIDATE_COUNT, getSlotCount(Rank.INDEX)); count > 0; count--) {
+            int slot = getSlots(Rank.INDEX).advanceClock(0);
+            if (isIdle(slot, tick)) {
+                evictBlock(slot);
+                return;
+            }
         }
-        return getSlotCount(Rank.INDEX) + (isIndex ? 1 : 0) > getIndexSlotLimit() ? Rank.INDEX : Rank.COLUMN;
+    }
+
+    /** Evicts the whole index of an idle or else a large file: writes search only indexes that are complete. */
+    void evictOneIndex(int tick) {
+        int candidateCount = Math.min(MAX_CANDIDATE_COUNT, getSlotCount(Rank.INDEX));
+        Stream.generate(() -> getSlots(Rank.INDEX).advanceClock(slotLimit / (MAX_CANDIDATE_COUNT + 1)))
+                .limit(candidateCount)
+                .max(Comparator.comparing((Integer slot) -> isIdle(slot, tick))
+                        .thenComparing(slot -> requireNonNull(tables[slot]).getBlockCount()))
+                .ifPresent(victim -> Arrays.stream(listSlots(requireNonNull(tables[victim])))
+                        .filter(getSlots(Rank.INDEX).slots::get)
+                        .forEach(this::evictBlock));
+    }
+
+    private boolean isIdle(int slot, int tick) {
+        BlockTable table = requireNonNull(tables[slot]);
+        int readTick = BlockTable.getTick(table.getEntry(blockIndexes[slot]));
+        return Math.floorMod(tick - (readTick == 0 ? table.writeTick : readTick), BlockTable.MAX_TICK)
+                >= IDLE_TICK_COUNT;
     }
 
     private int selectVictim(RankSlots victims) {
         int victim = -1;
         int minUseCount = Integer.MAX_VALUE;
         for (int count = 0; count < MAX_CANDIDATE_COUNT && minUseCount > 0; count++) {
-            int slot = victims.slots.nextSetBit(victims.clockPosition);
-            slot = slot < 0 ? victims.slots.nextSetBit(0) : slot;
-            victims.clockPosition = slot + 1;
+            int slot = victims.advanceClock(0);
             int useCount = requireNonNull(tables[slot]).decrementUseCount(blockIndexes[slot]);
             if (useCount < minUseCount) {
                 minUseCount = useCount;
@@ -137,7 +172,7 @@ final class SlotAllocator {
         tables[slot] = table;
         blockIndexes[slot] = descriptor.blockIndex();
         checksums[slot] = descriptor.checksum();
-        setRankMembership(slot, true);
+        addToRank(slot);
         table.addBlock(descriptor.blockIndex(), slot, isVerified);
     }
 
@@ -152,7 +187,7 @@ final class SlotAllocator {
     }
 
     private void detachBlock(int slot) {
-        setRankMembership(slot, false);
+        removeFromRank(slot);
         requireNonNull(tables[slot]).removeBlock(blockIndexes[slot]);
         tables[slot] = null;
     }
@@ -160,9 +195,9 @@ final class SlotAllocator {
     /** Runs {@code change}, which may alter the ranks of the blocks of {@code table}. */
     void updateRanks(BlockTable table, Runnable change) {
         int[] slots = listSlots(table);
-        Arrays.stream(slots).forEach(slot -> setRankMembership(slot, false));
+        Arrays.stream(slots).forEach(this::removeFromRank);
         change.run();
-        Arrays.stream(slots).forEach(slot -> setRankMembership(slot, true));
+        Arrays.stream(slots).forEach(this::addToRank);
     }
 
     /** Returns the slots of the cached blocks of {@code table}, in block order. */
@@ -174,11 +209,20 @@ final class SlotAllocator {
                 .toArray();
     }
 
-    private void setRankMembership(int slot, boolean isMember) {
+    private void addToRank(int slot) {
         BlockTable table = requireNonNull(tables[slot]);
-        Rank openRank = table.isIndexBlock(blockIndexes[slot]) ? Rank.INDEX : Rank.COLUMN;
+        Rank openRank = table.isIndexBlock(blockIndexes[slot]) && !isIndexShareFull() ? Rank.INDEX : Rank.COLUMN;
         RankSlots rank = getSlots(table.isOpen ? openRank : Rank.CLOSED);
-        rank.slots.set(slot, isMember);
-        rank.count.addAndGet(isMember ? 1 : -1);
+        rank.slots.set(slot);
+        rank.count.incrementAndGet();
+    }
+
+    private void removeFromRank(int slot) {
+        for (RankSlots rank : ranks) {
+            if (rank.slots.get(slot)) {
+                rank.slots.clear(slot);
+                rank.count.decrementAndGet();
+            }
+        }
     }
 }

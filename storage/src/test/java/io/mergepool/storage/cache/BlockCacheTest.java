@@ -34,6 +34,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -243,6 +244,48 @@ final class BlockCacheTest {
         cache.openFile(storeFile("file", 100, 100));
         runTicks(5);
         assertThat(requestLengths).containsExactly(62 * BLOCK_BYTES);
+    }
+
+    @Test
+    void fetchesOnlyTheExcessOfIndexesThatAreReadInACycle() {
+        restartCache(64);
+        List<FileMetadata> files = IntStream.range(0, 8)
+                .mapToObj(index -> storeFile("file" + index, 1, 10))
+                .toList();
+        files.forEach(this::readIndex);
+        requestLengths.clear();
+        files.forEach(this::readIndex);
+        assertThat(requestLengths).hasSizeLessThanOrEqualTo(80 - 62);
+
+        runTicks(130);
+        readIndex(files.getLast());
+        readIndex(files.getLast());
+        assertThat(cache.openFile(files.getLast()).isIndexLocal())
+                .as("replaces idle indexes")
+                .isTrue();
+    }
+
+    private void readIndex(FileMetadata file) {
+        CachedFile source = cache.openFile(file);
+        for (long position = file.getKeyIndexOffset(); position < file.getSizeBytes(); position += BLOCK_BYTES) {
+            verifyRange(file, source, (int) position, 32);
+            awaitWriter();
+        }
+    }
+
+    @Test
+    void evictsOneLargeIndexForNewRows() {
+        restartCache(64);
+        List<CachedFile> sources = Stream.of(storeFile("a", 1, 20), storeFile("b", 50, 22), storeFile("c", 1, 20))
+                .map(cache::openFile)
+                .toList();
+        runTicks(2);
+        FileMetadata output = storeFile("output", 1, 2);
+        CachedFile outputSource = cache.openFile(output);
+        cache.loadFiles(List.of(output), /* hasNewRows= */ true);
+        runTicks(1);
+        assertThat(outputSource.isIndexLocal()).isTrue();
+        assertThat(sources.stream().map(CachedFile::isIndexLocal)).containsExactly(true, false, true);
     }
 
     @Test
