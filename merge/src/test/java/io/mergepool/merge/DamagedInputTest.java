@@ -13,7 +13,7 @@ import io.mergepool.format.batch.DeltaFile;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.encoding.ByteOutput;
-import io.mergepool.format.index.KeyFilter;
+import io.mergepool.format.index.KeyBloomFilter;
 import io.mergepool.format.index.KeyIndexDecoder;
 import io.mergepool.format.index.KeyIndexPage;
 import io.mergepool.format.parquet.BaseFileReader;
@@ -78,13 +78,12 @@ class DamagedInputTest {
     private static void readKeyIndex(RandomAccessSource source, KeyIndexPage page) {
         KeyIndexDecoder decoder = new KeyIndexDecoder();
         decoder.openPage(source, page);
-        byte[] filterBlock = new byte[KeyFilter.BLOCK_BYTES];
+        byte[] filterBlock = new byte[KeyBloomFilter.BLOCK_BYTES];
         for (int rowIndex = 0; rowIndex < page.rowCount(); rowIndex++) {
             decoder.readKey(rowIndex, new ByteOutput(0));
             // Evenly spaced hashes reach every block.
             long hash = Long.divideUnsigned(-1, page.rowCount()) * rowIndex;
-            KeyFilter.readBlock(source, page, hash, filterBlock, 0);
-            var _ = KeyFilter.mightContain(page, hash, filterBlock, 0);
+            var _ = KeyBloomFilter.mightContain(source, page, hash, filterBlock);
         }
     }
 

@@ -2,7 +2,7 @@ package io.mergepool.storage;
 
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
-import io.mergepool.format.index.KeyFilter;
+import io.mergepool.format.index.KeyBloomFilter;
 import io.mergepool.format.key.Keys;
 import io.mergepool.storage.file.BaseFile;
 import io.mergepool.storage.file.FilePins;
@@ -195,7 +195,7 @@ public final class ShardSnapshot implements AutoCloseable {
             }
         }
         KeyIndexCursor cursor = new KeyIndexCursor();
-        long hash = KeyFilter.hashKey(key, 0, key.length);
+        long hash = KeyBloomFilter.hashKey(key, 0, key.length);
         for (int runIndex = 0; runIndex < runPages.length; runIndex++) {
             if (runPages[runIndex] < 0) {
                 continue;

@@ -22,6 +22,11 @@ public final class KeyIndexDecoder {
     private static final RandomAccessSource NO_SOURCE = RandomAccessSource.wrap(new byte[0]);
     private static final KeyIndexPage NO_PAGE = new KeyIndexPage(0, 0, 0, 0, 0);
 
+    /** Takes a range of the source. */
+    public interface RangeConsumer {
+        void acceptRange(long offset, int length);
+    }
+
     private final ByteOutput header = new ByteOutput(0);
     private final ByteOutput block = new ByteOutput(0);
     /** The fields of the key that is being searched or decoded. */
@@ -79,12 +84,8 @@ public final class KeyIndexDecoder {
 
     /** Returns the row that has the whole normalized key {@code key[start, end)}, or -1. */
     public int findRow(byte[] key, int start, int end) {
-        if (!encodeKey(key, start, end)) {
-            return -1;
-        }
-        long firstHead = Bytes.getLong(header.getData(), 2 * Integer.BYTES);
-        long fence = (code[0] - firstHead) >>> fenceShift;
-        if (Long.compareUnsigned(code[0], firstHead) < 0 || Long.compareUnsigned(fence, Integer.MAX_VALUE) > 0) {
+        long fence = computeFence(key, start, end);
+        if (fence < 0) {
             return -1;
         }
         int suffixStart = Math.min(end, start + packedLength);
@@ -109,6 +110,38 @@ public final class KeyIndexDecoder {
             }
         }
         return -1;
+    }
+
+    /** Passes on the block that {@link #findRow} will probably read for the same key, if it will read any. */
+    public void locateBlock(byte[] key, int start, int end, RangeConsumer consumer) {
+        long fence = computeFence(key, start, end);
+        if (fence >= 0) {
+            int blockIndex = findLastBlockBelow(fence + 1);
+            consumer.acceptRange(getBlockOffset(blockIndex), getBlockLength(blockIndex));
+        }
+    }
+
+    /** Sets code and returns the leading bits of its head, or returns -1 if the page cannot have the key. */
+    private long computeFence(byte[] key, int start, int end) {
+        if (!encodeKey(key, start, end)) {
+            return -1;
+        }
+        long firstHead = Bytes.getLong(header.getData(), 2 * Integer.BYTES);
+        long fence = (code[0] - firstHead) >>> fenceShift;
+        return Long.compareUnsigned(code[0], firstHead) < 0 || fence > Integer.MAX_VALUE ? -1 : Math.max(-1, fence);
+    }
+
+    /** {@code blockIndex} may be the block count. */
+    private long getBlockOffset(int blockIndex) {
+        return page.getHeaderOffset()
+                + page.headerLength()
+                + (blockIndex == 0
+                        ? 0
+                        : Bytes.getInt(header.getData(), blockEndsOffset + Integer.BYTES * (blockIndex - 1)));
+    }
+
+    private int getBlockLength(int blockIndex) {
+        return (int) (getBlockOffset(blockIndex + 1) - getBlockOffset(blockIndex));
     }
 
     /** Sets code, or returns false if the key has none because it differs from all of the page's keys. */
@@ -172,10 +205,8 @@ public final class KeyIndexDecoder {
             return;
         }
         loadedBlockIndex = -1;
-        int endOffset = blockEndsOffset + Integer.BYTES * blockIndex;
-        int start = blockIndex == 0 ? 0 : Bytes.getInt(header.getData(), endOffset - Integer.BYTES);
-        int length = Bytes.getInt(header.getData(), endOffset) - start;
-        byte[] data = readSection(page.getHeaderOffset() + page.headerLength() + start, length, block);
+        int length = getBlockLength(blockIndex);
+        byte[] data = readSection(getBlockOffset(blockIndex), length, block);
         ByteInput input = new ByteInput(data, 0, length);
         int rowCount = getBlockRowCount(blockIndex);
         for (int fieldIndex = 0; fieldIndex == 0 || fieldIndex * Long.SIZE < codeBitCount; fieldIndex++) {

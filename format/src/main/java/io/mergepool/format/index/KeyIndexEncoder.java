@@ -76,19 +76,19 @@ public final class KeyIndexEncoder {
         }
         beginPage(count);
         int hashCount = hasFilters ? count : 0;
-        Arrays.fill(hashes, 0, hashCount, KeyFilter.startHash(keyColumns.size()));
+        Arrays.fill(hashes, 0, hashCount, KeyBloomFilter.startHash(keyColumns.size()));
         for (ColumnBuffer column : keyColumns) {
             long[] values = column.getValues();
             for (int index = 0; index < count; index++) {
                 words[index] = values[selection[start + index]] ^ Long.MIN_VALUE;
             }
             for (int index = 0; index < hashCount; index++) {
-                hashes[index] = KeyFilter.addWord(hashes[index], words[index]);
+                hashes[index] = KeyBloomFilter.addWord(hashes[index], words[index]);
             }
             appendWords(0);
         }
         for (int index = 0; index < hashCount; index++) {
-            hashes[index] = KeyFilter.finishHash(hashes[index]);
+            hashes[index] = KeyBloomFilter.finishHash(hashes[index]);
         }
         writeWordParameters(keyCodec.getFixedLength(), 0, 0);
         return writePage(KeyBytes.NONE, offset);
@@ -98,7 +98,7 @@ public final class KeyIndexEncoder {
     public KeyIndexPage encodePage(byte[] data, int[] offsets, int count, long offset) {
         beginPage(count);
         for (int index = 0; hasFilters && index < count; index++) {
-            hashes[index] = KeyFilter.hashKey(data, offsets[index], offsets[index + 1]);
+            hashes[index] = KeyBloomFilter.hashKey(data, offsets[index], offsets[index + 1]);
         }
         int prefixLength = count == 1
                 ? offsets[1] - offsets[0]
@@ -197,7 +197,7 @@ public final class KeyIndexEncoder {
         long[] heads = fields.getFirst();
         boolean isDense = getMinHeadDifference(codeBitCount, keys.suffixBytes > 0) > 0
                 && Long.compareUnsigned(heads[rowCount - 1] - heads[0], MAX_DENSE_CODES_PER_KEY * (rowCount - 1)) < 0;
-        int filterBlockCount = hasFilters && !isDense ? KeyFilter.writeFilter(hashes, rowCount, output) : 0;
+        int filterBlockCount = hasFilters && !isDense ? KeyBloomFilter.writeFilter(hashes, rowCount, output) : 0;
         int blockShift = chooseBlockShift(keys);
         int blockCount = Math.ceilDiv(rowCount, 1 << blockShift);
         int fenceShift = Math.max(0, BitPacking.getBitWidth(heads[rowCount - 1] - heads[0]) - (Integer.SIZE - 1));

@@ -18,7 +18,7 @@ public record KeyIndexPage(long offset, int length, int rowCount, int filterBloc
 
     static final int MAX_BLOCK_SHIFT = 6;
 
-    long getHeaderOffset() {
-        return offset + (long) filterBlockCount * KeyFilter.BLOCK_BYTES;
+    public long getHeaderOffset() {
+        return offset + (long) filterBlockCount * KeyBloomFilter.BLOCK_BYTES;
     }
 }

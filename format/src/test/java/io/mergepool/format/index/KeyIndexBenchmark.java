@@ -93,7 +93,7 @@ final class KeyIndexBenchmark {
             output.setSize(tableEnd);
             Arrays.fill(entryCounts, (byte) 0);
             for (int rowIndex = 0; rowIndex < PAGE_ROW_COUNT; rowIndex++) {
-                long hash = KeyFilter.hashKey(keys.getData(), offsets[rowIndex], offsets[rowIndex + 1]);
+                long hash = KeyBloomFilter.hashKey(keys.getData(), offsets[rowIndex], offsets[rowIndex + 1]);
                 int bucket = getBucket(hash);
                 while (entryCounts[bucket] == BUCKET_ENTRY_COUNT) {
                     bucket = (bucket + 1) % BUCKET_COUNT;
@@ -116,7 +116,7 @@ final class KeyIndexBenchmark {
 
         @Override
         int findRow(RandomAccessSource source, KeyIndexPage page, byte[] key, int start, int end) {
-            long hash = KeyFilter.hashKey(key, start, end);
+            long hash = KeyBloomFilter.hashKey(key, start, end);
             for (int bucket = getBucket(hash); ; bucket = (bucket + 1) % BUCKET_COUNT) {
                 readSection(source, page, bucket * BUCKET_BYTES, header, BUCKET_BYTES);
                 for (int index = 0; index < BUCKET_ENTRY_COUNT; index++) {

@@ -51,10 +51,10 @@ final class KeyIndexTest {
     }
 
     private boolean passesFilter(byte[] key) {
-        long hash = KeyFilter.hashKey(key, 0, key.length);
-        byte[] block = new byte[KeyFilter.BLOCK_BYTES];
-        KeyFilter.readBlock(RandomAccessSource.wrap(encoder.getPageBytes().getData()), page, hash, block, 0);
-        return KeyFilter.mightContain(page, hash, block, 0);
+        long hash = KeyBloomFilter.hashKey(key, 0, key.length);
+        byte[] block = new byte[KeyBloomFilter.BLOCK_BYTES];
+        return KeyBloomFilter.mightContain(
+                RandomAccessSource.wrap(encoder.getPageBytes().getData()), page, hash, block);
     }
 
     private void verifySearch(List<byte[]> keys, byte[] key) {

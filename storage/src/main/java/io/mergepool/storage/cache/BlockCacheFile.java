@@ -94,6 +94,15 @@ final class BlockCacheFile implements CachedFile {
         }
     }
 
+    @Override
+    public void addToPrefetch(long offset, int length, MemoryPrefetch prefetch) {
+        long entry = table.getEntry((int) (offset >> BLOCK_SHIFT));
+        int start = (int) offset & (BLOCK_BYTES - 1);
+        if (entry != 0) {
+            blockFile.addToPrefetch(BlockTable.getSlot(entry), start, Math.min(length, BLOCK_BYTES - start), prefetch);
+        }
+    }
+
     /** Copies bytes of one block, or returns false if it is not on disk. */
     private boolean tryReadBlock(long position, byte[] target, int offset, int length) {
         int blockIndex = (int) (position >> BLOCK_SHIFT);

@@ -116,6 +116,10 @@ final class BlockFile implements AutoCloseable {
         }
     }
 
+    void addToPrefetch(int slot, int start, int length, MemoryPrefetch prefetch) {
+        prefetch.addRange(mapping, getOffset(slot) + start, length);
+    }
+
     /** Starts one disk read for the pages of {@code slot} that are not in memory, instead of one for each fault. */
     void prefetchSlot(int slot) {
         adviseKernel(mapping.asSlice(getOffset(slot), BLOCK_BYTES), MADV_WILLNEED);

@@ -17,4 +17,7 @@ public interface CachedFile extends RandomAccessSource {
     default CompletableFuture<Void> fetchRange(long offset, int length) {
         return CompletableFuture.completedFuture(null);
     }
+
+    /** Adds the start of a range, if it is on the local disk, to {@code prefetch}. */
+    default void addToPrefetch(long offset, int length, MemoryPrefetch prefetch) {}
 }

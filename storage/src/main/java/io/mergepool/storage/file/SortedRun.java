@@ -1,5 +1,6 @@
 package io.mergepool.storage.file;
 
+import io.mergepool.format.index.KeyIndexPage;
 import io.mergepool.format.key.Keys;
 import io.mergepool.storage.index.KeyDirectory;
 import io.mergepool.storage.scan.KeyBounds;
@@ -10,16 +11,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Base files with disjoint key ranges, in key order. Immutable. */
 public final class SortedRun {
     public final List<BaseFile> files;
     /** The first key of every page of every file, and then a key above the last file. */
     private final KeyDirectory pageDirectory;
-    /** By page of the run: its file, and its index in that file. */
+    /** By page of the run: its file, its index in that file, and its key index. */
     private final BaseFile[] pageFiles;
 
     private final int[] pageIndexes;
+    private final @Nullable KeyIndexPage[] keyIndexPages;
 
     private SortedRun(List<BaseFile> files) {
         this.files = List.copyOf(files);
@@ -27,11 +30,14 @@ public final class SortedRun {
                 files.stream().mapToInt(file -> file.reader.getPageCount()).sum();
         this.pageFiles = new BaseFile[pageCount];
         this.pageIndexes = new int[pageCount];
+        this.keyIndexPages = new KeyIndexPage[pageCount];
         List<byte[]> boundaries = new ArrayList<>(pageCount + 1);
         for (BaseFile file : files) {
             for (int pageIndex = 0; pageIndex < file.reader.getPageCount(); pageIndex++) {
                 pageFiles[boundaries.size()] = file;
                 pageIndexes[boundaries.size()] = pageIndex;
+                keyIndexPages[boundaries.size()] =
+                        file.reader.hasKeyIndex() ? file.reader.getKeyIndexPage(pageIndex) : null;
                 boundaries.add(file.pageFirstKeys.get(pageIndex));
             }
         }
@@ -101,5 +107,10 @@ public final class SortedRun {
 
     public BaseFile getFile(int runPage) {
         return pageFiles[runPage];
+    }
+
+    /** Returns null if the page's file has no key index. */
+    public @Nullable KeyIndexPage getKeyIndexPage(int runPage) {
+        return keyIndexPages[runPage];
     }
 }

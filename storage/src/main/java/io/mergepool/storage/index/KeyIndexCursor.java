@@ -4,11 +4,12 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.RandomAccessSource;
 import io.mergepool.format.encoding.ByteOutput;
-import io.mergepool.format.index.KeyFilter;
+import io.mergepool.format.index.KeyBloomFilter;
 import io.mergepool.format.index.KeyIndexDecoder;
 import io.mergepool.format.index.KeyIndexEncoder;
 import io.mergepool.format.index.KeyIndexPage;
 import io.mergepool.format.vector.BytesVector;
+import io.mergepool.storage.cache.MemoryPrefetch;
 import io.mergepool.storage.file.BaseFile;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -20,22 +21,34 @@ import org.jspecify.annotations.Nullable;
 public final class KeyIndexCursor {
     private final KeyIndexDecoder decoder = new KeyIndexDecoder();
     private final ByteOutput key = new ByteOutput(0);
-    private final byte[] filterBlock = new byte[KeyFilter.BLOCK_BYTES];
+    private final byte[] filterBlock = new byte[KeyBloomFilter.BLOCK_BYTES];
 
     private @Nullable BaseFile openFile;
     private int openPageIndex;
 
-    /** Returns false only if the page has no key whose {@link KeyFilter#hashKey} is {@code hash}. */
+    /** Returns false only if the page has no key whose {@link KeyBloomFilter#hashKey} is {@code hash}. */
     public boolean mightContain(BaseFile file, int pageIndex, long hash) {
-        IntSupplier countCandidates = () -> {
-            if (!file.hasKeyIndex()) {
-                return 1;
+        IntSupplier countRejections = () -> file.hasKeyIndex()
+                        && !KeyBloomFilter.mightContain(
+                                file.source, file.reader.getKeyIndexPage(pageIndex), hash, filterBlock)
+                ? 1
+                : 0;
+        return readIndex(file, countRejections) == 0;
+    }
+
+    /** Adds the block that {@link #findRow} will read, given the same arguments, to {@code prefetch}. */
+    void prefetchBlock(BaseFile file, int pageIndex, byte[] data, int start, int end, MemoryPrefetch prefetch) {
+        readIndex(file, () -> {
+            if (file.hasKeyIndex()) {
+                openPage(file, pageIndex)
+                        .locateBlock(
+                                data,
+                                start,
+                                end,
+                                (offset, length) -> file.source.addToPrefetch(offset, length, prefetch));
             }
-            KeyIndexPage page = file.reader.getKeyIndexPage(pageIndex);
-            KeyFilter.readBlock(file.source, page, hash, filterBlock, 0);
-            return KeyFilter.mightContain(page, hash, filterBlock, 0) ? 1 : 0;
-        };
-        return readIndex(file, countCandidates) > 0;
+            return 0;
+        });
     }
 
     /** Returns the row of a page that has the whole key {@code data[start, end)}, visible or not, or -1. */

@@ -1,8 +1,9 @@
 package io.mergepool.storage.index;
 
-import io.mergepool.common.MergepoolException;
-import io.mergepool.format.index.KeyFilter;
+import io.mergepool.format.index.KeyBloomFilter;
+import io.mergepool.format.index.KeyIndexPage;
 import io.mergepool.format.vector.BytesVector;
+import io.mergepool.storage.cache.MemoryPrefetch;
 import io.mergepool.storage.file.BaseFile;
 import io.mergepool.storage.file.SortedRun;
 import io.mergepool.storage.visibility.RowReference;
@@ -32,6 +33,7 @@ public final class KeyResolver {
     private final boolean mayBlock;
     private final Result result;
     private final KeyIndexCursor cursor = new KeyIndexCursor();
+    private final MemoryPrefetch prefetch = new MemoryPrefetch();
     private final long[] hashes;
     /** The indexes of the keys without a row so far. */
     private final int[] remainingKeys;
@@ -41,7 +43,6 @@ public final class KeyResolver {
     // By position in the group of keys that is being searched.
     private final int[] keyIndexes = new int[GROUP_SIZE];
     private final int[] runPages = new int[GROUP_SIZE];
-    private final byte[] filterBlocks = new byte[GROUP_SIZE * KeyFilter.BLOCK_BYTES];
 
     private KeyResolver(BytesVector keys, int keyCount, IntPredicate isSelected, boolean mayBlock) {
         this.keys = keys;
@@ -51,7 +52,8 @@ public final class KeyResolver {
         this.remainingKeys = new int[keyCount];
         for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
             if (isSelected.test(keyIndex)) {
-                hashes[keyIndex] = KeyFilter.hashKey(keys.data(), getKeyStart(keyIndex), getKeyStart(keyIndex + 1));
+                hashes[keyIndex] =
+                        KeyBloomFilter.hashKey(keys.data(), getKeyStart(keyIndex), getKeyStart(keyIndex + 1));
                 remainingKeys[remainingCount++] = keyIndex;
             }
         }
@@ -74,7 +76,8 @@ public final class KeyResolver {
     private Result searchRuns(List<SortedRun> runs) {
         for (SortedRun run : runs) {
             for (int start = 0; start < remainingCount; start += GROUP_SIZE) {
-                searchPages(run, findPages(run, start, Math.min(remainingCount, start + GROUP_SIZE)));
+                int groupSize = findPages(run, start, Math.min(remainingCount, start + GROUP_SIZE));
+                searchPages(run, applyFilters(run, groupSize));
             }
             int count = remainingCount;
             remainingCount = 0;
@@ -114,44 +117,59 @@ public final class KeyResolver {
         return count;
     }
 
-    private void searchPages(SortedRun run, int count) {
+    /** Removes the keys that their page's filter rejects from the group, and returns its new size. */
+    private int applyFilters(SortedRun run, int count) {
         for (int position = 0; position < count; position++) {
-            BaseFile file = run.getFile(runPages[position]);
-            if (file.reader.hasKeyIndex()) {
-                KeyFilter.readBlock(
-                        file.source,
-                        file.reader.getKeyIndexPage(run.getPageIndex(runPages[position])),
-                        hashes[keyIndexes[position]],
-                        filterBlocks,
-                        position * KeyFilter.BLOCK_BYTES);
+            KeyIndexPage page = run.getKeyIndexPage(runPages[position]);
+            if (page != null && page.filterBlockCount() > 0) {
+                long offset = KeyBloomFilter.locateBlock(page, hashes[keyIndexes[position]]);
+                run.getFile(runPages[position]).source.addToPrefetch(offset, KeyBloomFilter.BLOCK_BYTES, prefetch);
             }
         }
+        prefetch.loadRanges();
+        int passedCount = 0;
         for (int position = 0; position < count; position++) {
-            BaseFile file = run.getFile(runPages[position]);
-            int pageIndex = run.getPageIndex(runPages[position]);
-            if (passesFilter(file, pageIndex, position)) {
-                int keyIndex = keyIndexes[position];
-                int rowIndex =
-                        cursor.findRow(file, pageIndex, keys.data(), getKeyStart(keyIndex), getKeyStart(keyIndex + 1));
-                if (rowIndex >= 0 && file.isVisible(rowIndex)) {
-                    result.rows[keyIndex] = new RowReference(file, rowIndex);
-                }
-            }
+            int keyIndex = keyIndexes[position];
+            int runPage = runPages[position];
+            keyIndexes[passedCount] = keyIndex;
+            runPages[passedCount] = runPage;
+            passedCount +=
+                    cursor.mightContain(run.getFile(runPage), run.getPageIndex(runPage), hashes[keyIndex]) ? 1 : 0;
         }
+        return passedCount;
     }
 
-    private boolean passesFilter(BaseFile file, int pageIndex, int position) {
-        long hash = hashes[keyIndexes[position]];
-        try {
-            return !file.hasKeyIndex()
-                    || KeyFilter.mightContain(
-                            file.reader.getKeyIndexPage(pageIndex),
-                            hash,
-                            filterBlocks,
-                            position * KeyFilter.BLOCK_BYTES);
-        } catch (MergepoolException damagedBlock) {
-            // The cursor reads the block again, and handles the damage.
-            return cursor.mightContain(file, pageIndex, hash);
+    private void searchPages(SortedRun run, int count) {
+        for (int position = 0; position < count; position++) {
+            KeyIndexPage page = run.getKeyIndexPage(runPages[position]);
+            if (page != null) {
+                run.getFile(runPages[position])
+                        .source
+                        .addToPrefetch(page.getHeaderOffset(), page.headerLength(), prefetch);
+            }
+        }
+        prefetch.loadRanges();
+        for (int position = 0; position < count; position++) {
+            int keyIndex = keyIndexes[position];
+            int runPage = runPages[position];
+            cursor.prefetchBlock(
+                    run.getFile(runPage),
+                    run.getPageIndex(runPage),
+                    keys.data(),
+                    getKeyStart(keyIndex),
+                    getKeyStart(keyIndex + 1),
+                    prefetch);
+        }
+        prefetch.loadRanges();
+        for (int position = 0; position < count; position++) {
+            int keyIndex = keyIndexes[position];
+            BaseFile file = run.getFile(runPages[position]);
+            int pageIndex = run.getPageIndex(runPages[position]);
+            int rowIndex =
+                    cursor.findRow(file, pageIndex, keys.data(), getKeyStart(keyIndex), getKeyStart(keyIndex + 1));
+            if (rowIndex >= 0 && file.isVisible(rowIndex)) {
+                result.rows[keyIndex] = new RowReference(file, rowIndex);
+            }
         }
     }
 }

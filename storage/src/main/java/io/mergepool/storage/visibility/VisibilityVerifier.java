@@ -3,7 +3,7 @@ package io.mergepool.storage.visibility;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.encoding.ByteOutput;
-import io.mergepool.format.index.KeyFilter;
+import io.mergepool.format.index.KeyBloomFilter;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.file.BaseFile;
@@ -162,7 +162,7 @@ public final class VisibilityVerifier {
         }
 
         private void verifyKeyIndex(BaseFile file, int pageIndex, int rowIndex) {
-            if (!keyIndex.mightContain(file, pageIndex, KeyFilter.hashKey(keyData, keyStart, keyEnd))
+            if (!keyIndex.mightContain(file, pageIndex, KeyBloomFilter.hashKey(keyData, keyStart, keyEnd))
                     || keyIndex.findRow(file, pageIndex, keyData, keyStart, keyEnd) != rowIndex
                     || !hasKey(keyIndex.readKey(file, pageIndex, rowIndex))) {
                 throw new MergepoolException(

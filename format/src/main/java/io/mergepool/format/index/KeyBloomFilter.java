@@ -10,7 +10,7 @@ import java.util.Arrays;
  * A split block Bloom filter of one page's keys. A block has seven 32-bit words, in each of which a key sets one bit, and
  * its own checksum, so that a test reads and verifies only 32 bytes.
  */
-public final class KeyFilter {
+public final class KeyBloomFilter {
     public static final int BLOCK_BYTES = 32;
 
     /** 8 bits a key, for about 3% false positives. */
@@ -21,7 +21,7 @@ public final class KeyFilter {
 
     private static final long SEED = 0x2545F4914F6CDD1DL;
 
-    private KeyFilter() {}
+    private KeyBloomFilter() {}
 
     /** Returns the hash of the normalized key {@code key[start, end)}. Stored data depends on this function. */
     public static long hashKey(byte[] key, int start, int end) {
@@ -63,30 +63,26 @@ public final class KeyFilter {
         return blockCount;
     }
 
-    /**
-     * Copies the block of {@code hash}, if the page has a filter, to {@code target} at {@code offset}. A loop that does
-     * nothing else overlaps the cache misses of several keys.
-     */
-    public static void readBlock(RandomAccessSource source, KeyIndexPage page, long hash, byte[] target, int offset) {
-        if (page.filterBlockCount() > 0) {
-            source.read(page.offset() + getBlockOffset(hash, page.filterBlockCount()), target, offset, BLOCK_BYTES);
-        }
+    /** Returns the position of the block that {@link #mightContain} reads, if the page has a filter. */
+    public static long locateBlock(KeyIndexPage page, long hash) {
+        return page.offset() + getBlockOffset(hash, page.filterBlockCount());
     }
 
     /**
-     * Returns false only if the page has no key with {@code hash}, given the result of {@link #readBlock}.
+     * Returns false only if the page has no key with {@code hash}. Overwrites {@code block}.
      *
      * @throws io.mergepool.common.MergepoolException CORRUPT_DATA if the block is damaged
      */
-    public static boolean mightContain(KeyIndexPage page, long hash, byte[] block, int offset) {
+    public static boolean mightContain(RandomAccessSource source, KeyIndexPage page, long hash, byte[] block) {
         if (page.filterBlockCount() == 0) {
             return true;
         }
-        ChecksummedSection.verifyChecksum(block, offset, BLOCK_BYTES, page);
-        long missingBits = (getWordPairBits(hash) & ~Bytes.getLong(block, offset))
-                | (getWordPairBits(hash >>> 10) & ~Bytes.getLong(block, offset + 8))
-                | (getWordPairBits(hash >>> 20) & ~Bytes.getLong(block, offset + 16))
-                | ((1 << (int) (hash >>> 30)) & ~Bytes.getInt(block, offset + 24));
+        source.read(locateBlock(page, hash), block, 0, BLOCK_BYTES);
+        ChecksummedSection.verifyChecksum(block, 0, BLOCK_BYTES, page);
+        long missingBits = (getWordPairBits(hash) & ~Bytes.getLong(block, 0))
+                | (getWordPairBits(hash >>> 10) & ~Bytes.getLong(block, 8))
+                | (getWordPairBits(hash >>> 20) & ~Bytes.getLong(block, 16))
+                | ((1 << (int) (hash >>> 30)) & ~Bytes.getInt(block, 24));
         return missingBits == 0;
     }
 
