@@ -74,7 +74,7 @@ public final class BucketAudit {
                 .flatMap(manifest -> Streams.concat(
                         manifest.getFilesList().stream().map(FileMetadata::getName),
                         Stream.of(manifest.getVisibility().getName()),
-                        manifest.getLedgerRunNamesList().stream()))
+                        manifest.getLedgerRunsList().stream().map(FileMetadata::getName)))
                 .collect(Collectors.toSet());
         return store.list("").join().stream()
                 .filter(object -> object.key().contains("/wal/")

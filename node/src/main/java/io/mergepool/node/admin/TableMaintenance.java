@@ -1,5 +1,6 @@
 package io.mergepool.node.admin;
 
+import com.google.common.collect.Streams;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.node.catalog.CatalogSnapshot;
@@ -100,7 +101,7 @@ public final class TableMaintenance {
                     .setFlushedSequence(manifest.getFlushedSequence())
                     .addAllFiles(manifest.getFilesList())
                     .setVisibility(manifest.getVisibility())
-                    .addAllLedgerRunNames(LedgerStates.listRunNames(manifest.getLedger()))
+                    .addAllLedgerRuns(LedgerStates.listRunFiles(manifest.getLedger()))
                     .build();
         });
     }
@@ -126,7 +127,10 @@ public final class TableMaintenance {
     private List<FileMetadata> listFiles(TableDefinition table, int shardIndex) {
         ManifestSummary manifest =
                 Futures.awaitResult(readManifest(table, shardIndex), "read a manifest of table " + table.name());
-        return Stream.concat(manifest.getFilesList().stream(), Stream.of(manifest.getVisibility()))
+        return Streams.concat(
+                        manifest.getFilesList().stream(),
+                        Stream.of(manifest.getVisibility()),
+                        manifest.getLedgerRunsList().stream())
                 .filter(file -> !file.getName().isEmpty())
                 .toList();
     }

@@ -1,6 +1,7 @@
 package io.mergepool.node.routing;
 
 import io.grpc.Context;
+import io.mergepool.common.Backoff;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
@@ -20,6 +21,7 @@ import io.mergepool.protocol.ShardScan;
 import io.mergepool.protocol.ShardSelection;
 import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.TableDefinition;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +30,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
@@ -41,10 +44,9 @@ import org.jspecify.annotations.Nullable;
  * again and repeats the request, for up to {@link Futures#REQUEST_TIMEOUT}. Thread-safe.
  */
 public final class ShardRouter {
-    private static final long MIN_BACKOFF_MILLIS = 5;
-    private static final long MAX_BACKOFF_MILLIS = 200;
+    private static final Backoff BACKOFF = Backoff.ofMillis(5, 200);
     /** Limits the node's repeated attempts to about 500 a second, however many requests wait for an owner. */
-    private static final long BACKOFF_MILLIS_PER_WAITING_REQUEST = 2;
+    private static final long BACKOFF_MILLIS_PER_WAITING_REQUEST = 3;
 
     private static final long MAX_CONGESTED_BACKOFF_MILLIS = 2_000;
 
@@ -237,7 +239,7 @@ public final class ShardRouter {
         private final TableDefinition table;
         private final long deadlineNanos = System.nanoTime() + Futures.REQUEST_TIMEOUT.toNanos();
         private final Context callContext = Context.current();
-        private long backoffMillis = MIN_BACKOFF_MILLIS;
+        private int retryIndex;
 
         Retry(TableDefinition table) {
             this.table = table;
@@ -256,13 +258,14 @@ public final class ShardRouter {
                 throw cause;
             }
             long congestionMillis = waitingRequestCount.getAndIncrement() * BACKOFF_MILLIS_PER_WAITING_REQUEST;
-            long delayMillis = Math.clamp(congestionMillis, backoffMillis, MAX_CONGESTED_BACKOFF_MILLIS);
-            backoffMillis = Math.min(MAX_BACKOFF_MILLIS, 2 * backoffMillis);
+            Duration delay = BACKOFF.withMinLimit(
+                            Duration.ofMillis(Math.min(congestionMillis, MAX_CONGESTED_BACKOFF_MILLIS)))
+                    .computeDelay(retryIndex++, ThreadLocalRandom.current());
             // The refresh is not awaited, so the deadline applies even while the store is unreachable.
             var _ = catalog.refreshSnapshot();
             return CompletableFuture.runAsync(
                     waitingRequestCount::decrementAndGet,
-                    CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, executor));
+                    CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS, executor));
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.mergepool.shard.ledger;
 
+import com.google.common.hash.Hashing;
 import io.mergepool.protocol.LedgerEntries;
 import io.mergepool.protocol.LedgerRun;
 import io.mergepool.store.StoredMessages;
@@ -70,7 +71,9 @@ final class LedgerRuns {
                 block.clear();
             }
         }
-        return new EncodedRun(run.build(), body.toByteArray());
+        byte[] bytes = body.toByteArray();
+        return new EncodedRun(
+                run.setChecksum(Hashing.crc32c().hashBytes(bytes).asInt()).build(), bytes);
     }
 
     static int getBlockStart(LedgerRun run, int blockIndex) {

@@ -1,8 +1,8 @@
 package io.mergepool.shard.ledger;
 
 import com.google.common.hash.Hashing;
+import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.LedgerEntries;
-import io.mergepool.protocol.LedgerRun;
 import io.mergepool.protocol.LedgerState;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ProducerState;
@@ -127,8 +127,16 @@ public final class LedgerStates {
 
     /** Returns the keys of the objects that {@code state} refers to. */
     public static List<String> listRunNames(LedgerState state) {
+        return listRunFiles(state).stream().map(FileMetadata::getName).toList();
+    }
+
+    public static List<FileMetadata> listRunFiles(LedgerState state) {
         return Stream.concat(state.getRequestRunsList().stream(), state.getProducerRunsList().stream())
-                .map(LedgerRun::getName)
+                .map(run -> FileMetadata.newBuilder()
+                        .setName(run.getName())
+                        .setSizeBytes(run.getBlockEndOffsetsList().getLast())
+                        .setChecksum(run.getChecksum())
+                        .build())
                 .toList();
     }
 

@@ -2,6 +2,7 @@ package io.mergepool.shard.write;
 
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowMutation;
@@ -19,8 +20,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -82,7 +85,7 @@ public final class MutationSequencer {
     private final KeyCodec keyCodec;
     private final Set<Statement> unansweredStatements = new LinkedHashSet<>();
     private final Set<Statement> activeStatements = new LinkedHashSet<>();
-    private final Set<CompletableFuture<RequestOutcome>> ledgerWaiters = new LinkedHashSet<>();
+    private final Map<RequestLookup, CompletableFuture<RequestOutcome>> ledgerWaiters = new LinkedHashMap<>();
     private final Deque<DeferredRequest> deferredRequests = new ArrayDeque<>();
     private @Nullable Statement exclusiveStatement;
 
@@ -158,15 +161,15 @@ public final class MutationSequencer {
         }
         CompletableFuture<Void> read = lookup == null ? null : shard.getLedger().readRuns(lookup);
         if (read != null) {
-            ledgerWaiters.add(completion);
+            ledgerWaiters.put(lookup, completion);
             context.handleResult(
                     read,
                     _ -> {
-                        ledgerWaiters.remove(completion);
+                        ledgerWaiters.remove(lookup);
                         findProgress(lookup, completion, continuation);
                     },
                     error -> {
-                        ledgerWaiters.remove(completion);
+                        ledgerWaiters.remove(lookup);
                         completion.completeExceptionally(error);
                     });
             return;
@@ -267,6 +270,14 @@ public final class MutationSequencer {
                     findProgress(statement.lookup, statement.completion, progress -> {
                         if (progress != null && !progress.equals(statement.progress)) {
                             HostContext.forwardOutcome(writer.completeAfterWrites(progress), statement.completion);
+                        } else if (progress != null
+                                && !GrpcErrors.toMergepoolException(error)
+                                        .getCode()
+                                        .isRetriable()) {
+                            statement.completion.completeExceptionally(new MergepoolException(
+                                    ErrorCode.UNAVAILABLE,
+                                    "The statement is partly applied: " + error.getMessage(),
+                                    error));
                         } else {
                             statement.completion.completeExceptionally(
                                     shard.isLeaseValid() ? error : context.createNotOwnerError(shard.getId()));
@@ -369,7 +380,7 @@ public final class MutationSequencer {
 
     public void failRequests(MergepoolException error) {
         unansweredStatements.forEach(statement -> statement.completion.completeExceptionally(error));
-        ledgerWaiters.forEach(completion -> completion.completeExceptionally(error));
+        ledgerWaiters.values().forEach(completion -> completion.completeExceptionally(error));
         deferredRequests.forEach(request -> request.completion().completeExceptionally(error));
     }
 }
