@@ -32,7 +32,10 @@ class UploadFrameListenerTest {
         ManagedChannel channel =
                 new GrpcChannels(TlsSettings.DISABLED, null).createChannel("127.0.0.1:" + server.getPort());
         try {
-            assertThatThrownBy(() -> ClientCalls.futureUnaryCall(channel.newCall(METHOD, CallOptions.DEFAULT), BytesValue.of(ByteString.copyFrom(new byte[8 << 20]))).get())
+            assertThatThrownBy(() -> ClientCalls.futureUnaryCall(
+                                    channel.newCall(METHOD, CallOptions.DEFAULT),
+                                    BytesValue.of(ByteString.copyFrom(new byte[8 << 20])))
+                            .get())
                     .hasMessageContaining("UNIMPLEMENTED");
             // A graceful shutdown waits for streams that still have frames to send.
             assertThat(channel.shutdown().awaitTermination(20, TimeUnit.SECONDS))
