@@ -14,13 +14,5 @@
       <groupId>io.mergepool</groupId>
       <artifactId>mergepool-query</artifactId>
     </dependency>
-    <dependency>
-      <groupId>org.apache.calcite</groupId>
-      <artifactId>calcite-core</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.calcite</groupId>
-      <artifactId>calcite-babel</artifactId>
-    </dependency>
   </dependencies>
 </project>

@@ -28,6 +28,10 @@ class DuckDbComparisonTest {
     private static final int ROW_COUNT = 25;
     private static final int QUERY_COUNT = 400;
 
+    /** DuckDB's optimizer fails on two row comparisons joined by AND. */
+    private static final String DUCKDB_SETTINGS =
+            "PRAGMA disable_optimizer; SET threads = 1; SET autoinstall_known_extensions = false";
+
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("sql.firstSeed", 1);
         return LongStream.range(firstSeed, firstSeed + Long.getLong("sql.seedCount", 1));
@@ -44,8 +48,7 @@ class DuckDbComparisonTest {
                         .connect(cluster.getLocalCluster().loadTenantToken(tenantName));
                 Connection connection = DriverManager.getConnection("jdbc:duckdb:");
                 Statement duckDb = connection.createStatement()) {
-            // DuckDB's optimizer fails on two row comparisons joined by AND.
-            duckDb.execute("PRAGMA disable_optimizer; SET threads = 1; SET autoinstall_known_extensions = false");
+            duckDb.execute(DUCKDB_SETTINGS);
             for (String table : QueryGenerator.TABLE_NAMES) {
                 client.execute(QueryGenerator.createDefinition(table));
                 duckDb.execute(QueryGenerator.createDefinition(table));
@@ -82,6 +85,32 @@ class DuckDbComparisonTest {
             }
         }
         assertThat(differences).as("seed " + seed).isEmpty();
+        assertThat(nonEmptyCount).isGreaterThan(QUERY_COUNT / 2);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void resolvesNestedQueriesAsDuckDb(long seed, TestCluster cluster) throws Exception {
+        NestedQueryGenerator generator = new NestedQueryGenerator(seed);
+        String token = cluster.getLocalCluster().loadTenantToken(cluster.createTenantWithOrders());
+        int nonEmptyCount = 0;
+        try (MergepoolClient client = cluster.getLocalCluster().connect(token);
+                Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+                Statement duckDb = connection.createStatement()) {
+            duckDb.execute(DUCKDB_SETTINGS);
+            for (String sql : generator.createTables()) {
+                client.execute(sql);
+                duckDb.execute(sql);
+            }
+            for (int queryIndex = 0; queryIndex < QUERY_COUNT; queryIndex++) {
+                String sql = generator.createQuery();
+                List<String> expected = formatRows(readRows(duckDb, sql), false);
+                assertThat(formatRows(client.queryRows(sql), false))
+                        .as("seed %d: %s", seed, sql)
+                        .isEqualTo(expected);
+                nonEmptyCount += expected.isEmpty() ? 0 : 1;
+            }
+        }
         assertThat(nonEmptyCount).isGreaterThan(QUERY_COUNT / 2);
     }
 

@@ -13,10 +13,11 @@ import io.mergepool.frontend.statement.ProducerPool;
 import io.mergepool.frontend.statement.StatementStore;
 import io.mergepool.frontend.statement.UpdateServices;
 import io.mergepool.memory.MemoryManager;
+import io.mergepool.query.QueryRunner;
+import io.mergepool.query.Session;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.Warehouse;
-import io.mergepool.query.operator.Session;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -27,6 +28,7 @@ import java.util.function.BooleanSupplier;
  */
 public final class FlightSqlService implements BindableService, AutoCloseable {
     private final Warehouse warehouse;
+    private final QueryRunner queries;
     private final SqlLimits limits;
     private final UpdateServices updateServices;
     private final MemoryManager memory;
@@ -34,8 +36,13 @@ public final class FlightSqlService implements BindableService, AutoCloseable {
     private final IdleStreamMonitor idleMonitor;
 
     public FlightSqlService(
-            Warehouse warehouse, StatementStore statementStore, SqlLimits limits, MemoryManager memory) {
+            Warehouse warehouse,
+            QueryRunner queries,
+            StatementStore statementStore,
+            SqlLimits limits,
+            MemoryManager memory) {
         this.warehouse = warehouse;
+        this.queries = queries;
         this.limits = limits;
         this.updateServices = new UpdateServices(statementStore, new ProducerPool());
         this.memory = memory;
@@ -55,14 +62,15 @@ public final class FlightSqlService implements BindableService, AutoCloseable {
         WarmUp.runStatements(createSession("", () -> false));
     }
 
-    /** Rebuilds the mutation that a node passed to {@link Warehouse#mutateShards}. May block on the catalog. */
+    /** Rebuilds the mutation that a node passed to {@link Warehouse#mutateShards}. */
     public RowMutation decodeMutation(TableDefinition table, byte[] encodedMutation) {
-        return statements.decodeMutation(createSession(table.tenantName(), () -> false), table, encodedMutation);
+        return StatementCache.decodeMutation(createSession(table.tenantName(), () -> false), table, encodedMutation);
     }
 
     private Session createCallSession(String tenantName, BooleanSupplier cancellationCheck) {
         return new Session(
                 warehouse,
+                queries,
                 limits,
                 memory.withCancellationHandler(CallMemory.getCancellation()::complete),
                 tenantName,
@@ -70,7 +78,7 @@ public final class FlightSqlService implements BindableService, AutoCloseable {
     }
 
     private Session createSession(String tenantName, BooleanSupplier cancellationCheck) {
-        return new Session(warehouse, limits, memory, tenantName, cancellationCheck);
+        return new Session(warehouse, queries, limits, memory, tenantName, cancellationCheck);
     }
 
     @Override

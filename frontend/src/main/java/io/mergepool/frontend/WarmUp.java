@@ -7,18 +7,23 @@ import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.frontend.arrow.ArrowResultEncoder;
 import io.mergepool.frontend.arrow.ArrowStreamDecoder;
 import io.mergepool.protocol.StatementHandle;
+import io.mergepool.query.Session;
 import io.mergepool.query.TableDefinition;
-import io.mergepool.query.operator.Expression;
-import io.mergepool.query.operator.QueryContext;
-import io.mergepool.query.operator.Session;
-import io.mergepool.sql.plan.StatementPlanner;
-import io.mergepool.sql.statement.CreateTableStatement;
-import io.mergepool.sql.statement.SqlStatement;
+import io.mergepool.query.plan.TableStatistics;
+import io.mergepool.sql.bind.Catalog;
+import io.mergepool.sql.bind.StatementPlanner;
+import io.mergepool.sql.parse.ParsedStatement;
+import io.mergepool.sql.parse.SqlParser;
+import io.mergepool.sql.parse.StatementSyntax;
+import io.mergepool.sql.plan.StatementPlan;
+import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.arrow.flight.sql.impl.FlightSql;
 
-/** Runs typical statements without a real table, to load classes and to let Calcite generate its metadata handlers. */
+/** Runs typical statements without a real table, to load their classes. */
 final class WarmUp {
     private static final String DEFINITION =
             "CREATE TABLE t (d DATE, k BIGINT, s VARCHAR, n DECIMAL(12, 2), x DOUBLE, b BOOLEAN, u TIMESTAMP, i INT, PRIMARY KEY (d, k))";
@@ -39,15 +44,15 @@ final class WarmUp {
     private WarmUp() {}
 
     static void runStatements(Session session) {
-        CreateTableStatement definition = (CreateTableStatement) planStatement(DEFINITION, Optional.empty());
-        Optional<TableDefinition> table = Optional.of(new TableDefinition("", "t", 1, definition.schema(), 1));
-        STATEMENTS.forEach(sql -> planStatement(sql, table));
-        SqlStatement.Query query = (SqlStatement.Query) planStatement(CONSTANT_QUERY, table);
+        StatementSyntax.CreateTable definition = (StatementSyntax.CreateTable)
+                SqlParser.parseStatement(DEFINITION).syntax();
+        Catalog catalog = new SingleTableCatalog(new TableDefinition("", "t", 1, definition.schema(), 1));
+        STATEMENTS.forEach(sql -> planStatement(sql, catalog));
+        StatementPlan.Query query = (StatementPlan.Query) planStatement(CONSTANT_QUERY, catalog);
         ArrowResultEncoder encoder = new ArrowResultEncoder(query.columns());
         ArrowStreamDecoder decoder = new ArrowStreamDecoder();
         decoder.decodeMessage(encoder.getSchemaData());
-        try (QueryContext context = new QueryContext(session, Expression.EMPTY_ROW);
-                BatchIterator result = query.openResult(context)) {
+        try (BatchIterator result = session.executeQuery(query.plan(), CONSTANT_QUERY)) {
             encoder.encodeBatch(requireNonNull(result.readBatch())).forEachRemaining(decoder::decodeMessage);
         }
         // Packing a message builds the descriptors of its whole .proto file.
@@ -56,9 +61,26 @@ final class WarmUp {
                 Any.pack(StatementHandle.getDefaultInstance()));
     }
 
-    private static SqlStatement planStatement(String sql, Optional<TableDefinition> table) {
+    private static StatementPlan planStatement(String sql, Catalog catalog) {
+        ParsedStatement statement = SqlParser.parseStatement(sql);
         return StatementPlanner.planStatement(
-                        sql, name -> table.filter(found -> found.name().equals(name)))
-                .statement();
+                statement, catalog, Collections.singletonList(new Object[statement.parameterCount()]), Instant.EPOCH);
+    }
+
+    private record SingleTableCatalog(TableDefinition definition) implements Catalog {
+        @Override
+        public Optional<TableDefinition> findTable(String tableName) {
+            return Optional.of(definition);
+        }
+
+        @Override
+        public List<TableDefinition> listTables() {
+            return List.of(definition);
+        }
+
+        @Override
+        public TableStatistics getStatistics(TableDefinition table) {
+            return new TableStatistics(0, Map.of());
+        }
     }
 }

@@ -22,12 +22,12 @@ import io.mergepool.storage.ShardTable;
 import io.mergepool.storage.cache.CachedFile;
 import io.mergepool.storage.cache.FileCache;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 
@@ -46,6 +46,8 @@ final class InMemoryQueryRunner implements QueryRunner, QueryCluster {
     };
 
     final QueryEngine engine;
+    final AtomicInteger readRowCount = new AtomicInteger();
+    volatile PlanNode lastPlan;
     private final Function<TableDefinition, RowBatch> readRows;
     private final Map<Long, TableDefinition> tablesById = new ConcurrentHashMap<>();
 
@@ -61,12 +63,26 @@ final class InMemoryQueryRunner implements QueryRunner, QueryCluster {
 
     @Override
     public BatchIterator executeQuery(PlanNode plan, QueryOptions options) {
-        return engine.executeQuery(plan, options);
+        lastPlan = plan;
+        BatchIterator batches = engine.executeQuery(plan, options);
+        return new BatchIterator() {
+            @Override
+            public RowBatch readBatch() {
+                RowBatch batch = batches.readBatch();
+                readRowCount.addAndGet(batch == null ? 0 : batch.rowCount());
+                return batch;
+            }
+
+            @Override
+            public void close() {
+                batches.close();
+            }
+        };
     }
 
     @Override
     public TableStatistics getStatistics(TableDefinition table) {
-        return engine.readStatistics(table, Duration.ofMinutes(1));
+        return new TableStatistics(1000, Map.of());
     }
 
     @Override

@@ -24,6 +24,9 @@ class LimitsTest {
     private static final String ENDLESS_QUERY = "SELECT count(*) FROM t a, t b, t c WHERE a.k + b.k + c.k < 0";
     private static final int ROW_COUNT = 20_000;
 
+    /** Holds a few batches, and a fifth of the table. */
+    private static final int MEMORY_LIMIT_BYTES = 8 << 20;
+
     private static SqlServerFixture startServer(long memoryBytes, Duration queryTimeout, Duration idleTimeout)
             throws Exception {
         SqlServerFixture server =
@@ -40,17 +43,17 @@ class LimitsTest {
 
     @Test
     void refusesQueriesAboveMemoryLimitAndRunsThoseThatStream() throws Exception {
-        try (SqlServerFixture server = startServer(1 << 20, LONG_TIMEOUT, LONG_TIMEOUT)) {
+        try (SqlServerFixture server = startServer(MEMORY_LIMIT_BYTES, LONG_TIMEOUT, LONG_TIMEOUT)) {
             for (String sql : List.of(
-                    "SELECT * FROM t ORDER BY k DESC",
-                    "SELECT count(*) FROM t a JOIN t b ON a.k = b.k",
-                    "SELECT k + 1 FROM t GROUP BY k + 1",
-                    "SELECT count(DISTINCT k) FROM t",
-                    "SELECT k FROM t UNION SELECT k FROM t",
-                    "SELECT count(*) FROM t WHERE k IN (SELECT k FROM t)",
-                    "SELECT count(*) FROM t WHERE EXISTS (SELECT 1 FROM t u WHERE u.s = t.s)")) {
+                    "SELECT * FROM t ORDER BY s || k DESC",
+                    "SELECT count(*) FROM t a JOIN t b ON a.s || a.k = b.s || b.k",
+                    "SELECT count(*) FROM t GROUP BY s || k",
+                    "SELECT count(DISTINCT s || k) FROM t",
+                    "SELECT s || k FROM t UNION SELECT s FROM t",
+                    "SELECT count(*) FROM t WHERE k || s IN (SELECT s || k FROM t)",
+                    "SELECT count(*) FROM t WHERE EXISTS (SELECT 1 FROM t u WHERE u.s || u.k = t.s || t.k)")) {
                 assertThatThrownBy(() -> server.queryRows(sql), sql)
-                        .hasMessageContaining("memory limit of 1048576 bytes");
+                        .hasMessageContaining("memory limit of " + MEMORY_LIMIT_BYTES + " bytes");
             }
             assertThat(server.queryText("SELECT k FROM t ORDER BY -k LIMIT 2")).isEqualTo("19999;19998");
             assertThat(server.queryText(
@@ -71,7 +74,7 @@ class LimitsTest {
         try (SqlServerFixture server = startServer(1 << 28, LONG_TIMEOUT, LONG_TIMEOUT);
                 FlightStream stream = server.flightClient.getStream(
                         SqlServerFixture.createTicket(ENDLESS_QUERY), SqlServerFixture.createHeaders("acme"))) {
-            SqlServerFixture.waitUntil(() -> server.warehouse.openScanCount.get() > 0);
+            SqlServerFixture.waitUntil(() -> server.queries.countRunningQueries() > 0);
             stream.cancel("No longer needed", null);
             server.waitUntilReleased();
         }
@@ -83,8 +86,8 @@ class LimitsTest {
                 FlightStream stream = server.flightClient.getStream(
                         SqlServerFixture.createTicket("SELECT * FROM t"), SqlServerFixture.createHeaders("acme"))) {
             assertThat(stream.next()).isTrue();
-            server.waitUntilReleased();
-            assertThat(server.warehouse.readBatchCount).hasValueLessThan(150);
+            SqlServerFixture.waitUntil(() -> server.queries.countRunningQueries() == 0);
+            assertThat(server.queries.readRowCount).hasValueLessThan(15_000);
             assertThatThrownBy(() -> Stream.generate(stream::next)
                             .takeWhile(hasBatch -> hasBatch)
                             .forEach(_ -> {}))
@@ -94,7 +97,7 @@ class LimitsTest {
 
     @Test
     void streamsResultLargerThanMemoryLimit() throws Exception {
-        try (SqlServerFixture server = startServer(1 << 20, LONG_TIMEOUT, LONG_TIMEOUT)) {
+        try (SqlServerFixture server = startServer(MEMORY_LIMIT_BYTES, LONG_TIMEOUT, LONG_TIMEOUT)) {
             List<List<Object>> rows = server.queryRows("SELECT k, s || k FROM t ORDER BY k");
             assertThat(rows).hasSize(ROW_COUNT);
             assertThat(rows).allMatch(row -> row.get(1).equals("x".repeat(2000) + row.get(0)));
@@ -114,7 +117,9 @@ class LimitsTest {
                 Arguments.of("SELECT " + "NOT ".repeat(5000) + "TRUE", "limit of"),
                 Arguments.of(
                         "SELECT " + "CASE WHEN TRUE THEN ".repeat(2000) + "1" + " END".repeat(2000), "nested deeper"),
-                Arguments.of("SELECT " + "nullif(".repeat(40) + "1" + ", 2)".repeat(40), "expands to more than"),
+                Arguments.of(
+                        "SELECT " + "nullif(".repeat(40) + "k" + ", 2)".repeat(40) + " FROM (SELECT 1 AS k)",
+                        "expands to more than"),
                 Arguments.of(
                         "SELECT " + "CASE ".repeat(40) + "1" + " WHEN 1 THEN 2 WHEN 2 THEN 1 END".repeat(40),
                         "expands to more than"),
@@ -124,6 +129,13 @@ class LimitsTest {
                 Arguments.of(
                         "SELECT " + "replace(".repeat(30) + "'a'" + ", 'a', 'aaaaaaaa')".repeat(30),
                         "A computed string"),
+                Arguments.of(
+                        "SELECT " + "NULL IN (SELECT ".repeat(40) + "TRUE" + ")".repeat(40), "expands to more than"),
+                Arguments.of("SELECT 1" + ", (SELECT max(1))".repeat(900), "limit of 256 tables and subqueries"),
+                Arguments.of(
+                        "SELECT 1" + ", EXISTS (SELECT 1)".repeat(900),
+                        "nested deeper than the limit of 400 operators"),
+                Arguments.of("SELECT 1 GROUP BY CUBE (1" + ", 1".repeat(40) + ")", "grouping sets; the limit is 64"),
                 Arguments.of("SELECT 1e999999999 + 1", "range"),
                 Arguments.of(
                         "CREATE TABLE " + "n".repeat(129) + " (k INT PRIMARY KEY)", "a name of 1 to 128 characters"),
@@ -149,6 +161,11 @@ class LimitsTest {
                 Arguments.of("sum", "SELECT 1" + " + 0".repeat(250)),
                 Arguments.of("subqueries", "SELECT * FROM (".repeat(60) + "SELECT 1" + ")".repeat(60)),
                 Arguments.of("scalar subqueries", "SELECT (".repeat(30) + "SELECT 1" + ")".repeat(30)),
+                Arguments.of(
+                        "repeated columns",
+                        "SELECT 1 FROM (" + "SELECT k * k AS k FROM (".repeat(50) + "SELECT k FROM t" + ")".repeat(51)
+                                + " WHERE k = 1"),
+                Arguments.of("unions", "SELECT k FROM t" + " UNION SELECT 1".repeat(900)),
                 Arguments.of("functions", "SELECT " + "abs(".repeat(60) + "1" + ")".repeat(60)),
                 Arguments.of(
                         "IN list",

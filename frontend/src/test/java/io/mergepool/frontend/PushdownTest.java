@@ -2,7 +2,10 @@ package io.mergepool.frontend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergepool.protocol.ScanRequest;
+import com.google.common.collect.Iterables;
+import io.mergepool.query.plan.PlanNode;
+import io.mergepool.query.scan.ScanPlan;
+import io.mergepool.sql.plan.PlanFormatter;
 import java.time.LocalDate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -31,23 +34,32 @@ class PushdownTest {
         server.close();
     }
 
-    private static ScanRequest runQuery(String expectedRows, String sql, Object... parameters) throws Exception {
-        server.warehouse.scanRequests.clear();
+    private static ScanPlan runQuery(String expectedRows, String sql, Object... parameters) throws Exception {
         assertThat(server.queryText(sql, parameters)).isEqualTo(expectedRows);
-        assertThat(server.warehouse.scanRequests).hasSize(1);
-        return server.warehouse.scanRequests.getFirst();
+        PlanNode.Scan scan = getScan();
+        return ScanPlan.create(scan.table().schema(), scan.filter());
+    }
+
+    private static PlanNode.Scan getScan() {
+        PlanNode node = server.queries.lastPlan;
+        while (!node.getInputs().isEmpty()) {
+            node = Iterables.getOnlyElement(node.getInputs());
+        }
+        return (PlanNode.Scan) node;
     }
 
     @Test
     void looksUpWholeKeys() throws Exception {
-        ScanRequest request = runQuery("b", "SELECT s FROM t WHERE d = ? AND k = ?", DAY, 2L);
-        assertThat(request.getKeysCount()).isEqualTo(1);
-        assertThat(request.getFiltersList()).isEmpty();
-        assertThat(request.getColumnIndexesList()).containsExactly(2);
+        ScanPlan scan = runQuery("b", "SELECT s FROM t WHERE d = ? AND k = ?", DAY, 2L);
+        assertThat(scan.request().getKeysCount()).isEqualTo(1);
+        assertThat(scan.conjuncts()).isEmpty();
+        assertThat(getScan().columnIndexes()).containsExactly(2);
         assertThat(runQuery("2;3", "SELECT i FROM t WHERE d = '2026-11-02' AND k IN (2, 1, 2, 1.5, 9) ORDER BY k")
+                        .request()
                         .getKeysCount())
                 .isEqualTo(3);
         assertThat(runQuery("3", "SELECT i FROM t WHERE (d, k) IN ((?, ?), (?, ?))", DAY, 2L, DAY, 3L)
+                        .request()
                         .getKeysCount())
                 .isEqualTo(2);
     }
@@ -60,61 +72,49 @@ class PushdownTest {
                 "d >= DATE '2026-11-02' AND (d > ? OR k >= ?)"
             })
     void scansOneOrderedRangeWithLimit(String predicate) throws Exception {
-        ScanRequest request =
-                runQuery("3;4", "SELECT i FROM t WHERE " + predicate + " ORDER BY d, k LIMIT ?", DAY, 2L, 2L);
-        assertThat(request.getKeyRangesCount()).isEqualTo(1);
-        assertThat(request.getFiltersList()).isEmpty();
-        assertThat(request.getIsOrdered()).isTrue();
-        assertThat(request.getRowLimit()).isEqualTo(2);
+        ScanPlan scan = runQuery("3;4", "SELECT i FROM t WHERE " + predicate + " ORDER BY d, k LIMIT ?", DAY, 2L, 2L);
+        assertThat(scan.request().getKeyRangesCount()).isEqualTo(1);
+        assertThat(scan.conjuncts()).isEmpty();
+        assertThat(server.queries.lastPlan.getInputs().getFirst()).isInstanceOfSatisfying(PlanNode.Sort.class, sort -> {
+            assertThat(sort.input()).isSameAs(getScan());
+            assertThat(sort.rowLimit()).isEqualTo(2);
+        });
     }
 
     @Test
-    void aggregatesOnShards() throws Exception {
-        ScanRequest request = runQuery(
+    void separatesKeyRangeFromFilters() throws Exception {
+        ScanPlan scan = runQuery(
                 "1|2.50|2.0|2",
                 "SELECT count(*), sum(n), avg(i), sum(i) FROM t WHERE d = ? AND s = ? AND NOT b",
                 DAY,
                 "a");
-        assertThat(request.getIsAggregation()).isTrue();
-        assertThat(request.getKeyRangesCount()).isEqualTo(1);
-        assertThat(request.getFiltersCount()).isEqualTo(2);
-        request = runQuery(
-                "a|2;b|3", "SELECT s, max(i) FROM t WHERE n IS NULL OR n IS NULL AND b OR i < 3 GROUP BY s ORDER BY s");
-        assertThat(request.getIsAggregation()).isFalse();
-        request = runQuery(
-                "a|2", "SELECT s, count(*) FROM t WHERE i < 3.5 AND b IS NOT NULL GROUP BY s HAVING count(*) > 1");
-        assertThat(request.getIsAggregation()).isTrue();
-        assertThat(request.getColumnIndexesList()).containsExactly(2);
-    }
-
-    @Test
-    void keepsLimitFromShardsWhenPredicateStaysBehind() throws Exception {
-        ScanRequest request = runQuery("3", "SELECT i FROM t WHERE s LIKE 'b%' AND i > 1 ORDER BY d, k LIMIT 1");
-        assertThat(request.getRowLimit()).isZero();
-        assertThat(request.getFiltersCount()).isEqualTo(1);
+        assertThat(scan.request().getKeyRangesCount()).isEqualTo(1);
+        assertThat(scan.conjuncts()).hasSize(2);
     }
 
     @Test
     void skipsScanThatCannotMatch() throws Exception {
-        server.warehouse.scanRequests.clear();
         assertThat(server.queryText("SELECT count(*), sum(n) FROM t WHERE d = ? AND k = 1", (Object) null))
                 .isEqualTo("0|null");
+        assertThat(server.queries.lastPlan.getInputs()).singleElement().isInstanceOf(PlanNode.Values.class);
         assertThat(server.queryText("SELECT * FROM t WHERE i = ?", 1L << 40)).isEmpty();
-        assertThat(server.warehouse.scanRequests).isEmpty();
+        assertThat(server.queries.lastPlan).isInstanceOf(PlanNode.Values.class);
     }
 
     @Test
     void readsCorrelatedTableOnce() throws Exception {
-        server.warehouse.scanRequests.clear();
+
         assertThat(server.queryText("SELECT i FROM t WHERE i = (SELECT max(i) FROM t AS u WHERE u.s = t.s) ORDER BY i"))
                 .isEqualTo("2;3");
-        assertThat(server.warehouse.scanRequests).hasSize(2);
+        assertThat(PlanFormatter.formatPlan(server.queries.lastPlan))
+                .filteredOn(line -> line.contains("Scan t"))
+                .hasSize(2);
     }
 
     @Test
     void looksUpKeyForUpdate() throws Exception {
-        assertThat(runQuery("1", "UPDATE t SET i = i WHERE d = ? AND k = ?", DAY, 2L)
-                        .getKeysCount())
-                .isEqualTo(1);
+        assertThat(server.queryText("UPDATE t SET i = i WHERE d = ? AND k = ?", DAY, 2L))
+                .isEqualTo("1");
+        assertThat(server.warehouse.scanRequests.getLast().getKeysCount()).isEqualTo(1);
     }
 }

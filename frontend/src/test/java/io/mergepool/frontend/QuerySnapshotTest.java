@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -47,7 +46,7 @@ class QuerySnapshotTest {
             """)
     void readsOneSnapshotForAllScansOfATable(String sql, String expectedRows) throws Exception {
         assertThat(server.queryText(sql)).isEqualTo(expectedRows);
-        assertThat(server.warehouse.snapshotCount).hasValue(1);
+        assertThat(server.warehouse.readCount).hasValue(1);
     }
 
     @ParameterizedTest
@@ -60,12 +59,5 @@ class QuerySnapshotTest {
         server.executeUpdate(sql);
 
         assertThat(server.queryText("SELECT v FROM u")).isEqualTo(expectedRows);
-    }
-
-    @Test
-    void holdsNoSnapshotOfATableThatIsScannedOnce() throws Exception {
-        assertThat(server.queryText("SELECT count(*) FROM t JOIN u ON t.k = u.k WHERE t.k IN (SELECT 1)"))
-                .isEqualTo("1");
-        assertThat(server.warehouse.snapshotCount).hasValue(0);
     }
 }

@@ -44,6 +44,7 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 /** The SQL service on a loopback port over an {@link InMemoryWarehouse}, with stock clients for the tenant "acme". */
 final class SqlServerFixture implements AutoCloseable {
     final InMemoryWarehouse warehouse;
+    final InMemoryQueryRunner queries;
     final FlightSqlService service;
     final MemoryManager memory;
     final Connection connection;
@@ -64,8 +65,9 @@ final class SqlServerFixture implements AutoCloseable {
             throws IOException, SQLException {
         this.memory = memory;
         this.warehouse = warehouse;
+        queries = new InMemoryQueryRunner(warehouse::readRows, memory);
         service = new FlightSqlService(
-                warehouse, new StatementStore(new InMemoryObjectStore(), "statements/"), limits, memory);
+                warehouse, queries, new StatementStore(new InMemoryObjectStore(), "statements/"), limits, memory);
         warehouse.mutationDecoder = service::decodeMutation;
         server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                 .maxInboundMessageSize(SqlLimits.MAX_WRITE_BYTES)
@@ -154,9 +156,9 @@ final class SqlServerFixture implements AutoCloseable {
         }
     }
 
-    /** Waits until every scan is closed and all memory is released. */
+    /** Waits until every query has ended and all memory is released. */
     void waitUntilReleased() throws InterruptedException {
-        waitUntil(() -> warehouse.openScanCount.get() == 0);
+        waitUntil(() -> queries.countRunningQueries() == 0);
         waitUntil(() -> getReservedBytes() == 0);
     }
 
@@ -178,6 +180,7 @@ final class SqlServerFixture implements AutoCloseable {
             waitUntilReleased();
         } finally {
             server.shutdownNow();
+            queries.engine.close();
         }
     }
 }

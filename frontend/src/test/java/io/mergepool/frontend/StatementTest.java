@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.query.SqlLimits;
 import java.math.BigDecimal;
+import java.sql.PreparedStatement;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.arrow.flight.CallOption;
 import org.apache.arrow.flight.FlightInfo;
 import org.apache.arrow.flight.FlightRuntimeException;
@@ -40,7 +43,7 @@ class StatementTest {
             SELECT * FROM t ORDER BY k => -2|bb|2.00|null;1|a|1.01|2026-01-31;3|c|null|2026-03-01
             SELECT s FROM t ORDER BY n DESC, k => bb;a;c
             SELECT K AS "Key" FROM "T" WHERE "S" != 'a' ORDER BY "Key" DESC LIMIT 1 => 3
-            SELECT 7 / 2, -7 % 2, 7.0 / 2, 1e0 / 0, 2147483648 + 1 => 3|-1|3.500000000000|Infinity|2147483649
+            SELECT 7 / 2, -7 % 2, 7.0 / 2, 1e0 / 0, 2147483648 + 1 => 3|-1|3.50|Infinity|2147483649
             SELECT '1.5'::DOUBLE, CAST(2.5 AS INT), CAST(k AS TEXT), CAST('t' AS BOOLEAN) FROM t WHERE k = 1 => 1.5|3|1|true
             SELECT round(2.45, 1), round(15, -1), round(2.5e0), sqrt(4), power(2, 10), sign(-3), mod(7, 4) => 2.5|20|3.0|2.0|1024.0|-1|3
             SELECT substr('abc', 2), position('c' IN 'a😀c'), ltrim(' a '), 'Ab' ILIKE 'a_', starts_with('ab', 'a') => bc|3|a |true|true
@@ -57,16 +60,23 @@ class StatementTest {
             SELECT count(*) FROM t WHERE (SELECT max(k) FROM t) BETWEEN 1 AND 3 AND (SELECT min(k) FROM t) IN (-2, 0) => 3
             SELECT k FROM t ORDER BY k OFFSET 1 ROWS FETCH FIRST 1 ROW ONLY => 1
             SELECT count(*) FROM (SELECT 1 FROM t LIMIT 2) => 2
-            SELECT sum(n) / count(*), sum(n) * 0.15, sum(n) + 0.005, 100.0 * min(n) / sum(n) FROM t => 1.003333|0.4515|3.015|33.554817
-            SELECT sum(CAST(k AS BIGINT)) / 3, sum(CAST(k AS BIGINT)) * 0.5, CASE WHEN TRUE THEN 0.25 ELSE sum(CAST(k AS BIGINT)) END, coalesce(sum(n), 0) FROM t => 0.666667|1.0|0.25|3.01
+            SELECT sum(n) / count(*), sum(n) * 0.15, sum(n) + 0.005, 100.0 * min(n) / sum(n) FROM t => 1.003333333333333333|0.4515|3.015|33.5548172757475083056
+            SELECT sum(CAST(k AS BIGINT)) / 3, sum(CAST(k AS BIGINT)) * 0.5, CASE WHEN TRUE THEN 0.25 ELSE sum(CAST(k AS BIGINT)) END, coalesce(sum(n), 0) FROM t => 0.6666666666666667|1.0|0.25|3.01
             SELECT 0.25 UNION ALL SELECT sum(CAST(k AS BIGINT)) FROM t => 0.25;2.00
-            SELECT CAST(1.2345678901 AS DECIMAL(38, 10)) * CAST(2.0000000001 AS DECIMAL(38, 10)), CAST(1.5 AS DECIMAL), CAST(1e-7 AS VARCHAR) => 2.46913578032345678901|2|1.0E-7
+            SELECT CAST(1.2345678901 AS DECIMAL(38, 10)) * CAST(2.0000000001 AS DECIMAL(38, 10)), CAST(1.5 AS DECIMAL), CAST(1e-7 AS VARCHAR) => 2.46913578032345678901|1.5|1e-07
             SELECT timestampadd(HOUR, k, CAST(d AS TIMESTAMP)), d - INTERVAL '31' DAY, INTERVAL '1' DAY * 2 + d FROM t WHERE k = 1 => 2026-01-31T01:00|2025-12-31|2026-02-02
             SELECT k FROM t WHERE d = '2026-01-31' AND d < TIMESTAMP '2026-01-31 10:00:00' AND k = '1' => 1
             SELECT sum((SELECT max(u.k) FROM t u WHERE u.s <> t.s)) FROM t => 7
             SELECT k FROM t ORDER BY (SELECT count(*) FROM t u WHERE u.s > t.s) => 3;-2;1
             SELECT z FROM (SELECT s, k + 1 AS z FROM t) q WHERE EXISTS (SELECT 1 FROM (SELECT k FROM t WHERE s < q.s) r WHERE r.k < q.z) => 4
             SELECT k FROM t WHERE n = (SELECT n FROM t u WHERE u.k <= t.k ORDER BY u.s LIMIT 1) ORDER BY k => -2;1
+            SELECT s, (SELECT max(u.k) FROM t u WHERE u.s <> t.s), count(*) FROM t GROUP BY n, s ORDER BY s => a|3|1;bb|3|1;c|1|1
+            SELECT a.k, b.k FROM t a JOIN t b ON b.k = (SELECT min(u.k) FROM t u WHERE u.s > a.s) ORDER BY 1 => -2|3;1|-2
+            SELECT d + INTERVAL '0.0001' SECOND, timestampdiff(MONTH, d, DATE '2026-03-01'), datediff(MONTH, d, {d '2026-03-01'}) FROM t WHERE k = 1 => 2026-01-31T00:00:00.000100|1|2
+            SELECT median(k), quantile_disc(s, 0.9), count_if(k > 0) FROM t => 1.0|c|2
+            SELECT s, sum(k) AS k FROM t GROUP BY s HAVING k > 2 => c|3
+            EXPLAIN SELECT s FROM t WHERE k < 1.5 ORDER BY s DESC LIMIT 1 => Sort [s DESC] limit 1;  Scan t [s] where (k <= 1)
+            DESCRIBE t => k|INT|NO|PRI;s|VARCHAR|NO|;n|DECIMAL(5, 2)|YES|;d|DATE|YES|
             SELECT k FROM t LIMIT 0 => ~~
             VALUES (1, 'a'), (2, 'bc') => 1|a;2|bc
             """)
@@ -77,26 +87,41 @@ class StatementTest {
     @ParameterizedTest
     @CsvSource(delimiterString = "=>", quoteCharacter = '~', textBlock = """
             ; => The statement is empty
-            SELEC 1 => Expected SELECT, WITH, VALUES, INSERT, UPDATE, DELETE, CREATE TABLE or DROP TABLE; found 'SELEC 1'
+            SELEC 1 => expected SELECT, WITH, VALUES, INSERT, UPDATE, DELETE, CREATE TABLE, DROP TABLE, EXPLAIN, SHOW TABLES or DESCRIBE, found 'SELEC'
             SELECT k FROM t WHERE => Syntax error
             SELECT 'a => expected a closing '
             SELECT 1; DROP TABLE t => line 1, column 11: expected one statement per request
             SELECT z FROM t => Column 'z' not found in any table (line 1, column 8)
             SELECT * FROM missing => Table missing does not exist
-            SELECT k, count(*) FROM t => Expression 'k' is not being grouped
+            SELECT k, count(*) FROM t => Column 'k' must be in GROUP BY or in an aggregate
+            SELECT 0x10 => expected a decimal number, found '0x10'
+            SELECT 1 /* => expected a closing */
+            SELECT k FROM t, t AS u => Column 'k' is ambiguous
+            SELECT 1 FROM t, T => occurs twice in FROM
+            SELECT 1 FROM t a, t b JOIN t c ON a.k = c.k => Column 'a.k' not found
+            SELECT 1 FROM t WHERE s = 1 => cannot combine VARCHAR and INT
+            SELECT coalesce(k, 'x') FROM t => 'x' is not a number
+            SELECT 1 FROM t WHERE k => WHERE needs a BOOLEAN; found INT
+            SELECT 1 FROM t WHERE (SELECT max(t.k)) > 0 => An aggregate in WHERE
+            SELECT sum(max(k)) FROM t => cannot contain an aggregate
+            SELECT (SELECT t.k) FROM t GROUP BY s => Column 'k' must be in GROUP BY
+            SELECT count(*) FROM t GROUP BY 1 => An aggregate in GROUP BY
+            SELECT DISTINCT s FROM t ORDER BY k => With SELECT DISTINCT
+            SELECT k FROM t ORDER BY 2 => position 2 is not between 1 and 1
+            SELECT k FROM t LIMIT -1 => LIMIT is -1
+            SELECT 1 FROM t WHERE rank() OVER () = 1 => A window function is not allowed in WHERE
+            SELECT sum(rank() OVER ()) OVER () FROM t => cannot be nested
+            SELECT count(*) OVER (ORDER BY k RANGE -1 PRECEDING) FROM t => cannot be negative
+            SELECT quantile_cont(k, 2) FROM t => expected 0 to 1
+            SELECT now() - now() => An INTERVAL is not a value
+            SELECT sqrt(k) FROM t => SQRT is not defined for -2.0
             SELECT 1 / 0 => Division of 1 by zero
             SELECT 2147483647 + k FROM t => Type INT cannot hold the value
             SELECT 9223372036854775807 + 1 => overflows BIGINT
             SELECT CAST('1e999999999' AS INT) => out of range
             SELECT (SELECT k FROM t) => more than one row
             SELECT k FROM t WHERE k = ? => The statement has 1 parameters, but 0 values are bound
-            SELECT row_number() OVER () FROM t => A window function (OVER) is not supported
-            SELECT s, count(*) FROM t GROUP BY ROLLUP (s) => ROLLUP
-            SELECT d + INTERVAL '1' HOUR FROM t => cast the date to TIMESTAMP
-            SELECT now() + INTERVAL '0.0001' SECOND => fraction of a millisecond
-            SELECT s, (SELECT max(u.k) FROM t u WHERE u.s <> t.s), count(*) FROM t GROUP BY n, s ORDER BY s => A correlated subquery is not supported
-            SELECT a.k, b.k FROM t a JOIN t b ON b.k = (SELECT min(u.k) FROM t u WHERE u.s > a.s) ORDER BY 1 => A correlated subquery is not supported
-            SELECT TIME '01:02:03' => A value of type TIME(0) is not supported
+            SELECT TIME '01:02:03' => line 1, column 8: expected a type
             INSERT INTO t VALUES (1, 'a') => Row 1 of VALUES has 2 values, but the INSERT has 4 columns
             INSERT INTO t (k, s, n) VALUES (8, 'a', 1), (9, 'a', 1000) => Row 2: Column n: Type DECIMAL(5, 2) cannot hold the value '1000'
             INSERT INTO t (k) VALUES (8) => NOT NULL column s cannot be NULL
@@ -115,10 +140,10 @@ class StatementTest {
             CREATE TABLE u (k INT PRIMARY KEY) WITH (shards = 2) => expected 'shard_count', found 'shards'
             DROP TABLE u => Table u does not exist
             CREATE FUNCTION f AS 'java.lang.System' => expected 'TABLE'
-            CALL f() => Expected SELECT
-            SELECT * FROM TABLE(read_csv('data.csv')) => No match found for function signature read_csv
-            SELECT "java.lang.System".getProperty('user.home') => No match found for function signature
-            SELECT json_value('{}', 'lax $.a') => The function JSON_VALUE is not supported
+            CALL f() => expected SELECT
+            SELECT * FROM TABLE(read_csv('data.csv')) => A table function is not supported
+            SELECT "java.lang.System".getProperty('user.home') => The function 'java.lang.system.getproperty' is not supported
+            SELECT json_value('{}', 'lax $.a') => The function 'json_value' is not supported
             SELECT * FROM metadata.tables => does not exist
             """)
     void namesCauseOfErrorAndChangesNothing(String sql, String expectedMessage) throws Exception {
@@ -148,6 +173,51 @@ class StatementTest {
                 .isEqualTo("2|2|b");
         assertThatThrownBy(() -> server.queryRows("SELECT k FROM t WHERE d = ?", "soon"))
                 .hasMessageContaining("Parameter 1: 'soon' is not a valid DATE");
+    }
+
+    @Test
+    void typesParametersByTheirValuesThroughStockDriver() throws Exception {
+        server.executeUpdate("CREATE TABLE numbers (k BIGINT PRIMARY KEY, i INT, n DECIMAL(9, 2))");
+        runPrepared("INSERT INTO numbers VALUES (?, ?, 10.05)", Long.MAX_VALUE, 100);
+        assertThatThrownBy(() -> runPrepared("UPDATE numbers SET i = ?", 5_000_000_000L))
+                .hasStackTraceContaining("Type INT cannot hold the value '5000000000'");
+        runPrepared("UPDATE numbers SET i = i * ?, n = n * ?", 0.9, 0.9);
+        runPrepared("UPDATE numbers SET i = i + ?, n = n + ? WHERE i < ?", 1, new BigDecimal("0.5"), 90.5);
+        assertThat(server.queryText("SELECT * FROM numbers")).isEqualTo(Long.MAX_VALUE + "|91|9.55");
+        assertThat(runPrepared("SELECT sum(CASE WHEN i = 91 THEN ? ELSE 0 END) FROM numbers", 0.4))
+                .isEqualTo("0.4");
+        assertThatThrownBy(() -> runPrepared("SELECT k - ? FROM numbers", Long.MAX_VALUE - 1))
+                .hasStackTraceContaining("write CAST(? AS BIGINT)");
+    }
+
+    /** Returns the first value of a query's result. */
+    private static String runPrepared(String sql, Object... parameters) throws Exception {
+        try (PreparedStatement statement = server.connection.prepareStatement(sql)) {
+            for (int index = 0; index < parameters.length; index++) {
+                statement.setObject(index + 1, parameters[index]);
+            }
+            return statement.execute() && statement.getResultSet().next()
+                    ? statement.getResultSet().getString(1)
+                    : "";
+        }
+    }
+
+    @Test
+    void changesRowsThatLargeSubqueriesSelect() throws Exception {
+        server.executeUpdate("CREATE TABLE pairs (a INT, b INT, c INT, PRIMARY KEY (a, b))");
+        server.executeUpdate(IntStream.range(0, 3000)
+                .mapToObj(index -> "(%d, %d, %s)".formatted(index % 3, index, index == 0 ? "NULL" : index))
+                .collect(Collectors.joining(", ", "INSERT INTO pairs VALUES ", "")));
+        assertThat(server.queryText("SHOW TABLES")).contains("pairs;");
+
+        // For a = 0, the row (0, NULL) makes NOT IN unknown.
+        assertThat(server.executeUpdate(
+                        "UPDATE pairs SET c = c WHERE (a, c) NOT IN (SELECT a, c FROM pairs WHERE b < 1500)"))
+                .isEqualTo(1000);
+        assertThat(
+                        server.executeUpdate(
+                                "DELETE FROM pairs WHERE (a, b) IN (SELECT a, b + 3 FROM pairs WHERE b % 2 = 0) AND EXISTS (SELECT 1 FROM t) AND b > ALL (SELECT k FROM t)"))
+                .isEqualTo(1498);
     }
 
     @Test
@@ -186,20 +256,17 @@ class StatementTest {
     }
 
     @Test
-    void readsLiteralRowsAlikeWithEitherParser() throws Exception {
+    void readsLiteralRows() throws Exception {
         server.executeUpdate(
                 "CREATE TABLE literals (k INT PRIMARY KEY, s VARCHAR, n DECIMAL(9, 2), b BOOLEAN, u TIMESTAMP)");
         String longText = "a''".repeat(50_000);
         String rows = "(-1,'it''s ), (?', -0.005, true, timestamp '2026-01-01 01:02:03.5'), ( ? , '" + longText
                 + "', 007, NULL, DATE '2026-01-02' )";
-        // The comment makes Calcite parse the rows.
-        for (String comment : List.of("", "/* comment */")) {
-            server.executeUpdate("DELETE FROM literals");
-            server.queryRows("INSERT INTO literals VALUES " + comment + rows, 2L);
-            assertThat(server.queryText("SELECT k, substr(s, 1, 10), length(s), n, b, u FROM literals ORDER BY k"))
-                    .isEqualTo(
-                            "-1|it's ), (?|10|-0.01|true|2026-01-01T01:02:03.500;2|a'a'a'a'a'|100000|7.00|null|2026-01-02T00:00");
-        }
+
+        server.queryRows("INSERT INTO literals VALUES " + rows, 2L);
+        assertThat(server.queryText("SELECT k, substr(s, 1, 10), length(s), n, b, u FROM literals ORDER BY k"))
+                .isEqualTo(
+                        "-1|it's ), (?|10|-0.01|true|2026-01-01T01:02:03.500;2|a'a'a'a'a'|100000|7.00|null|2026-01-02T00:00");
     }
 
     @Test

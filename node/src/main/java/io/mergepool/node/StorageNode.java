@@ -20,6 +20,7 @@ import io.mergepool.node.catalog.Tables;
 import io.mergepool.node.catalog.Tenants;
 import io.mergepool.node.membership.Membership;
 import io.mergepool.node.query.GroupQueryCluster;
+import io.mergepool.node.query.GroupQueryRunner;
 import io.mergepool.node.query.QueryGrpcService;
 import io.mergepool.node.routing.BatchRouter;
 import io.mergepool.node.routing.GroupWarehouse;
@@ -182,6 +183,7 @@ final class StorageNode implements AutoCloseable {
         sql = new FlightSqlService(
                 new GroupWarehouse(
                         catalog, tenants, tables, router, new BatchRouter(catalog, host, router), this::decodeMutation),
+                new GroupQueryRunner(queryEngine, catalog),
                 statements,
                 settings.sqlLimits(),
                 memory);

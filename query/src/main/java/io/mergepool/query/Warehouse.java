@@ -1,7 +1,5 @@
 package io.mergepool.query;
 
-import io.mergepool.format.batch.BatchIterator;
-import io.mergepool.protocol.ScanRequest;
 import java.util.List;
 import java.util.Optional;
 
@@ -19,13 +17,4 @@ public interface Warehouse extends TableChanges {
     Optional<TableDefinition> findTable(String tenantName, String tableName);
 
     List<TableDefinition> listTables(String tenantName);
-
-    /**
-     * Returns the final result over all shards: merged in key order if requested, limited, and with aggregates
-     * combined. Every shard's snapshot is taken before the first batch is returned.
-     */
-    BatchIterator scan(TableDefinition table, ScanRequest request);
-
-    /** Blocks until every shard of {@code table} has a snapshot. */
-    TableSnapshot openSnapshot(TableDefinition table);
 }

@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import io.mergepool.cli.load.JsonSource.NumberLiteral;
 import io.mergepool.query.SqlLimits;
+import io.mergepool.query.value.SqlValues;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -138,6 +139,11 @@ record ValueConverter(NumberParser numbers, DateTimeParser dateTimes, EpochParse
         return switch (value) {
             case String text when text.length() <= MAX_NUMBER_LENGTH -> numbers.normalizeNumber(text, isInteger);
             case NumberLiteral literal -> literal.text();
+            // The shortest text of such a whole number has zeros in place of its last digits.
+            case Float number
+            when Float.isFinite(number) && Math.ulp(number) > 1 -> new BigDecimal(number).toPlainString();
+            case Double number
+            when Double.isFinite(number) -> SqlValues.toDecimal(number).toString();
             case Number number -> number.toString();
             default -> throw createError(value, "is not a number");
         };

@@ -14,7 +14,7 @@ import io.mergepool.format.vector.Values;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.SqlLimits;
-import io.mergepool.query.operator.Batches;
+import io.mergepool.query.value.Batches;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;

@@ -16,7 +16,7 @@ import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.query.SqlLimits;
-import io.mergepool.query.operator.Batches;
+import io.mergepool.query.value.Batches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -11,23 +11,23 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.ColumnType;
+import io.mergepool.frontend.arrow.ArrowResultEncoder;
 import io.mergepool.frontend.arrow.ArrowSchemas;
 import io.mergepool.frontend.statement.UpdateServices;
 import io.mergepool.protocol.ProducerReference;
 import io.mergepool.protocol.SqlValue;
 import io.mergepool.protocol.StatementHandle;
+import io.mergepool.query.Session;
 import io.mergepool.query.TableDefinition;
-import io.mergepool.query.operator.Session;
 import io.mergepool.query.value.SqlErrors;
 import io.mergepool.query.value.SqlValues;
-import io.mergepool.sql.statement.SqlStatement;
+import io.mergepool.sql.bind.StatementPlanner;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.flight.impl.FlightServiceGrpc;
@@ -48,8 +48,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
     private static final String CREATE_ACTION = "CreatePreparedStatement";
     private static final String CLOSE_ACTION = "ClosePreparedStatement";
     private static final String LAST_BATCH_NUMBER_ACTION = "GetLastBatchNumber";
-    private static final Pattern UPDATE_KEYWORD =
-            Pattern.compile("\\b(INSERT|UPDATE|DELETE)\\b", Pattern.CASE_INSENSITIVE);
+
     private static final String ROW_COUNT_SQL = "SELECT CAST(? AS BIGINT) AS row_count";
 
     private final BiFunction<String, BooleanSupplier, Session> sessionFactory;
@@ -107,10 +106,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
                 Session session = createSession();
                 // An update runs now: a client that needs no result may never use the ticket.
                 StatementHandle query = executeIfUpdate(session, handle);
-                info.setSchema(statements
-                        .getStatement(session, query.getSql())
-                        .encoder()
-                        .getSchemaMessage());
+                info.setSchema(getResultSchema(session, query));
                 command = Any.pack(query);
             }
             info.addEndpointBuilder().getTicketBuilder().setTicket(command.toByteString());
@@ -120,7 +116,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
 
     /** Returns the handle of the query whose rows are the result of {@code handle}. */
     private StatementHandle executeIfUpdate(Session session, StatementHandle handle) {
-        if (isQuery(session, handle.getSql())) {
+        if (statements.parseStatement(session, handle.getSql()).isQuery()) {
             return handle;
         }
         long rowCount = statements.executeUpdate(
@@ -135,16 +131,13 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
                 .build();
     }
 
-    private boolean isQuery(Session session, String sql) {
-        try {
-            return statements.getStatement(session, sql).plan().statement() instanceof SqlStatement.Query;
-        } catch (MergepoolException error) {
-            if (!UPDATE_KEYWORD.matcher(sql).find()) {
-                throw error;
-            }
-            // An earlier attempt may have committed the statement before one of its tables was dropped.
-            return false;
-        }
+    private ByteString getResultSchema(Session session, StatementHandle handle) {
+        @Nullable Object[] parameters = SqlValues.fromMessages(handle.getParametersList());
+        return statements
+                .getEncoder(statements
+                        .describeStatement(session, handle.getSql(), parameters.length == 0 ? null : parameters)
+                        .columns())
+                .getSchemaMessage();
     }
 
     @Override
@@ -154,10 +147,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
             StatementHandle handle = findHandle(command);
             ByteString schema = handle == null
                     ? MetadataQueries.getEncodedSchema(command)
-                    : statements
-                            .getStatement(createSession(), handle.getSql())
-                            .encoder()
-                            .getSchemaMessage();
+                    : getResultSchema(createSession(), handle);
             return List.of(Flight.SchemaResult.newBuilder().setSchema(schema).build());
         });
     }
@@ -194,10 +184,11 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
             ServerCallStreamObserver<Flight.FlightData> stream =
                     (ServerCallStreamObserver<Flight.FlightData>) responses;
             statements
-                    .runStatement(
-                            session,
-                            query.getSql(),
-                            statement -> QueryResult.openResult(session, statement, query, stream, idleMonitor))
+                    .runQuery(session, query.getSql(), SqlValues.fromMessages(query.getParametersList()), plan -> {
+                        ArrowResultEncoder encoder = statements.getEncoder(plan.columns());
+                        return QueryResult.openResult(
+                                session.executeQuery(plan.plan(), query.getSql()), encoder, stream, idleMonitor);
+                    })
                     .startStreaming();
         } catch (RuntimeException error) {
             sendError(responses, error);
@@ -265,9 +256,10 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
         ActionCreatePreparedStatementRequest request =
                 FlightMessages.parseMessage(ActionCreatePreparedStatementRequest.parser(), body.getValue());
         FlightMessages.refuseTransaction(!request.getTransactionId().isEmpty());
-        StatementCache.CachedStatement statement = statements.getStatement(createSession(), request.getQuery());
-        boolean isUpdate = statement.plan().statement() instanceof SqlStatement.Update;
-        List<ColumnType> parameterTypes = statement.plan().parameterTypes();
+        StatementPlanner.Description description =
+                statements.describeStatement(createSession(), request.getQuery(), null);
+        boolean isUpdate = description.columns().isEmpty();
+        List<ColumnType> parameterTypes = description.parameterTypes();
         if (TaggedParameters.areRequested(CallAuthenticator.getCaller().headers())) {
             parameterTypes = Collections.nCopies(parameterTypes.size(), ColumnType.VARCHAR);
         }
@@ -278,7 +270,9 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
                         .toByteString())
                 .setParameterSchema(ArrowSchemas.encodeSchema(ArrowSchemas.createParameterSchema(parameterTypes)))
                 .setDatasetSchema(
-                        isUpdate ? ByteString.EMPTY : statement.encoder().getSchemaMessage())
+                        isUpdate
+                                ? ByteString.EMPTY
+                                : statements.getEncoder(description.columns()).getSchemaMessage())
                 .setIsUpdate(isUpdate)
                 .build();
         return Flight.Result.newBuilder()

@@ -17,14 +17,14 @@ import io.mergepool.frontend.statement.IngestWriter;
 import io.mergepool.frontend.statement.ProducerPool;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.TypeKind;
+import io.mergepool.query.Session;
 import io.mergepool.query.TableDefinition;
-import io.mergepool.query.operator.Batches;
-import io.mergepool.query.operator.Session;
+import io.mergepool.query.value.Batches;
 import io.mergepool.query.value.Casts;
 import io.mergepool.query.value.ColumnNames;
 import io.mergepool.query.value.SqlErrors;
 import io.mergepool.query.value.SqlValues;
-import io.mergepool.sql.plan.TenantSchema;
+import io.mergepool.sql.parse.TableNames;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -76,9 +76,9 @@ final class IngestHandler implements PutHandler {
             throw createUnsupported("A temporary table");
         }
         if (!command.getCatalog().isEmpty() || !command.getSchema().isEmpty()) {
-            TenantSchema.getTableName(List.of(
-                    command.getCatalog().isEmpty() ? TenantSchema.CATALOG_NAME : command.getCatalog(),
-                    command.getSchema().isEmpty() ? TenantSchema.SCHEMA_NAME : command.getSchema(),
+            TableNames.getTableName(List.of(
+                    command.getCatalog().isEmpty() ? TableNames.CATALOG_NAME : command.getCatalog(),
+                    command.getSchema().isEmpty() ? TableNames.SCHEMA_NAME : command.getSchema(),
                     command.getTable()));
         }
         for (String option : command.getOptionsMap().keySet()) {

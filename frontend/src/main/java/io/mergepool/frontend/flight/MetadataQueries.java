@@ -3,10 +3,10 @@ package io.mergepool.frontend.flight;
 import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
 import io.mergepool.frontend.arrow.ArrowSchemas;
+import io.mergepool.query.Session;
 import io.mergepool.query.TableDefinition;
-import io.mergepool.query.operator.Session;
-import io.mergepool.query.operator.TextFunctions;
-import io.mergepool.sql.plan.TenantSchema;
+import io.mergepool.query.expression.LikePattern;
+import io.mergepool.sql.parse.TableNames;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,8 +23,8 @@ import org.apache.arrow.vector.types.pojo.Schema;
 /** Answers Flight SQL's metadata commands for one tenant. */
 final class MetadataQueries {
     private static final String TABLE_TYPE = "TABLE";
-    private static final String CATALOG = TenantSchema.CATALOG_NAME;
-    private static final String SCHEMA = TenantSchema.SCHEMA_NAME;
+    private static final String CATALOG = TableNames.CATALOG_NAME;
+    private static final String SCHEMA = TableNames.SCHEMA_NAME;
 
     private MetadataQueries() {}
 
@@ -133,7 +133,6 @@ final class MetadataQueries {
     }
 
     private static boolean matchesPattern(String name, String pattern) {
-        return TextFunctions.matchesPattern(
-                name.toLowerCase(Locale.ROOT), pattern.toLowerCase(Locale.ROOT), '\\', () -> {});
+        return LikePattern.compile(pattern.toLowerCase(Locale.ROOT), "\\").matches(name.toLowerCase(Locale.ROOT));
     }
 }

@@ -10,9 +10,8 @@ import io.mergepool.frontend.statement.UpdateServices;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.StatementHandle;
-import io.mergepool.query.operator.Batches;
-import io.mergepool.query.operator.Expression;
-import io.mergepool.query.operator.Session;
+import io.mergepool.query.Session;
+import io.mergepool.query.value.Batches;
 import io.mergepool.query.value.SqlValues;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -120,7 +119,7 @@ record PutCommands(
         @Override
         public CompletableFuture<MessageLite> finishRequest() {
             return CompletableFuture.completedFuture(
-                    action.apply(hasColumns ? rows : Collections.singletonList(Expression.EMPTY_ROW)));
+                    action.apply(hasColumns ? rows : Collections.singletonList(new Object[0])));
         }
 
         @Override

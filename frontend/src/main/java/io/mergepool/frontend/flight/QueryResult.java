@@ -5,15 +5,8 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.frontend.arrow.ArrowResultEncoder;
-import io.mergepool.protocol.StatementHandle;
-import io.mergepool.query.operator.Batches;
-import io.mergepool.query.operator.QueryContext;
-import io.mergepool.query.operator.Session;
-import io.mergepool.query.value.SqlValues;
-import io.mergepool.sql.statement.SqlStatement;
 import java.util.Collections;
 import java.util.Iterator;
-import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.arrow.flight.impl.Flight;
 
@@ -23,7 +16,7 @@ import org.apache.arrow.flight.impl.Flight;
  */
 final class QueryResult implements IdleStreamMonitor.IdleStream {
     private final ReentrantLock lock = new ReentrantLock();
-    private final QueryContext context;
+
     private final BatchIterator batches;
     private final ArrowResultEncoder encoder;
     private final ServerCallStreamObserver<Flight.FlightData> responses;
@@ -35,36 +28,29 @@ final class QueryResult implements IdleStreamMonitor.IdleStream {
     private boolean isClosed;
 
     private QueryResult(
-            QueryContext context,
             BatchIterator batches,
             ArrowResultEncoder encoder,
             ServerCallStreamObserver<Flight.FlightData> responses,
             IdleStreamMonitor idleMonitor) {
-        this.context = context;
+
         this.batches = batches;
         this.encoder = encoder;
         this.responses = responses;
         this.idleMonitor = idleMonitor;
     }
 
-    /** Runs the query up to its first batch, and sends nothing if that fails. */
+    /** Reads the first of {@code batches}. If that fails, it closes them and sends nothing. */
     static QueryResult openResult(
-            Session session,
-            StatementCache.CachedStatement statement,
-            StatementHandle handle,
+            BatchIterator batches,
+            ArrowResultEncoder encoder,
             ServerCallStreamObserver<Flight.FlightData> responses,
             IdleStreamMonitor idleMonitor) {
-        QueryContext context = new QueryContext(
-                session, statement.plan().bindParameters(SqlValues.fromMessages(handle.getParametersList())));
-        BatchIterator batches = Batches.createIterator(List.of());
         try {
-            batches = ((SqlStatement.Query) statement.plan().statement()).openResult(context);
-            QueryResult result = new QueryResult(context, batches, statement.encoder(), responses, idleMonitor);
+            QueryResult result = new QueryResult(batches, encoder, responses, idleMonitor);
             result.isAtEnd = !result.readBatch();
             return result;
         } catch (RuntimeException | Error error) {
             batches.close();
-            context.close();
             throw error;
         }
     }
@@ -79,7 +65,6 @@ final class QueryResult implements IdleStreamMonitor.IdleStream {
     }
 
     private boolean readBatch() {
-        context.checkActive();
         RowBatch batch = batches.readBatch();
         if (batch != null) {
             pendingMessages = encoder.encodeBatch(batch);
@@ -93,7 +78,7 @@ final class QueryResult implements IdleStreamMonitor.IdleStream {
             if (isClosed) {
                 return;
             }
-            context.extendDeadline(System.nanoTime() - idleStartNanos);
+
             if (!isSchemaSent) {
                 responses.onNext(encoder.getSchemaData());
                 isSchemaSent = true;
@@ -134,7 +119,7 @@ final class QueryResult implements IdleStreamMonitor.IdleStream {
 
     private void closeResult() {
         lock.lock();
-        try (context) {
+        try {
             if (!isClosed) {
                 isClosed = true;
                 idleMonitor.removeStream(this);

@@ -2,7 +2,7 @@ package io.mergepool.frontend.flight;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
-import io.mergepool.sql.plan.TenantSchema;
+import io.mergepool.sql.parse.TableNames;
 import java.util.Map;
 import org.apache.arrow.flight.impl.Flight;
 
@@ -12,7 +12,7 @@ final class SessionActions {
     static final String CLOSE_ACTION = "CloseSession";
 
     private static final Map<String, String> OPTIONS =
-            Map.of("catalog", TenantSchema.CATALOG_NAME, "schema", TenantSchema.SCHEMA_NAME);
+            Map.of("catalog", TableNames.CATALOG_NAME, "schema", TableNames.SCHEMA_NAME);
 
     private SessionActions() {}
 

@@ -12,7 +12,6 @@ import io.mergepool.format.batch.RowBatches;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.protocol.StatementRecord;
 import io.mergepool.query.SqlLimits;
-import io.mergepool.sql.statement.RowValidator;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

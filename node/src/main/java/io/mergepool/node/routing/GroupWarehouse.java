@@ -4,7 +4,6 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
-import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowMutation;
 import io.mergepool.format.key.KeyCodec;
@@ -20,7 +19,6 @@ import io.mergepool.protocol.ShardOperation;
 import io.mergepool.protocol.ShardResult;
 import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.TableDefinition;
-import io.mergepool.query.TableSnapshot;
 import io.mergepool.query.Warehouse;
 import java.util.List;
 import java.util.Map;
@@ -102,22 +100,6 @@ public final class GroupWarehouse implements Warehouse {
                     .writeBatch(table, rowsByShard, requestId)
                     .whenComplete((_, _) -> producers.releaseRequestId(requestId));
         });
-    }
-
-    @Override
-    public BatchIterator scan(TableDefinition table, ScanRequest request) {
-        List<Integer> shardIndexes = selectShards(table, request);
-        return SplitRowLimit.scanShards(
-                startScan -> router.openScans(table, shardIndexes, request, startScan),
-                table.schema(),
-                shardIndexes.size(),
-                request);
-    }
-
-    @Override
-    public TableSnapshot openSnapshot(TableDefinition table) {
-        return new GroupTableSnapshot(
-                table, router.openSnapshots(table, selectShards(table, ScanRequest.getDefaultInstance())));
     }
 
     @Override

@@ -82,18 +82,6 @@ public final class Casts {
         return result;
     }
 
-    /**
-     * Converts a parameter to the type that the planner inferred for it. An exact number keeps its digits, so that
-     * comparing an INT column with 1.5 has the same result as with the literal.
-     */
-    public static Object convertParameter(Object value, ColumnType type) {
-        Object source = value instanceof String text ? parseForType(text, type) : value;
-        if (source instanceof Number && isExactNumeric(type)) {
-            return source instanceof Double ? SqlValues.toDecimal(source) : source;
-        }
-        return castExactly(source, type);
-    }
-
     public static boolean isExactNumeric(ColumnType type) {
         return type.kind() == TypeKind.INT || type.kind() == TypeKind.BIGINT || type.kind() == TypeKind.DECIMAL;
     }

@@ -1,7 +1,10 @@
 package io.mergepool.query.value;
 
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.query.SqlLimits;
 
 /** Creates the errors that a statement's author can correct. */
 public final class SqlErrors {
@@ -15,6 +18,13 @@ public final class SqlErrors {
 
     public static MergepoolException createUnsupported(String feature) {
         return createInvalidArgument(feature + " is not supported");
+    }
+
+    public static void checkExpressionDepth(int depth) {
+        if (depth > SqlLimits.MAX_EXPRESSION_DEPTH) {
+            throw createInvalidArgument(
+                    "Expressions are nested deeper than the limit of " + SqlLimits.MAX_EXPRESSION_DEPTH);
+        }
     }
 
     public static MergepoolException createTableNotFound(String tableName) {

@@ -1,0 +1,239 @@
+package io.mergepool.frontend.statement;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.protobuf.ByteString;
+import io.mergepool.format.ColumnType;
+import io.mergepool.format.TableSchema;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatchBuilder;
+import io.mergepool.format.batch.RowBatches;
+import io.mergepool.format.batch.RowMutation;
+import io.mergepool.format.key.KeyCodec;
+import io.mergepool.format.vector.BytesVector;
+import io.mergepool.format.vector.Values;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
+import io.mergepool.protocol.MutationMessage;
+import io.mergepool.protocol.ScalarValue;
+import io.mergepool.protocol.ScanRequest;
+import io.mergepool.protocol.TypeKind;
+import io.mergepool.query.Session;
+import io.mergepool.query.SqlLimits;
+import io.mergepool.query.evaluator.RowEvaluator;
+import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.Expression.ColumnReference;
+import io.mergepool.query.expression.Expression.Constant;
+import io.mergepool.query.expression.ExpressionCodec;
+import io.mergepool.query.expression.Expressions;
+import io.mergepool.query.expression.ScalarFunction;
+import io.mergepool.query.plan.RowChange;
+import io.mergepool.query.scan.ScanPlan;
+import io.mergepool.query.vector.Batch;
+import io.mergepool.sql.relation.Calls;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An UPDATE or DELETE on the owner of a shard, with one change for each row of parameters. A change reads only the row
+ * that it changes, so applying all of them to each candidate in turn equals running the statements one after another.
+ */
+public final class BoundMutation implements RowMutation {
+    private final Session session;
+    private final TableSchema schema;
+    private final List<ColumnType> types;
+    private final KeyCodec keyCodec;
+    private final List<RowChange> changes = new ArrayList<>();
+
+    /** The indexes of the changes that select whole keys, by key. The others are in {@link #rangeChangeIndexes}. */
+    private final ListMultimap<ByteString, Integer> changeIndexesByKey = ArrayListMultimap.create();
+
+    private final List<Integer> rangeChangeIndexes = new ArrayList<>();
+    private final ScanRequest scanRequest;
+
+    public BoundMutation(TableSchema schema, MutationMessage message, Session session) {
+        this.session = session;
+        this.schema = schema;
+        this.types = schema.getColumnTypes();
+        this.keyCodec = new KeyCodec(schema);
+        List<Expression> conditions = new ArrayList<>();
+        for (MutationMessage.Change change : message.getChangesList()) {
+            Expression condition = ExpressionCodec.fromMessage(change.getCondition());
+            ScanPlan scan = ScanPlan.create(schema, condition);
+            if (scan.isEmpty()) {
+                continue;
+            }
+            List<ByteString> keys = scan.request().getKeysList();
+            keys.forEach(key -> changeIndexesByKey.put(key, changes.size()));
+            if (keys.isEmpty()) {
+                rangeChangeIndexes.add(changes.size());
+            }
+            Map<Integer, Expression> assignments = new TreeMap<>();
+            change.getAssignmentsMap()
+                    .forEach((columnIndex, value) -> assignments.put(columnIndex, ExpressionCodec.fromMessage(value)));
+            changes.add(new RowChange(
+                    keys.isEmpty() ? condition : Expressions.combineConjuncts(scan.conjuncts()), assignments));
+            conditions.add(condition);
+        }
+        ScanRequest.Builder request = rangeChangeIndexes.isEmpty()
+                ? ScanRequest.newBuilder().addAllKeys(listKeys())
+                : ScanPlan.create(
+                        schema,
+                        Calls.createConnective(
+                                ScalarFunction.OR,
+                                conditions.size() == 1
+                                        ? conditions
+                                        : conditions.stream()
+                                                .map(this::retainKeyConditions)
+                                                .toList()))
+                        .request()
+                        .toBuilder();
+        IntStream.range(0, types.size()).forEach(request::addColumnIndexes);
+        this.scanRequest = request.build();
+    }
+
+    /** Keeps the conjuncts that select keys exactly, so that the union with other changes still gives key ranges. */
+    private Expression retainKeyConditions(Expression condition) {
+        return Expressions.combineConjuncts(Expressions.splitConjuncts(condition).stream()
+                .filter(conjunct ->
+                        ScanPlan.create(schema, conjunct).conjuncts().isEmpty())
+                .toList());
+    }
+
+    /** A request without keys would read the whole table, so if no change can match, this returns an arbitrary one. */
+    private List<ByteString> listKeys() {
+        if (!changes.isEmpty()) {
+            return changeIndexesByKey.keySet().stream()
+                    .sorted(ByteString.unsignedLexicographicalComparator())
+                    .toList();
+        }
+        List<ScalarValue> key = schema.keyColumnIndexes().stream()
+                .map(columnIndex -> types.get(columnIndex).isBytes()
+                        ? Values.createScalar(new byte[ColumnType.WIDE_DECIMAL_BYTES], 0, ColumnType.WIDE_DECIMAL_BYTES)
+                        : Values.createScalar(0))
+                .toList();
+        return List.of(ByteString.copyFrom(keyCodec.encodePrefix(key)));
+    }
+
+    @Override
+    public ScanRequest getScanRequest() {
+        return scanRequest;
+    }
+
+    @Override
+    public long getMaxAssignedBytes() {
+        Map<Integer, Long> sizesByColumnIndex = new HashMap<>();
+        for (RowChange change : changes) {
+            change.assignments()
+                    .forEach((columnIndex, value) ->
+                            sizesByColumnIndex.merge(columnIndex, getMaxTextBytes(value), Math::max));
+        }
+        return sizesByColumnIndex.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    private static long getMaxTextBytes(Expression value) {
+        if (value instanceof Constant constant) {
+            return constant.value() instanceof String text ? 3L * text.length() : 0;
+        }
+        return value.type().kind() == TypeKind.VARCHAR ? SqlLimits.MAX_VALUE_BYTES : 0;
+    }
+
+    @Override
+    public RowBatch computeChanges(RowBatch candidates) {
+        RowBatchBuilder result = new RowBatchBuilder(types);
+        for (int start = 0; start < candidates.rowCount(); start += Batch.MAX_ROW_COUNT) {
+            appendChanges(
+                    RowBatches.sliceRows(
+                            candidates, start, Math.min(Batch.MAX_ROW_COUNT, candidates.rowCount() - start)),
+                    result);
+        }
+        RowBatch rows = result.build();
+        RowValidator.checkRows(schema, rows, rowIndex -> "UPDATE");
+        return rows;
+    }
+
+    /** The latest values of a candidate. */
+    private record RowVersion(RowBatch batch, int rowIndex) {}
+
+    private void appendChanges(RowBatch candidates, RowBatchBuilder result) {
+        @Nullable RowVersion[] versions = new RowVersion[candidates.rowCount()];
+        selectCandidates(candidates).forEach((changeIndex, rowIndexes) -> {
+            try (MemoryReservation memory = session.createReservation(MemoryUse.STATEMENT)) {
+                RowEvaluator evaluator = new RowEvaluator(types, memory::reserveBytes);
+                RowChange change = changes.get(changeIndex);
+                RowBatch rows = gatherRows(candidates, versions, rowIndexes);
+                int[] matches = evaluator.selectRows(change.condition(), rows);
+                RowBatch changedRows = evaluator.projectRows(
+                        listNewValues(change), RowBatches.selectRows(rows, matches, matches.length));
+                for (int index = 0; index < matches.length; index++) {
+                    versions[rowIndexes.get(matches[index])] = new RowVersion(changedRows, index);
+                }
+            }
+        });
+        for (RowVersion version : versions) {
+            if (version != null) {
+                for (int columnIndex = 0; columnIndex < types.size(); columnIndex++) {
+                    result.getColumn(columnIndex)
+                            .appendValue(version.batch().columns().get(columnIndex), version.rowIndex());
+                }
+                result.finishRow(changes.getFirst().assignments().isEmpty());
+            }
+        }
+    }
+
+    /** Returns the indexes of the candidates that each change may match, in the order of the changes. */
+    private Map<Integer, List<Integer>> selectCandidates(RowBatch candidates) {
+        Map<Integer, List<Integer>> rowIndexesByChangeIndex = new TreeMap<>();
+        List<Integer> allRowIndexes =
+                IntStream.range(0, candidates.rowCount()).boxed().toList();
+        rangeChangeIndexes.forEach(changeIndex -> rowIndexesByChangeIndex.put(changeIndex, allRowIndexes));
+        if (!changeIndexesByKey.isEmpty()) {
+            BytesVector keys = keyCodec.encodeKeys(candidates);
+            for (int rowIndex : allRowIndexes) {
+                int start = keys.getStart(rowIndex);
+                for (int changeIndex : changeIndexesByKey.get(
+                        ByteString.copyFrom(keys.data(), start, keys.getEnd(rowIndex) - start))) {
+                    rowIndexesByChangeIndex
+                            .computeIfAbsent(changeIndex, _ -> new ArrayList<>())
+                            .add(rowIndex);
+                }
+            }
+        }
+        return rowIndexesByChangeIndex;
+    }
+
+    private RowBatch gatherRows(RowBatch candidates, @Nullable RowVersion[] versions, List<Integer> rowIndexes) {
+        if (rowIndexes.size() == versions.length && Arrays.stream(versions).allMatch(Objects::isNull)) {
+            return candidates;
+        }
+        RowBatchBuilder rows = new RowBatchBuilder(types, rowIndexes.size());
+        for (int rowIndex : rowIndexes) {
+            RowVersion version = versions[rowIndex];
+            rows.appendRow(
+                    version == null ? candidates : version.batch(), version == null ? rowIndex : version.rowIndex());
+        }
+        return rows.build();
+    }
+
+    /** A tombstone has only its key. */
+    private List<Expression> listNewValues(RowChange change) {
+        List<Expression> values = new ArrayList<>();
+        for (ColumnType type : types) {
+            int columnIndex = values.size();
+            boolean isCleared =
+                    change.assignments().isEmpty() && !schema.keyColumnIndexes().contains(columnIndex);
+            values.add(
+                    isCleared
+                            ? new Constant(null, type)
+                            : change.assignments().getOrDefault(columnIndex, new ColumnReference(columnIndex, type)));
+        }
+        return values;
+    }
+}

@@ -1,0 +1,48 @@
+package io.mergepool.frontend.statement;
+
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+
+import io.mergepool.format.Column;
+import io.mergepool.format.TableSchema;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.vector.BytesVector;
+import io.mergepool.format.vector.ColumnVector;
+import io.mergepool.query.SqlLimits;
+import java.util.function.IntFunction;
+
+/** Checks rows against a table's NOT NULL constraints and the limit on value size. */
+public final class RowValidator {
+    private RowValidator() {}
+
+    /** @param describeRow returns the name of the row at an index, for an error message */
+    public static void checkRows(TableSchema schema, RowBatch rows, IntFunction<String> describeRow) {
+        for (int columnIndex = 0; columnIndex < schema.columns().size(); columnIndex++) {
+            Column column = schema.columns().get(columnIndex);
+            ColumnVector vector = rows.columns().get(columnIndex);
+            if (!column.isNullable() && vector.nulls() != null) {
+                boolean isKey = schema.keyColumnIndexes().contains(columnIndex);
+                for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
+                    if (vector.isNull(rowIndex) && (isKey || !rows.isTombstone(rowIndex))) {
+                        throw createInvalidArgument("%s: %s %s cannot be NULL or absent"
+                                .formatted(
+                                        describeRow.apply(rowIndex),
+                                        isKey ? "key column" : "NOT NULL column",
+                                        column.name()));
+                    }
+                }
+            }
+            int maxSizeBytes = schema.keyColumnIndexes().contains(columnIndex)
+                    ? SqlLimits.MAX_KEY_VALUE_BYTES
+                    : SqlLimits.MAX_VALUE_BYTES;
+            if (vector instanceof BytesVector bytes && bytes.data().length > maxSizeBytes) {
+                for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
+                    int sizeBytes = bytes.getEnd(rowIndex) - bytes.getStart(rowIndex);
+                    if (sizeBytes > maxSizeBytes && !bytes.isNull(rowIndex)) {
+                        throw createInvalidArgument("%s: the value of column %s has %d bytes; the limit is %d"
+                                .formatted(describeRow.apply(rowIndex), column.name(), sizeBytes, maxSizeBytes));
+                    }
+                }
+            }
+        }
+    }
+}

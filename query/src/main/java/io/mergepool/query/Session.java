@@ -1,0 +1,55 @@
+package io.mergepool.query;
+
+import io.mergepool.format.batch.BatchIterator;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatches;
+import io.mergepool.memory.MemoryManager;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
+import io.mergepool.protocol.RequestId;
+import io.mergepool.query.plan.PlanNode;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one client call may use.
+ *
+ * @param cancellationCheck returns whether the client has abandoned the call
+ */
+public record Session(
+        Warehouse warehouse,
+        QueryRunner queries,
+        SqlLimits limits,
+        MemoryManager memory,
+        String tenantName,
+        BooleanSupplier cancellationCheck) {
+    /** Calls {@link Warehouse#write}, and reserves the encoded rows and their copy in the messages to other nodes. */
+    public CompletableFuture<Void> writeRows(TableDefinition table, RowBatch rows, @Nullable RequestId requestId) {
+        long sizeBytes = RowBatches.estimateSizeBytes(rows);
+        List<MemoryReservation> copies =
+                List.of(createReservation(MemoryUse.INGEST), createReservation(MemoryUse.NETWORK));
+        try {
+            copies.forEach(copy -> copy.reserveBytes(sizeBytes));
+            return warehouse
+                    .write(table, rows, requestId)
+                    .whenComplete((_, _) -> copies.forEach(MemoryReservation::close));
+        } catch (RuntimeException error) {
+            copies.forEach(MemoryReservation::close);
+            throw error;
+        }
+    }
+
+    /** Runs {@code plan} within the limits of one statement. Operators see it under {@code sql}. */
+    public BatchIterator executeQuery(PlanNode plan, String sql) {
+        return queries.executeQuery(
+                plan, new QueryOptions(tenantName, sql, limits.queryMemoryBytes(), limits.queryTimeout()));
+    }
+
+    /** Returns a reservation of the tenant. One for a statement has the limit of a statement. */
+    public MemoryReservation createReservation(MemoryUse use) {
+        return memory.createReservation(
+                tenantName, use, use == MemoryUse.STATEMENT ? limits.queryMemoryBytes() : Long.MAX_VALUE);
+    }
+}

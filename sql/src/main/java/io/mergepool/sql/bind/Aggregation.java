@@ -1,0 +1,226 @@
+package io.mergepool.sql.bind;
+
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+
+import io.mergepool.format.ColumnType;
+import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.Expression.Call;
+import io.mergepool.query.expression.Expression.ColumnReference;
+import io.mergepool.query.expression.Expression.Constant;
+import io.mergepool.query.expression.ScalarFunction;
+import io.mergepool.query.plan.AggregateCall;
+import io.mergepool.query.value.SqlErrors;
+import io.mergepool.sql.relation.Calls;
+import io.mergepool.sql.relation.ColumnAllocator;
+import io.mergepool.sql.relation.Relation;
+import io.mergepool.sql.relation.Relations;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The grouping and the aggregates of one SELECT. */
+final class Aggregation {
+    private final Map<BoundAggregate, ColumnReference> resultsByAggregate = new LinkedHashMap<>();
+
+    /** The results of GROUPING by its arguments. */
+    private final Map<List<Expression>, ColumnReference> groupingResults = new LinkedHashMap<>();
+
+    private final Map<Expression, ColumnReference> columnsByKey = new LinkedHashMap<>();
+    private final BitSet resultIds = new BitSet();
+    private List<List<Expression>> groupingSets = List.of();
+    private @Nullable BitSet keyInputIds;
+
+    /** An {@link AggregateCall} whose inputs are not yet columns. */
+    record BoundAggregate(
+            AggregateCall.Kind kind,
+            @Nullable Expression argument,
+            boolean isDistinct,
+            @Nullable Expression filter,
+            double fraction,
+            ColumnType type) {
+        List<Expression> getInputs() {
+            return Stream.concat(Stream.ofNullable(argument), Stream.ofNullable(filter))
+                    .toList();
+        }
+
+        AggregateCall toCall(Function<Expression, ColumnReference> columnSource) {
+            return new AggregateCall(
+                    kind,
+                    argument == null
+                            ? AggregateCall.NO_COLUMN
+                            : columnSource.apply(argument).index(),
+                    isDistinct,
+                    filter == null
+                            ? AggregateCall.NO_COLUMN
+                            : columnSource.apply(filter).index(),
+                    fraction,
+                    type);
+        }
+    }
+
+    /** Returns a plain COUNT, SUM, MIN or MAX. */
+    static AggregateCall createCall(AggregateCall.Kind kind, @Nullable ColumnReference argument) {
+        ColumnType type = argument == null || kind == AggregateCall.Kind.COUNT ? ColumnType.BIGINT : argument.type();
+        return new BoundAggregate(
+                        kind,
+                        argument,
+                        false,
+                        null,
+                        0,
+                        kind == AggregateCall.Kind.SUM ? TypeRules.getSumType(type) : type)
+                .toCall(ColumnReference.class::cast);
+    }
+
+    ColumnReference addAggregate(BoundAggregate aggregate, ColumnAllocator allocator) {
+        ColumnReference result =
+                resultsByAggregate.computeIfAbsent(aggregate, _ -> allocator.createColumn(aggregate.type()));
+        resultIds.set(result.index());
+        return result;
+    }
+
+    ColumnReference addGrouping(List<Expression> keys, ColumnAllocator allocator) {
+        ColumnReference result = groupingResults.computeIfAbsent(keys, _ -> allocator.createColumn(ColumnType.INT));
+        resultIds.set(result.index());
+        return result;
+    }
+
+    void setGroupingSets(List<List<Expression>> sets) {
+        groupingSets = sets;
+        keyInputIds = Relations.collectIds(sets.stream().flatMap(List::stream).toList());
+    }
+
+    boolean isPresent() {
+        return !groupingSets.isEmpty() || !resultIds.isEmpty();
+    }
+
+    boolean computesAny(BitSet columnIds) {
+        return resultIds.intersects(columnIds);
+    }
+
+    /** Returns whether the grouping is known, and leaves no way to use the input {@code column} outside an aggregate. */
+    boolean hidesColumn(ColumnReference column) {
+        return keyInputIds != null && isPresent() && !keyInputIds.get(column.index());
+    }
+
+    /** Restates an expression of the select list, HAVING or ORDER BY over the groups. Call after {@link #applyTo}. */
+    Expression rewriteExpression(Expression expression, Scope scope, Subqueries subqueries) {
+        if (!isPresent()) {
+            return expression;
+        }
+        Expression rewritten = replaceKeys(expression, columnsByKey);
+        BitSet ungroupedIds = subqueries.collectInputIds(List.of(rewritten));
+        columnsByKey.values().forEach(column -> ungroupedIds.clear(column.index()));
+        Optional<Scope.Field> field = scope.findAnyField(ungroupedIds);
+        if (field.isPresent()) {
+            throw createInvalidArgument("Column %s must be in GROUP BY or in an aggregate"
+                    .formatted(SqlErrors.quoteValue(field.get().name())));
+        }
+        return rewritten;
+    }
+
+    /** Replaces the largest subexpressions that are keys of {@code columnsByKey}. */
+    static Expression replaceKeys(Expression expression, Map<Expression, ColumnReference> columnsByKey) {
+        ColumnReference column = expression instanceof Constant ? null : columnsByKey.get(expression);
+        if (column != null) {
+            return column;
+        }
+        return expression instanceof Call call
+                ? new Call(
+                        call.function(),
+                        call.arguments().stream()
+                                .map(argument -> replaceKeys(argument, columnsByKey))
+                                .toList(),
+                        call.type())
+                : expression;
+    }
+
+    void applyTo(RelationBuilder builder, BindContext context) {
+        List<List<ColumnReference>> sets = new ArrayList<>();
+        for (List<Expression> keys : groupingSets.isEmpty() ? List.of(List.<Expression>of()) : groupingSets) {
+            sets.add(keys.stream()
+                    .map(key -> columnsByKey.computeIfAbsent(key, builder::toColumn))
+                    .distinct()
+                    .toList());
+        }
+        List<AggregateCall> calls = resultsByAggregate.keySet().stream()
+                .map(aggregate -> aggregate.toCall(builder::toColumn))
+                .toList();
+        Relation.Aggregate finest = new Relation.Aggregate(
+                builder.getRelation(),
+                columnsByKey.values().stream().distinct().toList(),
+                calls,
+                List.copyOf(resultsByAggregate.values()));
+        builder.setRelation(sets.size() == 1 && groupingResults.isEmpty() ? finest : uniteSets(finest, sets, context));
+    }
+
+    /** Computes each set from the groups of {@code finest} if its aggregates allow that, and else from its input. */
+    private Relation uniteSets(Relation.Aggregate finest, List<List<ColumnReference>> sets, BindContext context) {
+        boolean isDecomposable = finest.calls().stream().allMatch(Aggregation::isDecomposable)
+                && Relations.findOuterColumns(finest).isEmpty()
+                && sets.stream().anyMatch(set -> set.size() == finest.groups().size());
+        Relation shared = context.allocator.createShared(finest, finest.getColumns());
+        List<Relation> inputs = new ArrayList<>();
+        List<List<ColumnReference>> inputColumns = new ArrayList<>();
+        for (List<ColumnReference> set : sets) {
+            context.countNodes(Relations.countOperators(finest));
+            List<AggregateCall> calls = new ArrayList<>(finest.calls());
+            for (int index = 0; isDecomposable && index < calls.size(); index++) {
+                AggregateCall.Kind kind = calls.get(index).kind();
+                calls.set(
+                        index,
+                        createCall(
+                                kind == AggregateCall.Kind.COUNT ? AggregateCall.Kind.SUM : kind,
+                                finest.results().get(index)));
+            }
+            List<ColumnReference> results = calls.stream()
+                    .map(call -> context.allocator.createColumn(call.type()))
+                    .toList();
+            List<Expression> outputs = new ArrayList<>();
+            finest.groups()
+                    .forEach(group -> outputs.add(set.contains(group) ? group : new Constant(null, group.type())));
+            for (int index = 0; index < calls.size(); index++) {
+                AggregateCall call = finest.calls().get(index);
+                Expression result = Calls.createCast(results.get(index), call.type());
+                outputs.add(
+                        call.kind() == AggregateCall.Kind.COUNT
+                                ? Calls.createCall(ScalarFunction.COALESCE, call.type(), result, Calls.createBigint(0))
+                                : result);
+            }
+            groupingResults.keySet().forEach(keys -> outputs.add(computeGrouping(keys, set)));
+            RelationBuilder builder = new RelationBuilder(
+                    context, new Relation.Aggregate(isDecomposable ? shared : finest.input(), set, calls, results));
+            inputColumns.add(builder.toColumns(outputs));
+            inputs.add(builder.getRelation());
+        }
+        return new Relation.Union(
+                inputs,
+                inputColumns,
+                Relations.concatenateLists(finest.getColumns(), List.copyOf(groupingResults.values())));
+    }
+
+    private static boolean isDecomposable(AggregateCall call) {
+        return switch (call.kind()) {
+            case COUNT, SUM, MIN, MAX -> !call.isDistinct();
+            default -> false;
+        };
+    }
+
+    /** Returns one bit for each of {@code keys}, the last one lowest, that is 1 if {@code set} lacks the key. */
+    private Constant computeGrouping(List<Expression> keys, List<ColumnReference> set) {
+        long bits = 0;
+        for (Expression key : keys) {
+            ColumnReference column = columnsByKey.get(key);
+            if (column == null) {
+                throw createInvalidArgument("The arguments of grouping must be expressions of GROUP BY");
+            }
+            bits = 2 * bits + (set.contains(column) ? 0 : 1);
+        }
+        return new Constant(bits, ColumnType.INT);
+    }
+}

@@ -1,0 +1,156 @@
+package io.mergepool.sql.bind;
+
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+
+import com.google.common.primitives.Longs;
+import io.mergepool.format.ColumnType;
+import io.mergepool.protocol.TypeKind;
+import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.Expression.Constant;
+import io.mergepool.query.expression.ScalarFunction;
+import io.mergepool.query.expression.TimeField;
+import io.mergepool.query.value.Casts;
+import io.mergepool.query.value.SqlValues;
+import io.mergepool.sql.relation.Calls;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the arithmetic operators on numbers, dates, timestamps and intervals. */
+final class ArithmeticBinder {
+    private static final String DESCRIPTION = "Arithmetic";
+    private static final Pattern DATE_PREFIX = Pattern.compile("\\s*\\d{4}-");
+    private static final int MAX_RECIPROCAL_SCALE = 6;
+
+    private final BindContext context;
+    private final Coercions coercions;
+
+    ArithmeticBinder(BindContext context) {
+        this.context = context;
+        this.coercions = context.coercions;
+    }
+
+    Operand bindNegation(Operand operand) {
+        if (operand instanceof Operand.Interval interval) {
+            return Intervals.negateInterval(interval);
+        }
+        Expression number = coercions.requireNumber(operand, "Negation");
+        return Operand.of(Calls.createCall(ScalarFunction.NEGATE, number.type(), number));
+    }
+
+    Operand bindArithmetic(ScalarFunction operation, Operand left, Operand right) {
+        boolean isAdditive = operation == ScalarFunction.ADD || operation == ScalarFunction.SUBTRACT;
+        if (isAdditive && isTime(left)) {
+            return bindTimeArithmetic(operation, coercions.resolveOperand(left), right);
+        } else if (operation == ScalarFunction.ADD && isTime(right)) {
+            return bindTimeArithmetic(operation, coercions.resolveOperand(right), left);
+        } else if (isAdditive
+                && left instanceof Operand.Untyped
+                && (isTime(right) || right instanceof Operand.Interval)) {
+            return bindTimeArithmetic(
+                    operation,
+                    coercions.coerceTo(
+                            left, Objects.requireNonNullElse(right.findType(), ColumnType.TIMESTAMP), DESCRIPTION),
+                    right);
+        } else if (left instanceof Operand.Interval interval && isAdditive) {
+            return Intervals.combineIntervals(operation, interval, Intervals.requireInterval(right));
+        } else if (left instanceof Operand.Interval interval && operation != ScalarFunction.REMAINDER) {
+            Operand factor = Operand.of(coercions.resolveOperand(right, ColumnType.BIGINT, Coercions.Usage.FACTOR));
+            return context.countCopy(
+                    Intervals.scaleInterval(operation, interval, coercions.requireNumber(factor, "INTERVAL")));
+        } else if (right instanceof Operand.Interval && operation == ScalarFunction.MULTIPLY) {
+            return bindArithmetic(operation, right, left);
+        }
+        List<Expression> sides = coercions.resolveTogether(
+                List.of(left, right),
+                ColumnType.DOUBLE,
+                isAdditive ? Coercions.Usage.TERM : Coercions.Usage.FACTOR,
+                DESCRIPTION);
+        return Operand.of(createArithmetic(
+                operation, coercions.requireNumber(Operand.of(sides.getFirst()), DESCRIPTION), sides.getLast()));
+    }
+
+    /** Converts two numbers as {@code operation} requires. */
+    static Expression createArithmetic(ScalarFunction operation, Expression left, Expression right) {
+        ColumnType type = TypeRules.getCommonType(List.of(left, right), DESCRIPTION);
+        if (type.kind() != TypeKind.DECIMAL) {
+            return Calls.createCall(operation, type, Calls.createCast(left, type), Calls.createCast(right, type));
+        }
+        Constant reciprocal = operation == ScalarFunction.DIVIDE ? findReciprocal(right) : null;
+        return reciprocal != null
+                ? createArithmetic(ScalarFunction.MULTIPLY, left, reciprocal)
+                : Calls.createCall(
+                        operation,
+                        TypeRules.getDecimalResultType(operation, left, right),
+                        toDecimal(left),
+                        toDecimal(right));
+    }
+
+    /** Returns the exact reciprocal of a constant such as 2 or 100, with which a quotient needs few digits. */
+    private static @Nullable Constant findReciprocal(Expression divisor) {
+        if (!(divisor instanceof Constant constant)
+                || constant.value() == null
+                || SqlValues.compareValues(constant.value(), 0L) == 0) {
+            return null;
+        }
+        BigDecimal value = SqlValues.toDecimal(constant.value());
+        BigDecimal reciprocal = BigDecimal.ONE.divide(value, MAX_RECIPROCAL_SCALE, RoundingMode.DOWN);
+        boolean isExact = reciprocal.multiply(value).compareTo(BigDecimal.ONE) == 0
+                && reciprocal.precision() <= ColumnType.MAX_LONG_PRECISION;
+        return isExact ? TypeRules.createLiteral(reciprocal.stripTrailingZeros()) : null;
+    }
+
+    private static Expression toDecimal(Expression number) {
+        return number.type().kind() == TypeKind.DECIMAL
+                ? number
+                : Calls.createCast(number, ColumnType.createDecimal(TypeRules.countIntegerDigits(number), 0));
+    }
+
+    private Operand bindTimeArithmetic(ScalarFunction operation, Expression time, Operand operand) {
+        boolean isSubtraction = operation == ScalarFunction.SUBTRACT;
+        Operand other = operand instanceof Operand.Untyped untyped
+                ? resolveBesideTime(untyped, time.type(), isSubtraction)
+                : operand;
+        if (other instanceof Operand.Interval interval) {
+            return Operand.of(
+                    Intervals.addInterval(time, isSubtraction ? Intervals.negateInterval(interval) : interval));
+        }
+        Expression value = coercions.resolveOperand(other);
+        boolean isDate = time.type().kind() == TypeKind.DATE;
+        if (isDate && TypeRules.isInteger(value.type())) {
+            return bindTimeArithmetic(
+                    operation,
+                    time,
+                    Intervals.scaleInterval(ScalarFunction.MULTIPLY, Intervals.createUnit(TimeField.DAY), value));
+        }
+        if (!isSubtraction || !isTime(other)) {
+            throw createInvalidArgument("Cannot combine %s and %s with %s; use an INTERVAL"
+                    .formatted(time.type(), value.type(), isSubtraction ? "-" : "+"));
+        }
+        return isDate && value.type().kind() == TypeKind.DATE
+                ? Operand.of(Intervals.createDifference(ScalarFunction.DATE_DIFF, TimeField.DAY, value, time))
+                : Intervals.fromMicros(
+                        Intervals.createDifference(ScalarFunction.TIMESTAMP_DIFF, TimeField.MICROSECOND, value, time));
+    }
+
+    /** An untyped operand beside a time is another time, an interval or a number of days, as its text suggests. */
+    private Operand resolveBesideTime(Operand.Untyped untyped, ColumnType timeType, boolean isSubtraction) {
+        if (untyped.value() instanceof String text && Longs.tryParse(text.strip()) == null) {
+            return DATE_PREFIX.matcher(text).lookingAt()
+                    ? Operand.of(coercions.castTo(untyped, timeType))
+                    : Intervals.parseInterval(text);
+        }
+        if (untyped.value() == null && (isSubtraction || timeType.kind() == TypeKind.TIMESTAMP)) {
+            return isSubtraction ? Operand.of(coercions.castTo(untyped, timeType)) : Intervals.requireInterval(untyped);
+        }
+        return Operand.of(coercions.resolveOperand(untyped, ColumnType.BIGINT, Coercions.Usage.ASSIGNMENT));
+    }
+
+    private static boolean isTime(Operand operand) {
+        ColumnType type = operand.findType();
+        return type != null && Casts.isTemporal(type);
+    }
+}

@@ -1,0 +1,171 @@
+package io.mergepool.sql.bind;
+
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.ColumnType;
+import io.mergepool.query.SqlLimits;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.Expression.Constant;
+import io.mergepool.query.expression.Expressions;
+import io.mergepool.query.plan.PlanNode;
+import io.mergepool.query.value.SqlErrors;
+import io.mergepool.sql.optimize.Optimizer;
+import io.mergepool.sql.optimize.Simplifier;
+import io.mergepool.sql.parse.ParsedStatement;
+import io.mergepool.sql.relation.Calls;
+import io.mergepool.sql.relation.ColumnAllocator;
+import io.mergepool.sql.relation.Relation;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The state that the binders of one statement share. For one thread. */
+final class BindContext {
+    private static final int MAX_QUERY_COUNT = 1000;
+    private static final int MAX_PLAN_DEPTH = 400;
+
+    final ParsedStatement statement;
+    final Catalog catalog;
+    final ColumnAllocator allocator = new ColumnAllocator();
+    final Coercions coercions = new Coercions();
+    final Subqueries subqueries = new Subqueries(allocator);
+
+    private final Map<String, TableDefinition> tablesByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    private final Instant startTime;
+    private final boolean hasBoundParameters;
+    private @Nullable Object[] parameters = {};
+    private boolean hasScan;
+    private int timeReadCount;
+    private int queryCount;
+    private long nodeCount;
+    private int depth;
+
+    /** @param hasBoundParameters false while a statement is described, with NULL for each parameter */
+    BindContext(ParsedStatement statement, Catalog catalog, Instant startTime, boolean hasBoundParameters) {
+        this.hasBoundParameters = hasBoundParameters;
+        this.statement = statement;
+        this.catalog = catalog;
+        this.startTime = startTime;
+    }
+
+    /** Starts binding the statement for one row of parameters. */
+    void setParameters(@Nullable Object[] values) {
+        if (values.length != statement.parameterCount()) {
+            throw createInvalidArgument("The statement has %d parameters, but %d values are bound"
+                    .formatted(statement.parameterCount(), values.length));
+        }
+        parameters = values;
+        nodeCount = 0;
+        queryCount = 0;
+    }
+
+    Operand getParameter(int index) {
+        Object value = parameters[index];
+        return value == null || value instanceof String || value instanceof Double
+                ? new Operand.Untyped(value, index)
+                : Operand.of(TypeRules.createLiteral(value));
+    }
+
+    /** Returns the value of a constant argument, or {@code placeholder} if that depends on an unbound parameter. */
+    Object requireConstant(Operand operand, ColumnType type, Object placeholder, String description) {
+        Object value = findConstant(operand, type, description);
+        if (value == null && hasBoundParameters) {
+            throw createInvalidArgument(description + " cannot be NULL");
+        }
+        return value == null ? placeholder : value;
+    }
+
+    @Nullable
+    Object findConstant(Operand operand, ColumnType type, String description) {
+        Expression expression = Simplifier.simplifyExpression(coercions.coerceTo(operand, type, description));
+        if (!Expressions.collectColumns(expression).isEmpty()) {
+            throw createInvalidArgument(description + " must be a constant");
+        }
+        return Calls.evaluateConstant(expression);
+    }
+
+    Constant readStartTime() {
+        timeReadCount++;
+        return new Constant(startTime, ColumnType.TIMESTAMP);
+    }
+
+    int getTimeReadCount() {
+        return timeReadCount;
+    }
+
+    /** Returns the same table for each use of a name, even if it is dropped and created meanwhile. */
+    TableDefinition requireTable(String tableName) {
+        return tablesByName.computeIfAbsent(
+                tableName, name -> catalog.findTable(name).orElseThrow(() -> SqlErrors.createTableNotFound(name)));
+    }
+
+    PlanNode createPlan(Relation relation, List<Expression> outputs) {
+        PlanNode plan = Optimizer.createPlan(relation, outputs, catalog::getStatistics);
+        checkDepth(plan, 1);
+        return plan;
+    }
+
+    private static void checkDepth(PlanNode plan, int planDepth) {
+        if (planDepth > MAX_PLAN_DEPTH) {
+            throw createPlanDepthError();
+        }
+        plan.getInputs().forEach(input -> checkDepth(input, planDepth + 1));
+    }
+
+    static MergepoolException createPlanDepthError() {
+        return createInvalidArgument(
+                "The statement's joins and subqueries are nested deeper than the limit of %d operators"
+                        .formatted(MAX_PLAN_DEPTH));
+    }
+
+    void countScan(int columnCount) {
+        hasScan = true;
+        countNodes(columnCount);
+    }
+
+    boolean hasScan() {
+        return hasScan;
+    }
+
+    void countQuery() {
+        if (++queryCount > MAX_QUERY_COUNT) {
+            throw createInvalidArgument(
+                    "The statement expands to more than the limit of %d SELECT clauses".formatted(MAX_QUERY_COUNT));
+        }
+    }
+
+    /** Accounts for one more use of {@code operand}. Nesting operators that repeat an operand is exponential. */
+    Operand countCopy(Operand operand) {
+        switch (operand) {
+            case Operand.Typed typed -> countNodes(Expressions.countNodes(typed.expression()) - 1);
+            case Operand.Row row -> row.elements().forEach(this::countCopy);
+            case Operand.Interval interval ->
+                Operand.ofAll(List.of(interval.months(), interval.days(), interval.micros()))
+                        .forEach(this::countCopy);
+            case Operand.Untyped _ -> {}
+        }
+        return operand;
+    }
+
+    void countNodes(int addedCount) {
+        nodeCount += addedCount;
+        if (nodeCount > SqlLimits.MAX_SYNTAX_NODE_COUNT) {
+            throw createInvalidArgument("The statement expands to more than the limit of %d names, values and operators"
+                    .formatted(SqlLimits.MAX_SYNTAX_NODE_COUNT));
+        }
+    }
+
+    /** Binds a node of the syntax tree, within the limits on their number and depth. */
+    <T> T bindNested(Supplier<T> binder) {
+        countNodes(1);
+        SqlErrors.checkExpressionDepth(++depth);
+        T result = binder.get();
+        depth--;
+        return result;
+    }
+}

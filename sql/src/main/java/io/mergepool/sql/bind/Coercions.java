@@ -1,0 +1,201 @@
+package io.mergepool.sql.bind;
+
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+
+import com.google.common.primitives.Longs;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.ColumnType;
+import io.mergepool.protocol.TypeKind;
+import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.Expression.Constant;
+import io.mergepool.query.value.Casts;
+import io.mergepool.query.value.SqlErrors;
+import io.mergepool.query.value.SqlValues;
+import io.mergepool.sql.relation.Calls;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Converts operands to typed expressions, and records the type to announce for each parameter that it meets. */
+final class Coercions {
+    private static final ColumnType UNCONSTRAINED_DECIMAL = ColumnType.createDecimal(38, 18);
+    private static final int DOUBLE_DIGITS = 15;
+
+    private final Map<Integer, ColumnType> parameterTypes = new HashMap<>();
+
+    /** How an untyped operand relates to the type beside it. */
+    enum Usage {
+        /** It must become that type. */
+        ASSIGNMENT,
+        COMPARISON,
+        /** A summand, or an alternative as in CASE. */
+        TERM,
+        FACTOR
+    }
+
+    /** Stock drivers convert a value to this type without any check, so it is the one that loses least. */
+    ColumnType getParameterType(int index) {
+        return parameterTypes.getOrDefault(index, ColumnType.VARCHAR);
+    }
+
+    private static ColumnType widenParameterType(ColumnType type, Usage usage) {
+        boolean prefersDouble = switch (usage) {
+            case ASSIGNMENT -> false;
+            case COMPARISON -> type.kind() == TypeKind.INT;
+            case TERM -> type.precision() <= DOUBLE_DIGITS;
+            case FACTOR -> true;
+        };
+        return prefersDouble && Casts.isNumeric(type)
+                ? ColumnType.DOUBLE
+                : type.kind() == TypeKind.INT ? ColumnType.BIGINT : type;
+    }
+
+    /** Resolves an operand that nothing gives a type. */
+    Expression resolveOperand(Operand operand) {
+        return resolveOperand(operand, ColumnType.VARCHAR, Usage.ASSIGNMENT);
+    }
+
+    /** Reads an untyped operand as a value comparable with {@code type}. A number keeps all its digits. */
+    Expression resolveOperand(Operand operand, ColumnType type, Usage usage) {
+        return switch (operand) {
+            case Operand.Typed typed -> typed.expression();
+            case Operand.Untyped untyped
+            when untyped.parameterIndex() == Operand.NO_PARAMETER -> readValue(untyped.value(), type, usage);
+            case Operand.Untyped parameter -> {
+                parameterTypes.putIfAbsent(parameter.parameterIndex(), widenParameterType(type, usage));
+                try {
+                    yield readValue(parameter.value(), type, usage);
+                } catch (MergepoolException error) {
+                    throw SqlErrors.addLocation("Parameter " + (parameter.parameterIndex() + 1), error);
+                }
+            }
+            case Operand.Interval _ ->
+                throw createInvalidArgument(
+                        "An INTERVAL is not a value; add it to a date, compare it, or use extract(EPOCH FROM ...) or date_diff");
+            case Operand.Row _ -> throw createInvalidArgument("A row of values can only be compared with another row");
+        };
+    }
+
+    private static Constant readValue(@Nullable Object value, ColumnType type, Usage usage) {
+        if (value == null) {
+            return new Constant(null, type);
+        }
+        if (value instanceof Double number) {
+            return Casts.isExactNumeric(type) && Double.isFinite(number)
+                    ? readDouble(number, type, usage)
+                    : TypeRules.createLiteral(number);
+        }
+        if (!Casts.isExactNumeric(type)) {
+            return new Constant(Casts.castValue(value, type), type);
+        }
+        String text = ((String) value).strip();
+        Long integer = Longs.tryParse(text);
+        return TypeRules.createLiteral(integer != null ? integer : SqlValues.parseDecimal(text));
+    }
+
+    private static Constant readDouble(double number, ColumnType type, Usage usage) {
+        if ((usage == Usage.TERM || usage == Usage.FACTOR)
+                && Math.abs(number) >= 0x1p53
+                && Math.abs(number) <= 0x1p63) {
+            throw createInvalidArgument(
+                    "%s beside a %s may be an integer that was rounded to DOUBLE; write CAST(? AS BIGINT) or CAST(? AS DOUBLE)"
+                            .formatted(Casts.formatValue(number), type));
+        }
+        return TypeRules.createLiteral(SqlValues.toDecimal(number).stripTrailingZeros());
+    }
+
+    /** Resolves each untyped operand by the common type of the others, or by {@code defaultType} if all are untyped. */
+    List<Expression> resolveTogether(List<Operand> operands, ColumnType defaultType, Usage usage, String description) {
+        List<Expression> expressions = new ArrayList<>(operands.size());
+        ColumnType type = defaultType;
+        for (Operand operand : operands) {
+            if (operand instanceof Operand.Untyped untyped) {
+                type = untyped.value() instanceof Double ? ColumnType.DOUBLE : type;
+            } else {
+                expressions.add(resolveOperand(operand));
+            }
+        }
+        if (expressions.size() < operands.size()) {
+            type = expressions.isEmpty() ? type : TypeRules.getCommonType(expressions, description);
+            expressions.clear();
+            for (Operand operand : operands) {
+                expressions.add(resolveOperand(operand, type, usage));
+            }
+        }
+        return expressions;
+    }
+
+    /** Converts alternatives, such as the results of a CASE, to their common type. */
+    List<Expression> unifyOperands(List<Operand> operands, String description) {
+        List<Expression> expressions = resolveTogether(operands, ColumnType.VARCHAR, Usage.TERM, description);
+        ColumnType type = TypeRules.getCommonType(expressions, description);
+        return expressions.stream()
+                .map(expression -> Calls.createCast(expression, type))
+                .toList();
+    }
+
+    /** Converts an argument implicitly. Anything converts to VARCHAR. */
+    Expression coerceTo(Operand operand, ColumnType type, String description) {
+        Expression expression = resolveOperand(operand, type, Usage.ASSIGNMENT);
+        boolean isImplicit = switch (type.kind()) {
+            case VARCHAR -> true;
+            case DOUBLE -> Casts.isNumeric(expression.type());
+            case BIGINT -> TypeRules.isInteger(expression.type());
+            case TIMESTAMP -> Casts.isTemporal(expression.type());
+            default -> type.equals(expression.type());
+        };
+        if (!isImplicit) {
+            throw createTypeError(description, type.toString(), expression);
+        }
+        return Calls.createCast(expression, type);
+    }
+
+    Expression requireNumber(Operand operand, String description) {
+        Expression expression = resolveOperand(operand, ColumnType.DOUBLE, Usage.TERM);
+        if (!Casts.isNumeric(expression.type())) {
+            throw createTypeError(description, "number", expression);
+        }
+        return expression;
+    }
+
+    Expression requireTime(Operand operand, String description) {
+        Expression expression = resolveOperand(operand, ColumnType.TIMESTAMP, Usage.TERM);
+        if (!Casts.isTemporal(expression.type())) {
+            throw createTypeError(description, "DATE or TIMESTAMP", expression);
+        }
+        return expression;
+    }
+
+    /** Converts as CAST does. */
+    Expression castTo(Operand operand, ColumnType type) {
+        Expression expression = resolveOperand(operand, type, Usage.ASSIGNMENT);
+        ColumnType source = expression.type();
+        if (Casts.isTemporal(source) != Casts.isTemporal(type)
+                && source.kind() != TypeKind.VARCHAR
+                && type.kind() != TypeKind.VARCHAR) {
+            throw createInvalidArgument("Cannot convert %s to %s".formatted(source, type));
+        }
+        return Calls.createCast(expression, type);
+    }
+
+    /** Converts as CAST to DECIMAL without a precision does: an exact number or a constant keeps all its digits. */
+    Expression castToDecimal(Operand operand) {
+        Expression expression = resolveOperand(operand, UNCONSTRAINED_DECIMAL, Usage.ASSIGNMENT);
+        if (expression instanceof Constant constant
+                && (constant.value() instanceof String || constant.value() instanceof Double)) {
+            expression = readValue(constant.value(), UNCONSTRAINED_DECIMAL, Usage.ASSIGNMENT);
+        }
+        ColumnType type = expression.type();
+        return castTo(
+                Operand.of(expression),
+                Casts.isExactNumeric(type)
+                        ? ColumnType.createDecimal(Casts.countIntegerDigits(type) + type.scale(), type.scale())
+                        : UNCONSTRAINED_DECIMAL);
+    }
+
+    private static MergepoolException createTypeError(String description, String expected, Expression found) {
+        return createInvalidArgument("%s needs a %s; found %s".formatted(description, expected, found.type()));
+    }
+}

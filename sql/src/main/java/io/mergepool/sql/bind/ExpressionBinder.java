@@ -1,0 +1,258 @@
+package io.mergepool.sql.bind;
+
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+
+import com.google.common.collect.Lists;
+import io.mergepool.format.ColumnType;
+import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.Expression.Call;
+import io.mergepool.query.expression.Expression.ColumnReference;
+import io.mergepool.query.expression.ScalarFunction;
+import io.mergepool.query.expression.TimeField;
+import io.mergepool.query.plan.AggregateCall;
+import io.mergepool.query.value.SqlErrors;
+import io.mergepool.sql.parse.ExpressionSyntax;
+import io.mergepool.sql.parse.QuerySyntax;
+import io.mergepool.sql.relation.Calls;
+import io.mergepool.sql.relation.Relation;
+import io.mergepool.sql.relation.Relations;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves the names and types of the expressions in one scope. */
+final class ExpressionBinder {
+    private static final int MAX_GROUPING_ARGUMENT_COUNT = 31;
+
+    private final BindContext context;
+    private final Coercions coercions;
+    private final Scope scope;
+    private final boolean isInAggregate;
+
+    ExpressionBinder(BindContext context, Scope scope) {
+        this(context, scope, false);
+    }
+
+    private ExpressionBinder(BindContext context, Scope scope, boolean isInAggregate) {
+        this.context = context;
+        this.coercions = context.coercions;
+        this.scope = scope;
+        this.isInAggregate = isInAggregate;
+    }
+
+    Expression bindValue(ExpressionSyntax syntax) {
+        return coercions.resolveOperand(bindOperand(syntax));
+    }
+
+    Expression bindCondition(ExpressionSyntax syntax, String description) {
+        return coercions.coerceTo(bindOperand(syntax), ColumnType.BOOLEAN, description);
+    }
+
+    List<Operand> bindOperands(List<ExpressionSyntax> syntaxes) {
+        List<Operand> operands = new ArrayList<>(syntaxes.size());
+        for (ExpressionSyntax syntax : syntaxes) {
+            operands.add(bindOperand(syntax));
+        }
+        return operands;
+    }
+
+    Operand bindOperand(ExpressionSyntax syntax) {
+        return context.bindNested(() -> bindNode(syntax));
+    }
+
+    /** Binds a value for a column. Its literals do not count toward the limit on nodes, for the sake of large INSERTs. */
+    Operand bindAssignedValue(ExpressionSyntax syntax) {
+        return switch (syntax) {
+            case ExpressionSyntax.ColumnName name
+            when name.parts().size() == 1
+                    && name.parts().getFirst().equalsIgnoreCase("DEFAULT")
+                    && scope.findField(name.parts()) == null -> new Operand.Untyped(null, Operand.NO_PARAMETER);
+            case ExpressionSyntax.Cast cast
+            when cast.operand() instanceof ExpressionSyntax.UntypedLiteral ->
+                bindCast(bindNode(cast.operand()), cast.type());
+            default -> bindNode(syntax);
+        };
+    }
+
+    private Operand bindNode(ExpressionSyntax syntax) {
+        return switch (syntax) {
+            case ExpressionSyntax.Literal literal -> Operand.of(TypeRules.createLiteral(literal.value()));
+            case ExpressionSyntax.UntypedLiteral literal -> new Operand.Untyped(literal.text(), Operand.NO_PARAMETER);
+            case ExpressionSyntax.Parameter parameter -> context.getParameter(parameter.index());
+            case ExpressionSyntax.ColumnName name -> bindName(name);
+            case ExpressionSyntax.Wildcard _ ->
+                throw createInvalidArgument("'*' can only be a whole item of a select list");
+            case ExpressionSyntax.Operation operation ->
+                bindOperation(operation.operator(), bindOperands(operation.operands()));
+            case ExpressionSyntax.RowConstructor row -> new Operand.Row(bindOperands(row.elements()));
+            case ExpressionSyntax.Cast cast -> bindCast(bindOperand(cast.operand()), cast.type());
+            case ExpressionSyntax.Interval interval -> bindInterval(bindOperand(interval.amount()), interval.unit());
+            case ExpressionSyntax.FunctionCall call -> Operand.of(bindCall(call));
+            case ExpressionSyntax.ScalarSubquery subquery -> Operand.of(bindScalarSubquery(subquery.query()));
+            case ExpressionSyntax.Exists exists -> Operand.of(bindExists(exists.query()));
+            case ExpressionSyntax.AnyComparison comparison -> Operand.of(bindAnyComparison(comparison));
+        };
+    }
+
+    private Operand bindName(ExpressionSyntax.ColumnName name) {
+        Operand operand = scope.resolveName(name.parts(), isInAggregate);
+        if (operand == null) {
+            throw createInvalidArgument("Column %s not found in any table (%s)"
+                    .formatted(
+                            SqlErrors.quoteValue(String.join(".", name.parts())),
+                            context.statement.describePosition(name.position())));
+        }
+        return context.countCopy(operand);
+    }
+
+    private Operand bindCast(Operand operand, @Nullable ColumnType type) {
+        return Operand.of(type == null ? coercions.castToDecimal(operand) : coercions.castTo(operand, type));
+    }
+
+    private Operand bindInterval(Operand amount, @Nullable TimeField unit) {
+        return unit == null
+                ? Intervals.parseInterval((String)
+                        context.requireConstant(amount, ColumnType.VARCHAR, "1 day", "An INTERVAL without a unit"))
+                : new ArithmeticBinder(context)
+                        .bindArithmetic(ScalarFunction.MULTIPLY, Intervals.createUnit(unit), amount);
+    }
+
+    private Operand bindOperation(ScalarFunction operator, List<Operand> operands) {
+        return switch (operator) {
+            case ADD, SUBTRACT, MULTIPLY, DIVIDE, REMAINDER ->
+                new ArithmeticBinder(context).bindArithmetic(operator, operands.getFirst(), operands.getLast());
+            case NEGATE -> new ArithmeticBinder(context).bindNegation(operands.getFirst());
+            case AND, OR ->
+                Operand.of(Calls.createConnective(
+                        operator,
+                        operands.stream()
+                                .map(operand -> coercions.coerceTo(operand, ColumnType.BOOLEAN, operator.name()))
+                                .toList()));
+            case NOT ->
+                Operand.of(Calls.createPredicate(
+                        operator, coercions.coerceTo(operands.getFirst(), ColumnType.BOOLEAN, "NOT")));
+            case IS_NULL -> Operand.of(Calls.createPredicate(operator, coercions.resolveOperand(operands.getFirst())));
+            case CASE -> Operand.of(bindCase(operands));
+            case IN ->
+                Operand.of(new ComparisonBinder(context)
+                        .bindAny(ScalarFunction.EQUAL, operands.getFirst(), operands.subList(1, operands.size())));
+            case CONCAT -> bindUniformCall(operator, operands, ColumnType.VARCHAR, ColumnType.VARCHAR);
+            case LIKE -> bindUniformCall(operator, operands, ColumnType.VARCHAR, ColumnType.BOOLEAN);
+            case POWER -> bindUniformCall(operator, operands, ColumnType.DOUBLE, ColumnType.DOUBLE);
+            default ->
+                Operand.of(new ComparisonBinder(context)
+                        .bindComparison(operator, operands.getFirst(), operands.getLast()));
+        };
+    }
+
+    private Operand bindUniformCall(
+            ScalarFunction operator, List<Operand> operands, ColumnType operandType, ColumnType type) {
+        return Operand.of(Calls.createCall(
+                operator,
+                type,
+                operands.stream()
+                        .map(operand -> coercions.coerceTo(operand, operandType, operator.name()))
+                        .toList()));
+    }
+
+    private Expression bindCase(List<Operand> operands) {
+        List<List<Operand>> branches = Lists.partition(operands, 2);
+        Iterator<Expression> results = coercions
+                .unifyOperands(Lists.transform(branches, List::getLast), "CASE")
+                .iterator();
+        List<Expression> arguments = new ArrayList<>();
+        for (List<Operand> branch : branches) {
+            if (branch.size() == 2) {
+                arguments.add(coercions.coerceTo(branch.getFirst(), ColumnType.BOOLEAN, "WHEN"));
+            }
+            arguments.add(results.next());
+        }
+        return Calls.createCall(ScalarFunction.CASE, arguments.getLast().type(), arguments);
+    }
+
+    private Expression bindCall(ExpressionSyntax.FunctionCall call) {
+        if (call.window() != null) {
+            return new WindowBinder(context, scope).bindCall(call, call.window());
+        }
+        if (AggregateBinder.isAggregate(call.name())) {
+            Aggregation.BoundAggregate aggregate =
+                    new AggregateBinder(context, new ExpressionBinder(context, scope, true)).bindAggregate(call);
+            return findAggregation(aggregate.getInputs()).addAggregate(aggregate, context.allocator);
+        }
+        FunctionBinder.checkNoAggregateClauses(call);
+        if (call.name().equals("grouping")) {
+            List<Expression> keys =
+                    call.arguments().stream().map(this::bindValue).toList();
+            FunctionBinder.checkArgumentCount(call.name(), keys, 1, MAX_GROUPING_ARGUMENT_COUNT);
+            return findAggregation(keys).addGrouping(keys, context.allocator);
+        }
+        return new FunctionBinder(context, call.name(), bindOperands(call.arguments())).bindFunction();
+    }
+
+    private Aggregation findAggregation(List<Expression> inputs) {
+        Scope owner = scope.findAggregateOwner(context.subqueries.collectInputIds(inputs));
+        if (!owner.getClause().allowsAggregates()) {
+            throw createInvalidArgument("An aggregate in %s is not allowed"
+                    .formatted(owner.getClause().getName()));
+        }
+        return owner.aggregation;
+    }
+
+    private BoundQuery bindSubquery(QuerySyntax query) {
+        return new QueryBinder(context, scope, scope.namedQueries).bindQuery(query);
+    }
+
+    private BoundTable bindSubquery(QuerySyntax query, int columnCount) {
+        BoundTable table = bindSubquery(query).toTable(context);
+        if (table.columns().size() != columnCount) {
+            throw createInvalidArgument("The subquery has %d columns; expected %d"
+                    .formatted(table.columns().size(), columnCount));
+        }
+        return table;
+    }
+
+    private Expression bindScalarSubquery(QuerySyntax query) {
+        BoundTable table = bindSubquery(query, 1);
+        Relation relation = table.relation();
+        ColumnReference value = table.columns().getFirst();
+        if (!Relations.hasAtMostOneRow(relation)) {
+            List<AggregateCall> calls = List.of(
+                    Aggregation.createCall(AggregateCall.Kind.COUNT, null),
+                    Aggregation.createCall(AggregateCall.Kind.MIN, value));
+            List<ColumnReference> results = context.allocator.createColumns(List.of(Calls.createBigint(0), value));
+            RelationBuilder builder =
+                    new RelationBuilder(context, new Relation.Aggregate(relation, List.of(), calls, results));
+            value = builder.addColumn(new Call(ScalarFunction.SINGLE_VALUE, List.copyOf(results), value.type()));
+            relation = builder.getRelation();
+        }
+        return context.subqueries.addSubquery(new Subqueries.Scalar(relation, value));
+    }
+
+    private Expression bindExists(QuerySyntax query) {
+        Relation relation = bindSubquery(query).relation();
+        if (relation instanceof Relation.Order order && order.offset() == 0 && order.rowLimit() > 0) {
+            relation = order.input();
+        }
+        if (Relations.findOuterColumns(relation).isEmpty()) {
+            relation = new Relation.Order(relation, List.of(), 0, 1);
+        }
+        return context.subqueries.addSubquery(
+                new Subqueries.Match(relation, List.of(), ScalarFunction.EQUAL, List.of(), Expression.TRUE));
+    }
+
+    private Expression bindAnyComparison(ExpressionSyntax.AnyComparison syntax) {
+        List<Operand> elements =
+                context.countCopy(bindOperand(syntax.operand())).getElements();
+        BoundTable table = bindSubquery(syntax.query(), elements.size());
+        List<Expression> operands = IntStream.range(0, elements.size())
+                .mapToObj(index -> coercions.resolveOperand(
+                        elements.get(index), table.columns().get(index).type(), Coercions.Usage.COMPARISON))
+                .toList();
+        Expression condition = new ComparisonBinder(context)
+                .bindRowComparison(syntax.comparison(), Operand.ofAll(operands), Operand.ofAll(table.columns()));
+        return context.subqueries.addSubquery(
+                new Subqueries.Match(table.relation(), operands, syntax.comparison(), table.columns(), condition));
+    }
+}

@@ -1,0 +1,243 @@
+package io.mergepool.sql.bind;
+
+import static io.mergepool.format.ColumnType.BIGINT;
+import static io.mergepool.format.ColumnType.BOOLEAN;
+import static io.mergepool.format.ColumnType.DOUBLE;
+import static io.mergepool.format.ColumnType.INT;
+import static io.mergepool.format.ColumnType.VARCHAR;
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+import static io.mergepool.query.value.SqlErrors.createUnsupported;
+
+import io.mergepool.format.ColumnType;
+import io.mergepool.query.SqlLimits;
+import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.Expression.Constant;
+import io.mergepool.query.expression.ScalarFunction;
+import io.mergepool.query.expression.TimeField;
+import io.mergepool.query.value.SqlErrors;
+import io.mergepool.sql.parse.ExpressionSyntax;
+import io.mergepool.sql.relation.Calls;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Binds one call of a scalar function by its name. Only what is listed here can run. */
+final class FunctionBinder {
+    private final BindContext context;
+    private final Coercions coercions;
+    private final String name;
+    private final List<Operand> operands;
+
+    FunctionBinder(BindContext context, String name, List<Operand> operands) {
+        this.context = context;
+        this.coercions = context.coercions;
+        this.name = name;
+        this.operands = operands;
+    }
+
+    static void checkArgumentCount(String name, List<?> arguments, int minimum, int maximum) {
+        if (arguments.size() < minimum || arguments.size() > maximum) {
+            throw createInvalidArgument("%s takes %s arguments; found %d"
+                    .formatted(name, minimum == maximum ? minimum : minimum + " to " + maximum, arguments.size()));
+        }
+    }
+
+    static void checkNoAggregateClauses(ExpressionSyntax.FunctionCall call) {
+        if (call.isDistinct() || call.filter() != null || call.withinGroup() != null) {
+            throw createInvalidArgument(
+                    "%s is not a supported aggregate, so it takes no DISTINCT, FILTER or WITHIN GROUP"
+                            .formatted(call.name()));
+        }
+    }
+
+    Expression bindFunction() {
+        return switch (name) {
+            case "coalesce", "ifnull", "nvl" -> bindChoice(ScalarFunction.COALESCE);
+            case "greatest" -> bindChoice(ScalarFunction.GREATEST);
+            case "least" -> bindChoice(ScalarFunction.LEAST);
+            case "nullif" -> bindNullIf();
+            case "abs" -> bindSameType(ScalarFunction.ABS);
+            case "sign" -> bindSameType(ScalarFunction.SIGN);
+            case "round" -> bindRounding(ScalarFunction.ROUND, 2);
+            case "trunc", "truncate" -> bindRounding(ScalarFunction.TRUNCATE, 2);
+            case "floor" -> bindRounding(ScalarFunction.FLOOR, 1);
+            case "ceil", "ceiling" -> bindRounding(ScalarFunction.CEIL, 1);
+            case "mod" ->
+                coercions.resolveOperand(new ArithmeticBinder(context)
+                        .bindArithmetic(ScalarFunction.REMAINDER, getOperands(2).getFirst(), operands.getLast()));
+            case "power", "pow" -> bindSignature(ScalarFunction.POWER, DOUBLE, DOUBLE, DOUBLE);
+            case "sqrt" -> bindSignature(ScalarFunction.SQRT, DOUBLE, DOUBLE);
+            case "exp" -> bindSignature(ScalarFunction.EXP, DOUBLE, DOUBLE);
+            case "ln" -> bindSignature(ScalarFunction.LN, DOUBLE, DOUBLE);
+            case "log", "log10" -> bindSignature(ScalarFunction.LOG10, DOUBLE, DOUBLE);
+            case "pi" -> bindConstant(TypeRules.createLiteral(Math.PI));
+            case "concat" -> bindConcatenation();
+            case "upper" -> bindSignature(ScalarFunction.UPPER, VARCHAR, VARCHAR);
+            case "lower" -> bindSignature(ScalarFunction.LOWER, VARCHAR, VARCHAR);
+            case "length", "char_length", "character_length" -> bindSignature(ScalarFunction.LENGTH, INT, VARCHAR);
+            case "substring", "substr" ->
+                operands.size() == 2
+                        ? bindSignature(ScalarFunction.SUBSTRING, VARCHAR, VARCHAR, BIGINT)
+                        : bindSignature(ScalarFunction.SUBSTRING, VARCHAR, VARCHAR, BIGINT, BIGINT);
+            case "left" -> bindSignature(ScalarFunction.LEFT, VARCHAR, VARCHAR, BIGINT);
+            case "right" -> bindSignature(ScalarFunction.RIGHT, VARCHAR, VARCHAR, BIGINT);
+            case "strpos" -> bindSignature(ScalarFunction.POSITION, INT, VARCHAR, VARCHAR);
+            case "starts_with" -> bindSignature(ScalarFunction.STARTS_WITH, BOOLEAN, VARCHAR, VARCHAR);
+            case "ends_with" -> bindSignature(ScalarFunction.ENDS_WITH, BOOLEAN, VARCHAR, VARCHAR);
+            case "replace" -> bindSignature(ScalarFunction.REPLACE, VARCHAR, VARCHAR, VARCHAR, VARCHAR);
+            case "split_part" -> bindSignature(ScalarFunction.SPLIT_PART, VARCHAR, VARCHAR, VARCHAR, BIGINT);
+            case "ltrim" -> bindTrim(ScalarFunction.LTRIM);
+            case "rtrim" -> bindTrim(ScalarFunction.RTRIM);
+            case "trim", "btrim" -> bindTrim(ScalarFunction.LTRIM, ScalarFunction.RTRIM);
+            case "now", "current_timestamp", "localtimestamp" -> bindConstant(context.readStartTime());
+            case "current_date" -> bindConstant(Calls.createCast(context.readStartTime(), ColumnType.DATE));
+            case "date" -> coercions.castTo(getOperands(1).getFirst(), ColumnType.DATE);
+            case "date_part" -> bindExtraction(bindFieldName(getOperands(2).getFirst()), operands.getLast());
+            case "year",
+                    "quarter",
+                    "month",
+                    "week",
+                    "day",
+                    "dayofmonth",
+                    "dayofweek",
+                    "dayofyear",
+                    "hour",
+                    "minute",
+                    "second",
+                    "epoch" -> bindExtraction(name, getOperands(1).getFirst());
+            case "date_trunc" -> {
+                Expression time = coercions.requireTime(getOperands(2).getLast(), name);
+                yield Calls.createCall(
+                        ScalarFunction.DATE_TRUNC,
+                        time.type(),
+                        time,
+                        Calls.createText(bindUnit().name()));
+            }
+            case "timestampadd", "dateadd" -> {
+                Expression time = coercions.requireTime(getOperands(3).getLast(), name);
+                yield Intervals.addInterval(
+                        time,
+                        Intervals.scaleInterval(
+                                ScalarFunction.MULTIPLY,
+                                Intervals.createUnit(bindUnit()),
+                                coercions.coerceTo(operands.get(1), BIGINT, name)));
+            }
+            case "date_diff", "datediff" -> bindDifference(ScalarFunction.DATE_DIFF);
+            case "timestampdiff" -> bindDifference(ScalarFunction.TIMESTAMP_DIFF);
+            default ->
+                throw WindowBinder.findKind(name) != null
+                        ? createInvalidArgument(name + " needs an OVER clause")
+                        : createUnsupported("The function " + SqlErrors.quoteValue(name));
+        };
+    }
+
+    private List<Operand> getOperands(int expectedCount) {
+        checkArgumentCount(name, operands, expectedCount, expectedCount);
+        return operands;
+    }
+
+    private Expression bindConstant(Expression value) {
+        checkArgumentCount(name, operands, 0, 0);
+        return value;
+    }
+
+    private Expression bindSignature(ScalarFunction function, ColumnType resultType, ColumnType... argumentTypes) {
+        List<Expression> arguments = new ArrayList<>();
+        for (Operand operand : getOperands(argumentTypes.length)) {
+            arguments.add(coercions.coerceTo(operand, argumentTypes[arguments.size()], name));
+        }
+        return Calls.createCall(function, resultType, arguments);
+    }
+
+    private Expression bindChoice(ScalarFunction function) {
+        checkArgumentCount(name, operands, 1, SqlLimits.MAX_SYNTAX_NODE_COUNT);
+        List<Expression> arguments = coercions.unifyOperands(operands, name);
+        return Calls.createCall(function, arguments.getFirst().type(), arguments);
+    }
+
+    private Expression bindNullIf() {
+        Expression value = coercions
+                .resolveTogether(getOperands(2), VARCHAR, Coercions.Usage.COMPARISON, name)
+                .getFirst();
+        Expression isEqual = new ComparisonBinder(context)
+                .bindComparison(ScalarFunction.EQUAL, context.countCopy(Operand.of(value)), operands.getLast());
+        return Calls.createCall(ScalarFunction.CASE, value.type(), isEqual, new Constant(null, value.type()), value);
+    }
+
+    private Expression bindSameType(ScalarFunction function) {
+        Expression number = coercions.requireNumber(getOperands(1).getFirst(), name);
+        return Calls.createCall(function, number.type(), number);
+    }
+
+    private Expression bindRounding(ScalarFunction function, int maxArgumentCount) {
+        checkArgumentCount(name, operands, 1, maxArgumentCount);
+        Expression number = coercions.requireNumber(operands.getFirst(), name);
+        Expression digitCount =
+                operands.size() == 1 ? Calls.createBigint(0) : coercions.coerceTo(operands.getLast(), BIGINT, name);
+        long scale = digitCount instanceof Constant constant && constant.value() instanceof Long value
+                ? value
+                : number.type().scale();
+        return Calls.createCall(function, TypeRules.getRoundedType(number.type(), scale), number, digitCount);
+    }
+
+    private Expression bindConcatenation() {
+        checkArgumentCount(name, operands, 1, SqlLimits.MAX_SYNTAX_NODE_COUNT);
+        return concatenateOperands(operands);
+    }
+
+    /** Builds a balanced tree, whose depth stays small. */
+    private Expression concatenateOperands(List<Operand> parts) {
+        int middle = parts.size() / 2;
+        return middle == 0
+                ? Calls.createCall(
+                        ScalarFunction.COALESCE,
+                        VARCHAR,
+                        coercions.coerceTo(parts.getFirst(), VARCHAR, name),
+                        Calls.createText(""))
+                : Calls.createCall(
+                        ScalarFunction.CONCAT,
+                        VARCHAR,
+                        concatenateOperands(parts.subList(0, middle)),
+                        concatenateOperands(parts.subList(middle, parts.size())));
+    }
+
+    private Expression bindTrim(ScalarFunction... functions) {
+        checkArgumentCount(name, operands, 1, 2);
+        Expression text = coercions.coerceTo(operands.getFirst(), VARCHAR, name);
+        Expression characters = operands.size() == 1
+                ? Calls.createText(" ")
+                : coercions.coerceTo(context.countCopy(operands.getLast()), VARCHAR, name);
+        for (ScalarFunction function : functions) {
+            text = Calls.createCall(function, VARCHAR, text, characters);
+        }
+        return text;
+    }
+
+    private Expression bindExtraction(String fieldName, Operand source) {
+        TimeField field = TimeField.findField(fieldName);
+        if (field == null) {
+            throw createInvalidArgument("%s is not a field of a time; expected one of %s"
+                    .formatted(SqlErrors.quoteValue(fieldName), List.of(TimeField.values())));
+        }
+        return source instanceof Operand.Interval interval
+                ? Intervals.extractField(field, interval)
+                : Calls.createCall(
+                        ScalarFunction.EXTRACT,
+                        field == TimeField.EPOCH ? DOUBLE : BIGINT,
+                        coercions.requireTime(source, name),
+                        Calls.createText(field.name()));
+    }
+
+    private Expression bindDifference(ScalarFunction function) {
+        Expression start = coercions.requireTime(getOperands(3).get(1), name);
+        return Intervals.createDifference(function, bindUnit(), start, coercions.requireTime(operands.getLast(), name));
+    }
+
+    private TimeField bindUnit() {
+        return Intervals.requireUnit(bindFieldName(operands.getFirst()));
+    }
+
+    private String bindFieldName(Operand operand) {
+        return (String)
+                context.requireConstant(operand, VARCHAR, TimeField.DAY.name(), "The first argument of " + name);
+    }
+}

@@ -1,0 +1,206 @@
+package io.mergepool.sql.bind;
+
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+import static io.mergepool.query.value.SqlErrors.createUnsupported;
+
+import io.mergepool.format.ColumnType;
+import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.Expression.Constant;
+import io.mergepool.query.expression.ScalarFunction;
+import io.mergepool.query.expression.TimeField;
+import io.mergepool.query.value.SqlErrors;
+import io.mergepool.query.value.SqlValues;
+import io.mergepool.sql.bind.Operand.Interval;
+import io.mergepool.sql.relation.Calls;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Expresses operations on intervals as arithmetic on their months, days and microseconds. */
+final class Intervals {
+    private static final Constant ZERO = Calls.createBigint(0);
+    private static final Constant ONE = Calls.createBigint(1);
+    private static final int DAYS_PER_MONTH = 30;
+    private static final int MAX_TEXT_LENGTH = 200;
+    private static final Pattern PART = Pattern.compile(
+            "\\s*+(?<sign>[+-]?)(?:(?<hours>\\d++):(?<minutes>\\d\\d)(?::(?<seconds>\\d\\d(?:\\.\\d++)?))?"
+                    + "|(?<amount>\\d++(?:\\.\\d++)?)\\s*+(?<unit>\\p{Alpha}++))\\s*+");
+
+    private Intervals() {}
+
+    static Interval createUnit(TimeField unit) {
+        long micros = unit.getMicroCount();
+        return new Interval(
+                Calls.createBigint(unit.getMonthCount()),
+                Calls.createBigint(micros / TimeField.MICROS_PER_DAY),
+                Calls.createBigint(micros % TimeField.MICROS_PER_DAY));
+    }
+
+    static Interval fromMicros(Expression micros) {
+        return new Interval(ZERO, ZERO, micros);
+    }
+
+    /** Parses text such as '1 month 2 days', '1.5 hours' or '1 day 02:30:00'. */
+    static Interval parseInterval(String text) {
+        Interval interval = fromMicros(ZERO);
+        Matcher part = PART.matcher(text);
+        int index = 0;
+        do {
+            if (text.length() > MAX_TEXT_LENGTH
+                    || !part.region(index, text.length()).lookingAt()) {
+                throw createInvalidArgument(SqlErrors.quoteValue(text)
+                        + " is not a valid INTERVAL; expected amounts with units, such as '1 day 2 hours'");
+            }
+            index = part.end();
+            for (String group : List.of("hours", "minutes", "seconds", "amount")) {
+                if (part.group(group) != null) {
+                    TimeField unit = requireUnit(group.equals("amount") ? part.group("unit") : group);
+                    Constant amount =
+                            TypeRules.createLiteral(SqlValues.parseDecimal(part.group("sign") + part.group(group)));
+                    interval = combineIntervals(
+                            ScalarFunction.ADD,
+                            interval,
+                            scaleInterval(ScalarFunction.MULTIPLY, createUnit(unit), amount));
+                }
+            }
+        } while (index < text.length());
+        return interval;
+    }
+
+    static TimeField requireUnit(String name) {
+        TimeField unit = TimeField.findField(name);
+        if (unit == null || !unit.isUnit()) {
+            throw createInvalidArgument("%s is not a unit of time; expected one of %s"
+                    .formatted(
+                            SqlErrors.quoteValue(name),
+                            Stream.of(TimeField.values())
+                                    .filter(TimeField::isUnit)
+                                    .toList()));
+        }
+        return unit;
+    }
+
+    static Interval requireInterval(Operand operand) {
+        return switch (operand) {
+            case Interval interval -> interval;
+            case Operand.Untyped untyped ->
+                untyped.value() == null
+                        ? fromMicros(new Constant(null, ColumnType.BIGINT))
+                        : parseInterval(untyped.value().toString());
+            default ->
+                throw createInvalidArgument(
+                        "Expected an INTERVAL; found " + Objects.toString(operand.findType(), "a row"));
+        };
+    }
+
+    static Interval combineIntervals(ScalarFunction operation, Interval left, Interval right) {
+        return new Interval(
+                combineParts(operation, left.months(), right.months()),
+                combineParts(operation, left.days(), right.days()),
+                combineParts(operation, left.micros(), right.micros()));
+    }
+
+    static Interval negateInterval(Interval interval) {
+        return combineIntervals(ScalarFunction.SUBTRACT, fromMicros(ZERO), interval);
+    }
+
+    /** @param operation MULTIPLY or DIVIDE */
+    static Interval scaleInterval(ScalarFunction operation, Interval interval, Expression factor) {
+        if (operation == ScalarFunction.MULTIPLY && isWholeNumber(factor)) {
+            Expression count = Calls.createCast(factor, ColumnType.BIGINT);
+            return new Interval(
+                    multiplyPart(interval.months(), count),
+                    multiplyPart(interval.days(), count),
+                    multiplyPart(interval.micros(), count));
+        }
+        Expression realFactor = Calls.createCast(factor, ColumnType.DOUBLE);
+        UnaryOperator<Expression> scalePart =
+                part -> part.equals(ZERO) ? part : ArithmeticBinder.createArithmetic(operation, part, realFactor);
+        Expression months = scalePart.apply(interval.months());
+        if (!isWholeNumber(months)) {
+            throw createUnsupported("An INTERVAL with a fraction of a month");
+        }
+        Expression micros = scalePart.apply(toMicros(new Interval(ZERO, interval.days(), interval.micros())));
+        return new Interval(
+                Calls.createCast(months, ColumnType.BIGINT), ZERO, Calls.createCast(micros, ColumnType.BIGINT));
+    }
+
+    /** Returns the length by which intervals are compared, with 30 days for a month. */
+    static Expression toMicros(Interval interval) {
+        Expression days = combineParts(
+                ScalarFunction.ADD,
+                interval.days(),
+                multiplyPart(interval.months(), Calls.createBigint(DAYS_PER_MONTH)));
+        return combineParts(
+                ScalarFunction.ADD,
+                interval.micros(),
+                multiplyPart(days, Calls.createBigint(TimeField.MICROS_PER_DAY)));
+    }
+
+    /** A DATE stays one unless {@code interval} has a part below a day. */
+    static Expression addInterval(Expression time, Interval interval) {
+        Expression result = interval.micros().equals(ZERO) ? time : Calls.createCast(time, ColumnType.TIMESTAMP);
+        result = addPart(ScalarFunction.ADD_MONTHS, result, interval.months());
+        result = addPart(ScalarFunction.ADD_DAYS, result, interval.days());
+        return addPart(ScalarFunction.ADD_MICROSECONDS, result, interval.micros());
+    }
+
+    /** Extracts from an interval without months, such as the difference of two timestamps. */
+    static Expression extractField(TimeField field, Interval interval) {
+        if (!interval.months().equals(ZERO)) {
+            throw createUnsupported("EXTRACT from an INTERVAL with months");
+        }
+        Expression micros = toMicros(interval);
+        if (field == TimeField.EPOCH) {
+            return ArithmeticBinder.createArithmetic(ScalarFunction.DIVIDE, micros, TypeRules.createLiteral(1e6));
+        }
+        long modulus = switch (field) {
+            case DAY -> Long.MAX_VALUE;
+            case HOUR -> TimeField.DAY.getMicroCount();
+            case MINUTE -> TimeField.HOUR.getMicroCount();
+            case SECOND, MILLISECOND, MICROSECOND -> TimeField.MINUTE.getMicroCount();
+            default -> throw createUnsupported("EXTRACT of " + field + " from an INTERVAL");
+        };
+        Expression remainder =
+                ArithmeticBinder.createArithmetic(ScalarFunction.REMAINDER, micros, Calls.createBigint(modulus));
+        return ArithmeticBinder.createArithmetic(
+                ScalarFunction.DIVIDE, remainder, Calls.createBigint(field.getMicroCount()));
+    }
+
+    /** @param function DATE_DIFF or TIMESTAMP_DIFF */
+    static Expression createDifference(ScalarFunction function, TimeField unit, Expression start, Expression end) {
+        return Calls.createCall(
+                function,
+                ColumnType.BIGINT,
+                Calls.createCast(start, ColumnType.TIMESTAMP),
+                Calls.createCast(end, ColumnType.TIMESTAMP),
+                Calls.createText(unit.name()));
+    }
+
+    private static boolean isWholeNumber(Expression number) {
+        return TypeRules.isInteger(number.type())
+                || (number instanceof Constant constant
+                        && constant.value() != null
+                        && SqlValues.toDecimal(constant.value())
+                                        .stripTrailingZeros()
+                                        .scale()
+                                <= 0);
+    }
+
+    private static Expression addPart(ScalarFunction function, Expression time, Expression amount) {
+        return amount.equals(ZERO) ? time : Calls.createCall(function, time.type(), time, amount);
+    }
+
+    private static Expression combineParts(ScalarFunction operation, Expression left, Expression right) {
+        return right.equals(ZERO) ? left : ArithmeticBinder.createArithmetic(operation, left, right);
+    }
+
+    private static Expression multiplyPart(Expression part, Expression count) {
+        return part.equals(ZERO)
+                ? part
+                : part.equals(ONE) ? count : ArithmeticBinder.createArithmetic(ScalarFunction.MULTIPLY, part, count);
+    }
+}

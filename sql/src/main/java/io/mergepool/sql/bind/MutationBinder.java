@@ -1,0 +1,207 @@
+package io.mergepool.sql.bind;
+
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+import static io.mergepool.query.value.SqlErrors.createUnsupported;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.mergepool.format.Column;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.query.Volatility;
+import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.Expression.ColumnReference;
+import io.mergepool.query.expression.Expression.Constant;
+import io.mergepool.query.expression.Expressions;
+import io.mergepool.query.plan.PlanNode;
+import io.mergepool.query.plan.RowChange;
+import io.mergepool.query.value.ColumnNames;
+import io.mergepool.sql.optimize.Simplifier;
+import io.mergepool.sql.parse.StatementSyntax;
+import io.mergepool.sql.plan.StatementPlan;
+import io.mergepool.sql.relation.Calls;
+import io.mergepool.sql.relation.Relation;
+import io.mergepool.sql.relation.Relations;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Plans an UPDATE or DELETE as a function of one row, into which the results of its subqueries go as constants. */
+final class MutationBinder {
+    private final BindContext context;
+    private final StatementSyntax.Mutation syntax;
+    private final TableDefinition table;
+    private final List<Integer> columnIndexes;
+    private final ExpressionBinder expressions;
+    private boolean hasTimeInCondition;
+
+    MutationBinder(BindContext context, StatementSyntax.Mutation syntax) {
+        this.context = context;
+        this.syntax = syntax;
+        table = context.requireTable(syntax.tableName());
+        columnIndexes = ColumnNames.resolveColumns(table, syntax.columnNames());
+        for (int columnIndex : table.schema().keyColumnIndexes()) {
+            if (columnIndexes.contains(columnIndex)) {
+                throw createInvalidArgument("Key column %s cannot be updated; insert a new row and delete the old one"
+                        .formatted(table.schema().columns().get(columnIndex).name()));
+            }
+        }
+        // These are the statement's first columns, so their identifiers equal their indexes in the table.
+        List<Scope.Field> fields = BoundTable.createScan(table, context)
+                .createFields(Objects.requireNonNullElse(syntax.alias(), table.name()));
+        expressions = new ExpressionBinder(
+                context,
+                new Scope(
+                        null,
+                        NamedQueries.NONE,
+                        fields,
+                        columnIndexes.isEmpty() ? Scope.Clause.WHERE : Scope.Clause.UPDATE));
+    }
+
+    StatementPlan.Mutation planMutation(List<@Nullable Object[]> parameterRows) {
+        RowChange first = bindChange(parameterRows.getFirst());
+        List<ColumnReference> placeholders = Stream.concat(
+                        Stream.of(first.condition()), first.assignments().values().stream())
+                .flatMap(expression -> context.subqueries.listPlaceholders(expression).stream())
+                .distinct()
+                .toList();
+        if (!placeholders.isEmpty()) {
+            if (parameterRows.size() > 1) {
+                throw createUnsupported("A batch of parameter rows for an UPDATE or DELETE with a subquery");
+            }
+            return new StatementPlan.Mutation(
+                    table,
+                    Volatility.KEYS,
+                    false,
+                    planSubqueries(placeholders),
+                    rows -> List.of(substituteResults(first, placeholders, rows)));
+        }
+        RowChange simplified = simplifyChange(first, Map.of());
+        boolean isConstant = parameterRows.size() == 1
+                && !Expressions.canFail(simplified.condition())
+                && simplified.assignments().values().stream().allMatch(Constant.class::isInstance);
+        Volatility volatility = hasTimeInCondition
+                ? Volatility.KEYS
+                : context.getTimeReadCount() > 0 ? Volatility.VALUES : Volatility.NONE;
+        List<RowChange> laterChanges = Lists.transform(
+                parameterRows.subList(1, parameterRows.size()),
+                parameters -> simplifyChange(bindChange(parameters), Map.of()));
+        return new StatementPlan.Mutation(
+                table, volatility, isConstant, null, _ -> Iterables.concat(List.of(simplified), laterChanges));
+    }
+
+    private RowChange bindChange(@Nullable Object[] parameters) {
+        context.setParameters(parameters);
+        int timeReadCount = context.getTimeReadCount();
+        Expression condition =
+                syntax.where() == null ? Expression.TRUE : expressions.bindCondition(syntax.where(), "WHERE");
+        hasTimeInCondition = context.getTimeReadCount() > timeReadCount;
+        Map<Integer, Expression> assignments = new TreeMap<>();
+        for (int columnIndex : columnIndexes) {
+            Operand value = expressions.bindAssignedValue(syntax.values().get(assignments.size()));
+            Column column = table.schema().columns().get(columnIndex);
+            // Simplifying could remove a subquery that another row of parameters needs.
+            assignments.put(
+                    columnIndex,
+                    context.subqueries.isEmpty()
+                            ? InsertBinder.convertForColumn(value, column, context)
+                            : context.coercions.castTo(value, column.type()));
+        }
+        return new RowChange(condition, assignments);
+    }
+
+    private static RowChange simplifyChange(RowChange change, Map<ColumnReference, Expression> results) {
+        Map<Integer, Expression> assignments = new TreeMap<>(change.assignments());
+        assignments.replaceAll((_, value) -> Simplifier.simplifyExpression(replaceResults(value, results)));
+        return new RowChange(
+                Expressions.combineConjuncts(
+                        Simplifier.simplifyFilter(List.of(replaceResults(change.condition(), results)))),
+                assignments);
+    }
+
+    private static Expression replaceResults(Expression expression, Map<ColumnReference, Expression> results) {
+        return Expressions.replaceColumns(expression, column -> results.getOrDefault(column, column));
+    }
+
+    /** Each row has the index of its subquery, then the columns of all subqueries, of which the others are NULL. */
+    private PlanNode planSubqueries(List<ColumnReference> placeholders) {
+        List<Relation> inputs = new ArrayList<>();
+        List<List<ColumnReference>> inputColumns = new ArrayList<>();
+        for (ColumnReference placeholder : placeholders) {
+            Relation relation = getSubquery(placeholder).relation();
+            if (!Relations.findOuterColumns(relation).isEmpty()) {
+                throw createUnsupported("A correlated subquery in UPDATE or DELETE");
+            }
+            List<Expression> outputs = new ArrayList<>(List.of(Calls.createBigint(inputs.size())));
+            for (ColumnReference other : placeholders) {
+                getColumns(other)
+                        .forEach(column ->
+                                outputs.add(other.equals(placeholder) ? column : new Constant(null, column.type())));
+            }
+            context.countNodes(outputs.size());
+            boolean hasDuplicates = !getColumns(placeholder).isEmpty() && !Relations.hasAtMostOneRow(relation);
+            RelationBuilder builder = new RelationBuilder(
+                    context, hasDuplicates ? Relations.createDistinct(relation, getColumns(placeholder)) : relation);
+            inputColumns.add(builder.toColumns(outputs));
+            inputs.add(builder.getRelation());
+        }
+        List<ColumnReference> columns = context.allocator.createColumns(inputColumns.getFirst());
+        return context.createPlan(new Relation.Union(inputs, inputColumns, columns), List.copyOf(columns));
+    }
+
+    private RowChange substituteResults(
+            RowChange change, List<ColumnReference> placeholders, List<@Nullable Object[]> rows) {
+        Map<ColumnReference, Expression> results = new HashMap<>();
+        int firstIndex = 1;
+        for (ColumnReference placeholder : placeholders) {
+            List<ColumnReference> columns = getColumns(placeholder);
+            List<Operand> candidates = new ArrayList<>();
+            for (@Nullable Object[] row : rows) {
+                if (row[0] instanceof Long subqueryIndex && subqueryIndex == results.size()) {
+                    List<Expression> values = new ArrayList<>(columns.size());
+                    for (ColumnReference column : columns) {
+                        values.add(new Constant(row[firstIndex + values.size()], column.type()));
+                    }
+                    candidates.add(toOperand(values));
+                }
+            }
+            results.put(
+                    placeholder,
+                    switch (getSubquery(placeholder)) {
+                        case Subqueries.Scalar _ ->
+                            candidates.isEmpty()
+                                    ? new Constant(null, placeholder.type())
+                                    : context.coercions.resolveOperand(candidates.getFirst());
+                        case Subqueries.Match match ->
+                            new ComparisonBinder(context)
+                                    .bindAny(
+                                            match.comparison(),
+                                            toOperand(Lists.transform(
+                                                    match.operands(), operand -> replaceResults(operand, results))),
+                                            candidates);
+                    });
+            firstIndex += columns.size();
+        }
+        return simplifyChange(change, results);
+    }
+
+    private static Operand toOperand(List<Expression> values) {
+        return values.size() == 1 ? Operand.of(values.getFirst()) : new Operand.Row(Operand.ofAll(values));
+    }
+
+    private Subqueries.Subquery getSubquery(ColumnReference placeholder) {
+        return requireNonNull(context.subqueries.findSubquery(placeholder));
+    }
+
+    private List<ColumnReference> getColumns(ColumnReference placeholder) {
+        return switch (getSubquery(placeholder)) {
+            case Subqueries.Scalar scalar -> List.of(scalar.value());
+            case Subqueries.Match match -> match.columns();
+        };
+    }
+}

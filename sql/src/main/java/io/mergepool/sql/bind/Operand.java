@@ -1,0 +1,41 @@
+package io.mergepool.sql.bind;
+
+import io.mergepool.format.ColumnType;
+import io.mergepool.query.expression.Expression;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A bound expression, or one of the forms that must be converted before it is one. */
+sealed interface Operand {
+    int NO_PARAMETER = -1;
+
+    record Typed(Expression expression) implements Operand {}
+
+    /**
+     * A value whose type follows from its use.
+     *
+     * @param value null, a String, or the Double of a parameter
+     */
+    record Untyped(@Nullable Object value, int parameterIndex) implements Operand {}
+
+    /** Three BIGINTs. No column can hold an interval. */
+    record Interval(Expression months, Expression days, Expression micros) implements Operand {}
+
+    record Row(List<Operand> elements) implements Operand {}
+
+    static Operand of(Expression expression) {
+        return new Typed(expression);
+    }
+
+    static List<Operand> ofAll(List<? extends Expression> expressions) {
+        return expressions.stream().map(Operand::of).toList();
+    }
+
+    default @Nullable ColumnType findType() {
+        return this instanceof Typed typed ? typed.expression().type() : null;
+    }
+
+    default List<Operand> getElements() {
+        return this instanceof Row row ? row.elements() : List.of(this);
+    }
+}

@@ -1,0 +1,296 @@
+package io.mergepool.sql.bind;
+
+import static java.util.Objects.requireNonNull;
+
+import io.mergepool.format.ColumnType;
+import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.Expression.Call;
+import io.mergepool.query.expression.Expression.ColumnReference;
+import io.mergepool.query.expression.Expressions;
+import io.mergepool.query.expression.ScalarFunction;
+import io.mergepool.query.plan.AggregateCall;
+import io.mergepool.query.plan.JoinKind;
+import io.mergepool.sql.optimize.Decorrelator;
+import io.mergepool.sql.optimize.Simplifier;
+import io.mergepool.sql.relation.Calls;
+import io.mergepool.sql.relation.Relation;
+import io.mergepool.sql.relation.Relations;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Extends a relation with computed columns and filters, and joins the subqueries that those use. */
+final class RelationBuilder {
+    private final BindContext context;
+    private final Map<Expression, ColumnReference> columnsByExpression = new HashMap<>();
+    private final Map<ColumnReference, Expression> valuesByPlaceholder = new HashMap<>();
+    private final Map<ColumnReference, Expression> pendingColumns = new LinkedHashMap<>();
+    private Relation relation;
+
+    /** The relation without the joins of the current clause's subqueries, so that their domains do not nest. */
+    private Relation domainSource;
+
+    /** Caches the columns of {@link #relation}. */
+    private @Nullable BitSet columnIds;
+
+    private boolean hasJoinedSubquery;
+
+    RelationBuilder(BindContext context, Relation relation) {
+        this.context = context;
+        this.relation = relation;
+        this.domainSource = relation;
+    }
+
+    Relation getRelation() {
+        if (!pendingColumns.isEmpty()) {
+            extendRelation(new Relation.Compute(
+                    relation, List.copyOf(pendingColumns.values()), List.copyOf(pendingColumns.keySet())));
+            pendingColumns.clear();
+        }
+        return relation;
+    }
+
+    /** Continues with an operator whose input is {@link #getRelation}. */
+    void setRelation(Relation newRelation) {
+        extendRelation(newRelation);
+        hasJoinedSubquery = false;
+        columnsByExpression.clear();
+        valuesByPlaceholder.clear();
+    }
+
+    private void extendRelation(Relation newRelation) {
+        relation = newRelation;
+        columnIds = null;
+    }
+
+    private BitSet getColumnIds() {
+        if (columnIds == null) {
+            columnIds = relation.getColumnIds();
+        }
+        return columnIds;
+    }
+
+    /** Returns a column of the relation with the value of {@code expression}, adding one if there is none. */
+    ColumnReference toColumn(Expression expression) {
+        Expression value = joinSubqueries(expression);
+        if (value instanceof ColumnReference column
+                && (getColumnIds().get(column.index()) || pendingColumns.containsKey(column))) {
+            return column;
+        }
+        return columnsByExpression.computeIfAbsent(value, this::addColumn);
+    }
+
+    List<ColumnReference> toColumns(List<? extends Expression> expressions) {
+        return expressions.stream().map(this::toColumn).toList();
+    }
+
+    /** Returns the column that already holds {@code expression}, or else {@code expression}. */
+    Expression reuseColumn(Expression expression) {
+        return Objects.requireNonNullElse(columnsByExpression.get(expression), expression);
+    }
+
+    /** Adds a column for {@code expression}, which has no subquery and reads no column added since getRelation. */
+    ColumnReference addColumn(Expression expression) {
+        ColumnReference column = context.allocator.createColumn(expression.type());
+        pendingColumns.put(column, expression);
+        return column;
+    }
+
+    /** Applies the conjuncts without subqueries first. EXISTS and IN become SEMI joins, and their negations ANTI joins. */
+    void addFilter(Expression condition) {
+        if (context.subqueries.isEmpty()) {
+            setRelation(new Relation.Filter(getRelation(), List.of(condition)));
+            return;
+        }
+        List<Expression> plainConjuncts = new ArrayList<>();
+        List<Expression> subqueryConjuncts = new ArrayList<>();
+        for (Expression conjunct : Simplifier.simplifyFilter(List.of(condition))) {
+            (context.subqueries.listPlaceholders(conjunct).isEmpty() ? plainConjuncts : subqueryConjuncts)
+                    .add(conjunct);
+        }
+        setRelation(Relations.addFilter(getRelation(), plainConjuncts));
+        for (Expression conjunct : subqueryConjuncts) {
+            Expression remainder = joinConjunct(conjunct);
+            extendRelation(Relations.addFilter(getRelation(), Expressions.splitConjuncts(remainder)));
+        }
+        setRelation(getRelation());
+    }
+
+    /** Returns what remains to be checked of {@code conjunct}. */
+    private Expression joinConjunct(Expression conjunct) {
+        if (context.subqueries.findSubquery(conjunct) instanceof Subqueries.Match match
+                && !comparesWithExtremes(match)) {
+            joinMatches(JoinKind.SEMI, match.relation(), match.condition(), null);
+            return Expression.TRUE;
+        }
+        List<Expression> negated = Calls.findArguments(conjunct, ScalarFunction.NOT);
+        if (!negated.isEmpty()
+                && context.subqueries.findSubquery(negated.getFirst()) instanceof Subqueries.Match match
+                && !comparesWithExtremes(match)) {
+            joinMatches(JoinKind.ANTI, match.relation(), match.condition(), null);
+            return Calls.createPredicate(ScalarFunction.NOT, joinUnknownMatches(match));
+        }
+        return joinCondition(conjunct);
+    }
+
+    /** Like {@link #joinSubqueries} for a condition of which only TRUE matters. */
+    private Expression joinCondition(Expression condition) {
+        if (condition instanceof Call call
+                && (call.function() == ScalarFunction.AND || call.function() == ScalarFunction.OR)) {
+            return Calls.createConnective(
+                    call.function(),
+                    call.arguments().stream().map(this::joinCondition).toList());
+        }
+        return context.subqueries.findSubquery(condition) instanceof Subqueries.Match match
+                ? joinTrueMatches(match)
+                : joinSubqueries(condition);
+    }
+
+    /** Joins the subqueries of {@code expression}, and returns it in terms of the joined columns. */
+    Expression joinSubqueries(Expression expression) {
+        return context.subqueries.isEmpty()
+                ? expression
+                : Expressions.replaceColumns(expression, this::joinPlaceholder);
+    }
+
+    private Expression joinPlaceholder(ColumnReference column) {
+        Subqueries.Subquery subquery = context.subqueries.findSubquery(column);
+        Expression value = subquery == null ? column : valuesByPlaceholder.get(column);
+        if (value == null) {
+            value = switch (requireNonNull(subquery)) {
+                case Subqueries.Scalar scalar -> joinScalar(scalar);
+                case Subqueries.Match match ->
+                    Calls.createPredicate(
+                            ScalarFunction.OR,
+                            joinTrueMatches(match),
+                            Calls.createPredicate(ScalarFunction.AND, joinUnknownMatches(match), Calls.UNKNOWN));
+            };
+            valuesByPlaceholder.put(column, value);
+        }
+        context.countCopy(Operand.of(value));
+        return value;
+    }
+
+    private Expression joinScalar(Subqueries.Scalar scalar) {
+        Decorrelator.JoinInput input = createDecorrelator().decorrelateValue(scalar.relation(), scalar.value());
+        if (!input.relation().equals(Relation.SINGLE_ROW)) {
+            boolean alwaysMatches = input.conjuncts().isEmpty()
+                    && input.relation() instanceof Relation.Aggregate aggregate
+                    && aggregate.groups().isEmpty();
+            addJoin(alwaysMatches ? JoinKind.INNER : JoinKind.LEFT, input.relation(), input.conjuncts(), null);
+        }
+        return input.outputs().getFirst();
+    }
+
+    /** Returns whether the condition is TRUE for some row; never NULL. */
+    private Expression joinTrueMatches(Subqueries.Match match) {
+        if (!comparesWithExtremes(match)) {
+            return joinMark(match.relation(), match.condition());
+        }
+        ColumnReference value = match.columns().getFirst();
+        Expression condition = joinSubqueries(match.condition());
+        List<Expression> comparisons = joinAggregates(
+                        match.relation(),
+                        Aggregation.createCall(AggregateCall.Kind.MIN, value),
+                        Aggregation.createCall(AggregateCall.Kind.MAX, value))
+                .stream()
+                .map(extreme ->
+                        Expressions.replaceColumns(condition, column -> column.equals(value) ? extreme : column))
+                .toList();
+        return Calls.createPredicate(
+                ScalarFunction.COALESCE, Calls.createConnective(ScalarFunction.OR, comparisons), Expression.FALSE);
+    }
+
+    /** Returns whether the condition is NULL for some row; never NULL. */
+    private Expression joinUnknownMatches(Subqueries.Match match) {
+        List<Expression> operands =
+                match.operands().stream().map(this::joinSubqueries).toList();
+        if (operands.stream().noneMatch(operand -> Relations.isNullable(operand, relation))
+                && match.columns().stream().noneMatch(column -> Relations.isNullable(column, match.relation()))) {
+            return Expression.FALSE;
+        }
+        if (!isUncorrelatedColumn(match)) {
+            return joinMark(match.relation(), Calls.createPredicate(ScalarFunction.IS_NULL, match.condition()));
+        }
+        List<ColumnReference> counts = joinAggregates(
+                match.relation(),
+                Aggregation.createCall(AggregateCall.Kind.COUNT, null),
+                Aggregation.createCall(AggregateCall.Kind.COUNT, match.columns().getFirst()));
+        Expression knownCount = Calls.createCall(
+                ScalarFunction.CASE,
+                ColumnType.BIGINT,
+                Calls.createPredicate(ScalarFunction.IS_NULL, operands.getFirst()),
+                Calls.createBigint(0),
+                counts.getLast());
+        return Calls.createPredicate(ScalarFunction.GREATER, counts.getFirst(), knownCount);
+    }
+
+    /** An inequality holds for some value exactly if it holds for the least or the greatest. */
+    private static boolean comparesWithExtremes(Subqueries.Match match) {
+        return match.comparison() != ScalarFunction.EQUAL && isUncorrelatedColumn(match);
+    }
+
+    private static boolean isUncorrelatedColumn(Subqueries.Match match) {
+        return match.columns().size() == 1
+                && Relations.findOuterColumns(match.relation()).isEmpty();
+    }
+
+    private List<ColumnReference> joinAggregates(Relation subquery, AggregateCall... calls) {
+        List<ColumnReference> results = Stream.of(calls)
+                .map(call -> context.allocator.createColumn(call.type()))
+                .toList();
+        addJoin(JoinKind.INNER, new Relation.Aggregate(subquery, List.of(), List.of(calls), results), List.of(), null);
+        return results;
+    }
+
+    private ColumnReference joinMark(Relation subquery, Expression condition) {
+        ColumnReference mark = context.allocator.createColumn(ColumnType.BOOLEAN);
+        joinMatches(JoinKind.MARK, subquery, condition, mark);
+        return mark;
+    }
+
+    private void joinMatches(JoinKind kind, Relation subquery, Expression condition, @Nullable ColumnReference mark) {
+        Expression joinedCondition = joinSubqueries(condition);
+        Decorrelator.JoinInput input = createDecorrelator().decorrelateMatches(subquery, joinedCondition);
+        addJoin(kind, input.relation(), input.conjuncts(), mark);
+    }
+
+    /** Adds an INNER or LEFT join with {@code right}, which may read the relation's columns. */
+    void joinLateral(JoinKind kind, Relation right) {
+        if (Relations.findOuterColumns(right).isEmpty()) {
+            extendRelation(new Relation.Join(kind, getRelation(), right, List.of()));
+            return;
+        }
+        Decorrelator.JoinInput input = createDecorrelator().decorrelateRows(right);
+        addJoin(kind, input.relation(), input.conjuncts(), null);
+    }
+
+    private void addJoin(JoinKind kind, Relation right, List<Expression> conjuncts, @Nullable ColumnReference mark) {
+        fixDomainSource();
+        context.countNodes(Relations.countOperators(right));
+        extendRelation(new Relation.Join(kind, getRelation(), right, conjuncts, mark));
+    }
+
+    private Decorrelator createDecorrelator() {
+        fixDomainSource();
+        return new Decorrelator(context.allocator, getRelation().getColumnIds(), domainSource);
+    }
+
+    /** A domain evaluates the outer relation again, so that must return the same rows or be computed once. */
+    private void fixDomainSource() {
+        if (!hasJoinedSubquery) {
+            hasJoinedSubquery = true;
+            if (!Relations.isDeterministic(getRelation())
+                    && Relations.findOuterColumns(relation).isEmpty()) {
+                extendRelation(context.allocator.createShared(relation, relation.getColumns()));
+            }
+            domainSource = relation;
+        }
+    }
+}

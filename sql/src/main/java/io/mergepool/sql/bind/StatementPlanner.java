@@ -1,0 +1,143 @@
+package io.mergepool.sql.bind;
+
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+
+import io.mergepool.format.Column;
+import io.mergepool.format.ColumnType;
+import io.mergepool.format.TableSchema;
+import io.mergepool.query.SqlLimits;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.query.expression.Expression;
+import io.mergepool.query.plan.PlanNode;
+import io.mergepool.sql.parse.ParsedStatement;
+import io.mergepool.sql.parse.QuerySyntax;
+import io.mergepool.sql.parse.StatementSyntax;
+import io.mergepool.sql.plan.PlanFormatter;
+import io.mergepool.sql.plan.StatementPlan;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds and optimizes a parsed statement. It reads no rows, and is fast enough to run for every execution. */
+public final class StatementPlanner {
+    private StatementPlanner() {}
+
+    /**
+     * What a client is told when it prepares a statement. The types of the result can differ once values are bound.
+     *
+     * @param columns empty unless the statement is a query
+     */
+    public record Description(List<ColumnType> parameterTypes, List<Column> columns) {}
+
+    /** @param parameters null if they are not bound yet */
+    public static Description describeStatement(
+            ParsedStatement statement, Catalog catalog, @Nullable Object @Nullable [] parameters) {
+        BindContext context = new BindContext(statement, catalog, Instant.EPOCH, parameters != null);
+        @Nullable Object[] values = parameters != null ? parameters : new Object[statement.parameterCount()];
+        context.setParameters(values);
+        List<Column> columns = limitRecursion(() -> statement.syntax() instanceof StatementSyntax.Query query
+                ? listColumns(context, bindQuery(context, query.query()))
+                : planStatement(context, Collections.singletonList(values)) instanceof StatementPlan.Query plan
+                        ? plan.columns()
+                        : List.<Column>of());
+        return new Description(
+                IntStream.range(0, values.length)
+                        .mapToObj(context.coercions::getParameterType)
+                        .toList(),
+                columns);
+    }
+
+    /**
+     * @param parameterRows rows of {@link SqlValues}: at least one, and exactly one for a query
+     * @param startTime the value of now(), in whole microseconds
+     */
+    public static StatementPlan planStatement(
+            ParsedStatement statement, Catalog catalog, List<@Nullable Object[]> parameterRows, Instant startTime) {
+        return limitRecursion(() -> planStatement(new BindContext(statement, catalog, startTime, true), parameterRows));
+    }
+
+    /** The depth of a plan is known only once it is built, and building one far above the limit exhausts the stack. */
+    private static <T> T limitRecursion(Supplier<T> planner) {
+        try {
+            return planner.get();
+        } catch (StackOverflowError error) {
+            throw BindContext.createPlanDepthError();
+        }
+    }
+
+    private static StatementPlan planStatement(BindContext context, List<@Nullable Object[]> parameterRows) {
+        context.setParameters(parameterRows.getFirst());
+        StatementSyntax syntax = context.statement.syntax();
+        return switch (syntax) {
+            case StatementSyntax.Query query -> planQuery(context, query.query());
+            case StatementSyntax.Explain explain ->
+                createTextResult(
+                        List.of("plan"),
+                        PlanFormatter.formatPlan(
+                                        planQuery(context, explain.query()).plan())
+                                .stream()
+                                .map(List::of));
+            case StatementSyntax.ShowTables _ ->
+                createTextResult(
+                        List.of("name"),
+                        context.catalog.listTables().stream()
+                                .map(TableDefinition::name)
+                                .sorted(String.CASE_INSENSITIVE_ORDER)
+                                .map(List::of));
+            case StatementSyntax.DescribeTable table ->
+                describeTable(context.requireTable(table.tableName()).schema());
+            case StatementSyntax.Insert insert -> new InsertBinder(context, insert).planInsert(parameterRows);
+            case StatementSyntax.Mutation mutation -> new MutationBinder(context, mutation).planMutation(parameterRows);
+            case StatementSyntax.CreateTable _, StatementSyntax.DropTable _ -> new StatementPlan.Definition(syntax);
+        };
+    }
+
+    private static StatementPlan.Query planQuery(BindContext context, QuerySyntax syntax) {
+        BoundQuery query = bindQuery(context, syntax);
+        return new StatementPlan.Query(
+                listColumns(context, query), context.createPlan(query.relation(), query.resolveOutputs(context)));
+    }
+
+    private static BoundQuery bindQuery(BindContext context, QuerySyntax syntax) {
+        return new QueryBinder(context, null, NamedQueries.NONE).bindQuery(syntax);
+    }
+
+    private static List<Column> listColumns(BindContext context, BoundQuery query) {
+        List<Expression> outputs = query.resolveOutputs(context);
+        if (outputs.size() > SqlLimits.MAX_RESULT_COLUMN_COUNT) {
+            throw createInvalidArgument("The result has %d columns; the limit is %d"
+                    .formatted(outputs.size(), SqlLimits.MAX_RESULT_COLUMN_COUNT));
+        }
+        return IntStream.range(0, outputs.size())
+                .mapToObj(index ->
+                        new Column(query.names().get(index), outputs.get(index).type(), true))
+                .toList();
+    }
+
+    private static StatementPlan.Query describeTable(TableSchema schema) {
+        return createTextResult(
+                List.of("column_name", "column_type", "null", "key"),
+                IntStream.range(0, schema.columns().size()).mapToObj(index -> {
+                    Column column = schema.columns().get(index);
+                    return List.of(
+                            column.name(),
+                            column.type().toString(),
+                            column.isNullable() ? "YES" : "NO",
+                            schema.keyColumnIndexes().contains(index) ? "PRI" : "");
+                }));
+    }
+
+    private static StatementPlan.Query createTextResult(List<String> names, Stream<List<String>> rows) {
+        return new StatementPlan.Query(
+                names.stream()
+                        .map(name -> new Column(name, ColumnType.VARCHAR, true))
+                        .toList(),
+                new PlanNode.Values(
+                        Collections.nCopies(names.size(), ColumnType.VARCHAR),
+                        rows.<@Nullable Object[]>map(List::toArray).toList()));
+    }
+}

@@ -1,0 +1,161 @@
+package io.mergepool.sql.bind;
+
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+
+import com.google.common.primitives.Ints;
+import io.mergepool.format.ColumnType;
+import io.mergepool.protocol.TypeKind;
+import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.Expression.ColumnReference;
+import io.mergepool.query.expression.Expression.Constant;
+import io.mergepool.query.expression.ScalarFunction;
+import io.mergepool.query.value.Casts;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.List;
+
+/** The types of literals and results. Where 38 digits cannot hold both parts of a DECIMAL, it keeps its fraction. */
+final class TypeRules {
+    /** The digits that a quotient has after those of its dividend, if there is room. */
+    private static final int QUOTIENT_EXTRA_SCALE = 16;
+
+    /** A quotient keeps this many integer digits, which hold any BIGINT. */
+    private static final int QUOTIENT_INTEGER_DIGITS = 20;
+
+    /** A product that needs more than 38 digits is rounded to no fewer than this many after the point. */
+    private static final int MIN_ROUNDED_PRODUCT_SCALE = 20;
+
+    /** Each converts implicitly to the later ones. */
+    private static final List<TypeKind> NUMERIC_KINDS =
+            List.of(TypeKind.INT, TypeKind.BIGINT, TypeKind.DECIMAL, TypeKind.DOUBLE);
+
+    private TypeRules() {}
+
+    /** Returns one of {@link SqlValues} as a constant of the narrowest type that holds it. */
+    static Constant createLiteral(Object value) {
+        if (value instanceof BigDecimal decimal) {
+            BigDecimal plain = decimal.setScale(Math.max(0, decimal.scale()), RoundingMode.UNNECESSARY);
+            int precision = Math.max(plain.precision(), plain.scale());
+            return precision > ColumnType.MAX_PRECISION
+                    ? createLiteral(decimal.doubleValue())
+                    : new Constant(plain, ColumnType.createDecimal(precision, plain.scale()));
+        }
+        return new Constant(
+                value,
+                switch (value) {
+                    case Boolean _ -> ColumnType.BOOLEAN;
+                    case Long number -> number == number.intValue() ? ColumnType.INT : ColumnType.BIGINT;
+                    case Double _ -> ColumnType.DOUBLE;
+                    case LocalDate _ -> ColumnType.DATE;
+                    case Instant _ -> ColumnType.TIMESTAMP;
+                    default -> ColumnType.VARCHAR;
+                });
+    }
+
+    /** Returns the type to which all of {@code expressions}, at least one, convert implicitly. */
+    static ColumnType getCommonType(List<Expression> expressions, String description) {
+        ColumnType type = expressions.getFirst().type();
+        for (Expression expression : expressions) {
+            ColumnType other = expression.type();
+            if (Casts.isNumeric(type) && Casts.isNumeric(other)) {
+                type = getNumericRank(other) > getNumericRank(type) ? other : type;
+            } else if (Casts.isTemporal(type) && Casts.isTemporal(other)) {
+                type = type.equals(other) ? type : ColumnType.TIMESTAMP;
+            } else if (!type.equals(other)) {
+                throw createInvalidArgument(
+                        "%s cannot combine %s and %s; add a CAST".formatted(description, type, other));
+            }
+        }
+        if (type.kind() != TypeKind.DECIMAL) {
+            return type;
+        }
+        return createDecimal(
+                expressions.stream()
+                        .mapToInt(TypeRules::countIntegerDigits)
+                        .max()
+                        .orElseThrow(),
+                expressions.stream()
+                        .mapToInt(expression -> expression.type().scale())
+                        .max()
+                        .orElseThrow());
+    }
+
+    static int countIntegerDigits(Expression expression) {
+        if (expression instanceof Constant constant && constant.value() instanceof Long number) {
+            return BigDecimal.valueOf(number).precision();
+        }
+        return Casts.countIntegerDigits(expression.type());
+    }
+
+    /** Returns the type of arithmetic on two exact numbers, of which at least one is a DECIMAL. */
+    static ColumnType getDecimalResultType(ScalarFunction operation, Expression left, Expression right) {
+        int leftDigits = countIntegerDigits(left);
+        int rightDigits = countIntegerDigits(right);
+        int leftScale = left.type().scale();
+        int rightScale = right.type().scale();
+        int largerScale = Math.max(leftScale, rightScale);
+        return switch (operation) {
+            case MULTIPLY -> {
+                int maxScale = Ints.max(
+                        ColumnType.MAX_PRECISION - leftDigits - rightDigits, MIN_ROUNDED_PRODUCT_SCALE, largerScale);
+                yield createDecimal(leftDigits + rightDigits, Math.min(leftScale + rightScale, maxScale));
+            }
+            case DIVIDE -> {
+                int integerDigits = leftDigits + rightScale;
+                int reservedDigits = Math.max(
+                        Math.min(integerDigits, QUOTIENT_INTEGER_DIGITS), countKnownQuotientDigits(left, right));
+                yield createDecimal(
+                        integerDigits,
+                        Math.clamp(
+                                ColumnType.MAX_PRECISION - reservedDigits,
+                                leftScale,
+                                leftScale + QUOTIENT_EXTRA_SCALE));
+            }
+            case REMAINDER -> createDecimal(Math.min(leftDigits, rightDigits), largerScale);
+            default -> createDecimal(Math.max(leftDigits, rightDigits) + 1, largerScale);
+        };
+    }
+
+    /** A constant shows its size, and a column its declared one. The precision of a sum or product says little. */
+    private static int countKnownQuotientDigits(Expression dividend, Expression divisor) {
+        if (dividend instanceof Constant constant && constant.value() instanceof BigDecimal value) {
+            return value.precision()
+                    - value.scale()
+                    + (divisor instanceof Constant other && other.value() instanceof BigDecimal number
+                            ? number.scale() - number.precision() + 1
+                            : 0);
+        }
+        return dividend instanceof ColumnReference && dividend.type().precision() < ColumnType.MAX_PRECISION
+                ? countIntegerDigits(dividend)
+                : 0;
+    }
+
+    /** Returns the type of a number rounded to {@code digitCount} digits after the point, with room for a carry. */
+    static ColumnType getRoundedType(ColumnType type, long digitCount) {
+        return type.kind() == TypeKind.DECIMAL
+                ? createDecimal(Casts.countIntegerDigits(type) + 1, Math.clamp(digitCount, 0, type.scale()))
+                : type;
+    }
+
+    static ColumnType getSumType(ColumnType type) {
+        return switch (type.kind()) {
+            case INT -> ColumnType.BIGINT;
+            case DOUBLE -> type;
+            default -> ColumnType.createDecimal(ColumnType.MAX_PRECISION, type.scale());
+        };
+    }
+
+    static boolean isInteger(ColumnType type) {
+        return Casts.isExactNumeric(type) && type.scale() == 0;
+    }
+
+    private static int getNumericRank(ColumnType type) {
+        return NUMERIC_KINDS.indexOf(type.kind());
+    }
+
+    private static ColumnType createDecimal(int integerDigits, int scale) {
+        return ColumnType.createDecimal(Math.clamp((long) integerDigits + scale, 1, ColumnType.MAX_PRECISION), scale);
+    }
+}

@@ -1,0 +1,100 @@
+package io.mergepool.sql.parse;
+
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+
+import io.mergepool.format.Column;
+import io.mergepool.format.ColumnType;
+import io.mergepool.format.TableSchema;
+import io.mergepool.query.value.ColumnNames;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalInt;
+
+/** Parses CREATE TABLE into a validated schema. */
+final class CreateTableParser {
+    private static final ColumnType DEFAULT_DECIMAL = ColumnType.createDecimal(18, 2);
+
+    private final TokenStream tokens;
+    private final List<Column> columns = new ArrayList<>();
+    private List<String> keyNames = List.of();
+
+    CreateTableParser(TokenStream tokens) {
+        this.tokens = tokens;
+    }
+
+    StatementSyntax parseCreateTable() {
+        tokens.expectText("TABLE");
+        boolean ignoresExisting = tokens.acceptText("IF", "NOT", "EXISTS");
+        String tableName = TableNames.getTableName(tokens.parseQualifiedName());
+        tokens.expectText("(");
+        do {
+            parseTableElement();
+        } while (tokens.acceptText(","));
+        tokens.expectText(")");
+        List<Integer> keyColumnIndexes =
+                keyNames.stream().map(name -> findColumn("PRIMARY KEY", name)).toList();
+        for (int columnIndex : keyColumnIndexes) {
+            Column column = columns.get(columnIndex);
+            columns.set(columnIndex, new Column(column.name(), column.type(), false));
+        }
+        OptionalInt partitionColumnIndex = OptionalInt.empty();
+        OptionalInt shardCount = OptionalInt.empty();
+        while (true) {
+            if (partitionColumnIndex.isEmpty() && tokens.acceptText("PARTITION", "BY")) {
+                List<String> names = tokens.isAt("(") ? tokens.parseColumnNames() : List.of(tokens.parseName());
+                if (names.size() > 1) {
+                    throw createInvalidArgument("PARTITION BY takes one column; found " + names);
+                }
+                partitionColumnIndex = OptionalInt.of(findColumn("PARTITION BY", names.getFirst()));
+            } else if (shardCount.isEmpty() && tokens.acceptText("WITH")) {
+                tokens.expectText("(", "shard_count", "=");
+                shardCount = OptionalInt.of(tokens.parseInteger());
+                tokens.expectText(")");
+            } else {
+                TableSchema schema = new TableSchema(columns, keyColumnIndexes, partitionColumnIndex);
+                return new StatementSyntax.CreateTable(tableName, schema, shardCount, ignoresExisting);
+            }
+        }
+    }
+
+    private void parseTableElement() {
+        if (tokens.acceptText("CONSTRAINT")) {
+            tokens.parseName();
+        }
+        if (tokens.acceptText("PRIMARY", "KEY")) {
+            setKeyNames(tokens.parseEnclosedList(tokens::parseName));
+            return;
+        }
+        String name = tokens.parseName();
+        ColumnType type = Objects.requireNonNullElse(TypeParser.parseType(tokens), DEFAULT_DECIMAL);
+        boolean isNullable = true;
+        while (!tokens.isAt(",") && !tokens.isAt(")")) {
+            if (tokens.acceptText("NOT", "NULL")) {
+                isNullable = false;
+            } else if (tokens.acceptText("PRIMARY", "KEY")) {
+                setKeyNames(List.of(name));
+            } else if (!tokens.acceptText("NULL")) {
+                throw tokens.createSyntaxError("NULL, NOT NULL, PRIMARY KEY, ',' or ')'");
+            }
+        }
+        columns.add(new Column(name, type, isNullable));
+    }
+
+    private void setKeyNames(List<String> names) {
+        if (!keyNames.isEmpty()) {
+            throw createInvalidArgument(
+                    "The table has more than one PRIMARY KEY; write a composite key as PRIMARY KEY (a, b)");
+        }
+        keyNames = names;
+    }
+
+    private int findColumn(String clause, String name) {
+        int columnIndex = ColumnNames.findColumn(columns, name);
+        if (columnIndex < 0) {
+            throw createInvalidArgument(
+                    "%s names the column %s, which the table does not have".formatted(clause, name));
+        }
+        return columnIndex;
+    }
+}

@@ -1,0 +1,65 @@
+package io.mergepool.sql.parse;
+
+import io.mergepool.format.ColumnType;
+import io.mergepool.query.expression.ScalarFunction;
+import io.mergepool.query.expression.TimeField;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An expression as written, with unresolved names. Immutable. */
+public sealed interface ExpressionSyntax {
+    /** A number, boolean, date or timestamp, as one of {@link SqlValues}. */
+    record Literal(Object value) implements ExpressionSyntax {}
+
+    /** A string, or NULL if {@code text} is null. Its type depends on where it is used. */
+    record UntypedLiteral(@Nullable String text) implements ExpressionSyntax {}
+
+    record Parameter(int index) implements ExpressionSyntax {}
+
+    /** @param position the index of the name in the SQL text */
+    record ColumnName(List<String> parts, int position) implements ExpressionSyntax {}
+
+    /** All columns of the table {@code qualifier}, or of all tables if that is empty. */
+    record Wildcard(List<String> qualifier) implements ExpressionSyntax {}
+
+    /** An operator that is one {@link ScalarFunction}, once the types of its operands are known. */
+    record Operation(ScalarFunction operator, List<ExpressionSyntax> operands) implements ExpressionSyntax {}
+
+    record RowConstructor(List<ExpressionSyntax> elements) implements ExpressionSyntax {}
+
+    /** @param type null for DECIMAL without a precision */
+    record Cast(ExpressionSyntax operand, @Nullable ColumnType type) implements ExpressionSyntax {}
+
+    /** @param unit null if {@code amount} is a string that names its units */
+    record Interval(ExpressionSyntax amount, @Nullable TimeField unit) implements ExpressionSyntax {}
+
+    record ScalarSubquery(QuerySyntax query) implements ExpressionSyntax {}
+
+    record Exists(QuerySyntax query) implements ExpressionSyntax {}
+
+    /** {@code operand comparison ANY (query)}, in terms of which IN and ALL are parsed too. */
+    record AnyComparison(ExpressionSyntax operand, ScalarFunction comparison, QuerySyntax query)
+            implements ExpressionSyntax {}
+
+    /**
+     * A scalar, aggregate or window function.
+     *
+     * @param name in lower case
+     */
+    record FunctionCall(
+            String name,
+            List<ExpressionSyntax> arguments,
+            boolean isDistinct,
+            QuerySyntax.@Nullable OrderItem withinGroup,
+            @Nullable ExpressionSyntax filter,
+            @Nullable WindowSyntax window)
+            implements ExpressionSyntax {}
+
+    static ExpressionSyntax createOperation(ScalarFunction operator, ExpressionSyntax... operands) {
+        return new Operation(operator, List.of(operands));
+    }
+
+    static ExpressionSyntax createCall(String name, ExpressionSyntax... arguments) {
+        return new FunctionCall(name, List.of(arguments), false, null, null, null);
+    }
+}

@@ -1,0 +1,47 @@
+package io.mergepool.sql.parse;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A query as written. Immutable. */
+public sealed interface QuerySyntax {
+    /** @param groupingSets one set for a plain GROUP BY, and none without that clause */
+    record Select(
+            boolean isDistinct,
+            List<SelectItem> items,
+            @Nullable TableSyntax from,
+            @Nullable ExpressionSyntax where,
+            List<List<ExpressionSyntax>> groupingSets,
+            @Nullable ExpressionSyntax having,
+            Map<String, WindowSyntax> windowsByName,
+            @Nullable ExpressionSyntax qualify)
+            implements QuerySyntax {}
+
+    record ValueRows(List<List<ExpressionSyntax>> rows) implements QuerySyntax {}
+
+    record SetOperation(SetOperator operator, boolean keepsDuplicates, QuerySyntax left, QuerySyntax right)
+            implements QuerySyntax {}
+
+    record Ordered(
+            QuerySyntax query,
+            List<OrderItem> order,
+            @Nullable ExpressionSyntax offset,
+            @Nullable ExpressionSyntax limit)
+            implements QuerySyntax {}
+
+    record With(List<NamedQuery> namedQueries, QuerySyntax query) implements QuerySyntax {}
+
+    enum SetOperator {
+        UNION,
+        INTERSECT,
+        EXCEPT
+    }
+
+    /** @param text the source of {@code expression}, which names the column if nothing else does */
+    record SelectItem(ExpressionSyntax expression, @Nullable String alias, String text) {}
+
+    record OrderItem(ExpressionSyntax expression, boolean isDescending, boolean isNullFirst) {}
+
+    record NamedQuery(String name, List<String> columnNames, QuerySyntax query) {}
+}

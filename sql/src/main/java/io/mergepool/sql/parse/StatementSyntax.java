@@ -1,0 +1,34 @@
+package io.mergepool.sql.parse;
+
+import io.mergepool.format.TableSchema;
+import java.util.List;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
+
+/** A statement as written. Immutable. */
+public sealed interface StatementSyntax {
+    record Query(QuerySyntax query) implements StatementSyntax {}
+
+    record Explain(QuerySyntax query) implements StatementSyntax {}
+
+    record ShowTables() implements StatementSyntax {}
+
+    record DescribeTable(String tableName) implements StatementSyntax {}
+
+    /** @param columnNames empty for all columns */
+    record Insert(String tableName, List<String> columnNames, QuerySyntax source) implements StatementSyntax {}
+
+    /** An UPDATE that assigns {@code values} to {@code columnNames}, or a DELETE if both are empty. */
+    record Mutation(
+            String tableName,
+            @Nullable String alias,
+            List<String> columnNames,
+            List<ExpressionSyntax> values,
+            @Nullable ExpressionSyntax where)
+            implements StatementSyntax {}
+
+    record CreateTable(String tableName, TableSchema schema, OptionalInt shardCount, boolean ignoresExisting)
+            implements StatementSyntax {}
+
+    record DropTable(String tableName, boolean ignoresMissing) implements StatementSyntax {}
+}

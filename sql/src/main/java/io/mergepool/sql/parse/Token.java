@@ -1,0 +1,24 @@
+package io.mergepool.sql.parse;
+
+/**
+ * A lexical element of a statement.
+ *
+ * @param text the content, without quotes
+ * @param keyword the upper-case text of a WORD or SYMBOL; otherwise empty
+ * @param start the index of the first character in the SQL text
+ * @param end the index after the last character
+ */
+record Token(Kind kind, String text, String keyword, int start, int end) {
+    enum Kind {
+        WORD,
+        QUOTED_NAME,
+        STRING,
+        NUMBER,
+        SYMBOL,
+        END
+    }
+
+    boolean matches(String expected) {
+        return keyword.equals(expected);
+    }
+}

@@ -1,0 +1,113 @@
+package io.mergepool.sql.relation;
+
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.ColumnType;
+import io.mergepool.protocol.TypeKind;
+import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.Expression.Call;
+import io.mergepool.query.expression.Expression.Constant;
+import io.mergepool.query.expression.ScalarFunction;
+import io.mergepool.query.expression.ScalarFunctions;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Builds calls whose arguments already have the required types, and folds those of constants. */
+public final class Calls {
+    public static final Constant UNKNOWN = new Constant(null, ColumnType.BOOLEAN);
+
+    /** Keeps a short statement from folding into many large strings. */
+    private static final int MAX_FOLDED_TEXT_GROWTH = 256;
+
+    private Calls() {}
+
+    /** A call that fails is not folded, because no row may reach it. */
+    public static Expression createCall(ScalarFunction function, ColumnType type, List<Expression> arguments) {
+        Call call = new Call(function, arguments, type);
+        long textLength = 0;
+        for (Expression argument : arguments) {
+            if (!(argument instanceof Constant constant)) {
+                return call;
+            }
+            textLength += constant.value() instanceof String text ? text.length() : 0;
+        }
+        try {
+            Object value = evaluateConstant(call);
+            return value instanceof String text && text.length() > textLength + MAX_FOLDED_TEXT_GROWTH
+                    ? call
+                    : new Constant(value, type);
+        } catch (MergepoolException error) {
+            return call;
+        }
+    }
+
+    public static Expression createCall(ScalarFunction function, ColumnType type, Expression... arguments) {
+        return createCall(function, type, List.of(arguments));
+    }
+
+    public static Expression createPredicate(ScalarFunction function, Expression... arguments) {
+        return createCall(function, ColumnType.BOOLEAN, arguments);
+    }
+
+    /** Returns the AND or OR of any number of {@code operands}. */
+    public static Expression createConnective(ScalarFunction connective, List<Expression> operands) {
+        return operands.size() == 1 ? operands.getFirst() : createCall(connective, ColumnType.BOOLEAN, operands);
+    }
+
+    public static Expression createCast(Expression operand, ColumnType type) {
+        return operand.type().equals(type) ? operand : createCall(ScalarFunction.CAST, type, operand);
+    }
+
+    public static Constant createBigint(long value) {
+        return new Constant(value, ColumnType.BIGINT);
+    }
+
+    public static Constant createText(String text) {
+        return new Constant(text, ColumnType.VARCHAR);
+    }
+
+    public static boolean isNull(Expression expression) {
+        return expression instanceof Constant constant && constant.value() == null;
+    }
+
+    /** Returns the arguments of {@code expression} if it calls {@code function}, and otherwise an empty list. */
+    public static List<Expression> findArguments(Expression expression, ScalarFunction function) {
+        return expression instanceof Call call && call.function() == function ? call.arguments() : List.of();
+    }
+
+    /** Evaluates all parts of {@code expression}, which reads no column. */
+    public static @Nullable Object evaluateConstant(Expression expression) {
+        if (!(expression instanceof Call call)) {
+            return ((Constant) expression).value();
+        }
+        return ScalarFunctions.evaluateCall(call, evaluateConstants(call.arguments()));
+    }
+
+    public static @Nullable Object[] evaluateConstants(List<Expression> expressions) {
+        @Nullable Object[] values = new Object[expressions.size()];
+        for (int index = 0; index < values.length; index++) {
+            values[index] = evaluateConstant(expressions.get(index));
+        }
+        return values;
+    }
+
+    /**
+     * Returns whether {@code expression} fails for ordinary values, such as a zero divisor, and not only on overflow. A
+     * rewrite must not evaluate it on the rows of a subquery that belong to no outer row.
+     */
+    public static boolean isPartial(Expression expression) {
+        if (!(expression instanceof Call call)) {
+            return false;
+        }
+        Expression last = call.arguments().getLast();
+        boolean isPartial = switch (call.function()) {
+            case DIVIDE, REMAINDER, SUBSTRING, SPLIT_PART -> !(last instanceof Constant);
+            case CAST ->
+                last.type().kind() == TypeKind.VARCHAR
+                        || last.type().kind() == TypeKind.DOUBLE
+                        || call.type().kind() == TypeKind.INT;
+            case SINGLE_VALUE, SQRT, LN, LOG10 -> true;
+            default -> false;
+        };
+        return isPartial || call.arguments().stream().anyMatch(Calls::isPartial);
+    }
+}

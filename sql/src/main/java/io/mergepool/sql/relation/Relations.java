@@ -1,0 +1,177 @@
+package io.mergepool.sql.relation;
+
+import io.mergepool.format.ColumnType;
+import io.mergepool.protocol.TypeKind;
+import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.Expression.Call;
+import io.mergepool.query.expression.Expression.ColumnReference;
+import io.mergepool.query.expression.Expression.Constant;
+import io.mergepool.query.expression.Expressions;
+import io.mergepool.query.expression.ScalarFunction;
+import io.mergepool.query.plan.JoinKind;
+import io.mergepool.query.plan.SortKey;
+import io.mergepool.query.plan.WindowCall;
+import io.mergepool.query.plan.WindowCall.FrameBound;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Properties of relations, and constructors that several rewrites share. */
+public final class Relations {
+
+    private Relations() {}
+
+    public static Relation addFilter(Relation input, List<Expression> conjuncts) {
+        return conjuncts.isEmpty() ? input : new Relation.Filter(input, conjuncts);
+    }
+
+    public static Relation createDistinct(Relation input, List<ColumnReference> columns) {
+        return new Relation.Aggregate(input, columns.stream().distinct().toList(), List.of(), List.of());
+    }
+
+    public static Relation addRowNumber(
+            Relation input, List<ColumnReference> partitionColumns, List<SortKey> sortKeys, ColumnReference rowNumber) {
+        FrameBound unbounded = new FrameBound.Unbounded();
+        WindowCall call =
+                new WindowCall(WindowCall.Kind.ROW_NUMBER, List.of(), null, unbounded, unbounded, ColumnType.BIGINT);
+        return new Relation.Window(input, partitionColumns, sortKeys, List.of(call), List.of(rowNumber));
+    }
+
+    /** Returns the conjuncts under which two lists of columns are equal, NULLs included. */
+    public static List<Expression> matchColumns(List<ColumnReference> left, List<ColumnReference> right) {
+        return IntStream.range(0, left.size())
+                .mapToObj(index ->
+                        Calls.createPredicate(ScalarFunction.IS_NOT_DISTINCT, left.get(index), right.get(index)))
+                .toList();
+    }
+
+    public static <T> List<T> concatenateLists(List<? extends T> first, List<? extends T> second) {
+        List<T> elements = new ArrayList<>(first);
+        elements.addAll(second);
+        return elements;
+    }
+
+    public static BitSet collectIds(List<? extends Expression> expressions) {
+        BitSet columnIds = new BitSet();
+        expressions.forEach(expression -> Expressions.collectColumns(expression, columnIds));
+        return columnIds;
+    }
+
+    public static boolean isSubset(BitSet subset, BitSet superset) {
+        for (int index = subset.nextSetBit(0); index >= 0; index = subset.nextSetBit(index + 1)) {
+            if (!superset.get(index)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    public static boolean readsOnly(Expression expression, BitSet columnIds) {
+        return isSubset(Expressions.collectColumns(expression), columnIds);
+    }
+
+    public static boolean readsAny(Expression expression, BitSet columnIds) {
+        return Expressions.collectColumns(expression).intersects(columnIds);
+    }
+
+    /** Returns the columns of enclosing queries that {@code relation} reads. */
+    public static List<ColumnReference> findOuterColumns(Relation relation) {
+        Map<Integer, ColumnReference> columnsById = new TreeMap<>();
+        collectOuterColumns(relation, columnsById);
+        return List.copyOf(columnsById.values());
+    }
+
+    private static void collectOuterColumns(Relation relation, Map<Integer, ColumnReference> columnsById) {
+        List<Expression> expressions = getExpressions(relation);
+        BitSet inputIds = new BitSet();
+        for (Relation input : relation.getInputs()) {
+            collectOuterColumns(input, columnsById);
+            if (!expressions.isEmpty()) {
+                inputIds.or(input.getColumnIds());
+            }
+        }
+        for (Expression expression : expressions) {
+            Expressions.visitColumns(expression, column -> {
+                if (!inputIds.get(column.index())) {
+                    columnsById.put(column.index(), column);
+                }
+            });
+        }
+    }
+
+    private static List<Expression> getExpressions(Relation relation) {
+        return switch (relation) {
+            case Relation.Filter filter -> filter.conjuncts();
+            case Relation.Compute compute -> compute.expressions();
+            case Relation.Join join -> join.conjuncts();
+            default -> List.of();
+        };
+    }
+
+    /** Returns the size of the tree, with a repeated subtree each time and 10 expression nodes as one operator. */
+    public static int countOperators(Relation relation) {
+        int operatorCount = 1
+                + getExpressions(relation).stream()
+                                .mapToInt(Expressions::countNodes)
+                                .sum()
+                        / 10;
+        for (Relation input : relation.getInputs()) {
+            operatorCount += countOperators(input);
+        }
+        return operatorCount;
+    }
+
+    public static boolean hasAtMostOneRow(Relation relation) {
+        return switch (relation) {
+            case Relation.Rows rows -> rows.rows().size() <= 1;
+            case Relation.Aggregate aggregate -> aggregate.groups().isEmpty();
+            case Relation.Order order -> order.rowLimit() <= 1 || hasAtMostOneRow(order.input());
+            case Relation.Filter _, Relation.Compute _ ->
+                hasAtMostOneRow(relation.getInputs().getFirst());
+            default -> false;
+        };
+    }
+
+    /** Returns whether the rows do not depend on the order in which the inputs arrive, which differs between runs. */
+    public static boolean isDeterministic(Relation relation) {
+        boolean dependsOnOrder = switch (relation) {
+            case Relation.Order order -> order.dropsRows();
+            case Relation.Window _ -> true;
+            case Relation.Aggregate aggregate ->
+                aggregate.calls().stream().anyMatch(call -> call.type().kind() == TypeKind.DOUBLE);
+            default -> false;
+        };
+        return relation instanceof Relation.Shared
+                || (!dependsOnOrder && relation.getInputs().stream().allMatch(Relations::isDeterministic));
+    }
+
+    /** Returns false only if {@code expression} is NULL for no row of {@code relation}. */
+    public static boolean isNullable(Expression expression, Relation relation) {
+        return switch (expression) {
+            case Constant constant -> constant.value() == null;
+            case Call call ->
+                !call.function().isStrict()
+                        || call.arguments().stream().anyMatch(argument -> isNullable(argument, relation));
+            case ColumnReference column ->
+                switch (relation) {
+                    case Relation.Scan scan ->
+                        !scan.columns().contains(column)
+                                || scan.table()
+                                        .schema()
+                                        .columns()
+                                        .get(scan.columns().indexOf(column))
+                                        .isNullable();
+                    case Relation.Join join ->
+                        (join.kind() == JoinKind.FULL || isNullable(column, join.left()))
+                                && (join.kind() != JoinKind.INNER || isNullable(column, join.right()));
+                    case Relation.Aggregate aggregate ->
+                        !aggregate.groups().contains(column) || isNullable(column, aggregate.input());
+                    case Relation.Rows _, Relation.Union _ -> true;
+                    default -> isNullable(column, relation.getInputs().getFirst());
+                };
+        };
+    }
+}
