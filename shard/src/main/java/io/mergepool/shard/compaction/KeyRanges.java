@@ -22,6 +22,9 @@ import java.util.stream.Collectors;
 public final class KeyRanges {
     private static final Comparator<ByteString> KEY_ORDER = ByteString.unsignedLexicographicalComparator();
 
+    /** A run that is smaller than its range by more than this factor may not represent the range's keys. */
+    private static final int MAX_RANGE_TO_RUN_RATIO = 16;
+
     private KeyRanges() {}
 
     public static long sumRows(Collection<FileMetadata> files) {
@@ -106,20 +109,34 @@ public final class KeyRanges {
 
     /**
      * Returns the keys at which new files must end so that ranges stay disjoint. A range that has grown to twice {@code
-     * rangeBytes} is also cut at file boundaries of its largest run, and separates at its next whole merge.
+     * rangeBytes} is also cut at file boundaries of an old run, and separates when the newer runs have been merged.
      */
     static List<ByteString> computeSplitKeys(List<FileMetadata> files, long rangeBytes) {
         NavigableSet<ByteString> splitKeys = new TreeSet<>(KEY_ORDER);
         for (List<FileMetadata> range : findRanges(files, rangeBytes, component -> false)) {
             splitKeys.add(range.getFirst().getMinKey());
             if (sumBytes(range) >= 2 * rangeBytes) {
-                findRanges(groupByRun(range).getLast(), rangeBytes, component -> false).stream()
-                        .skip(1)
-                        .forEach(part -> splitKeys.add(part.getFirst().getMinKey()));
+                long minRunBytes = sumBytes(range) / MAX_RANGE_TO_RUN_RATIO;
+                groupByRun(range).stream()
+                        .filter(run -> run.size() > 1 && sumBytes(run) >= minRunBytes)
+                        .min(Comparator.comparingLong(KeyRanges::findMaxSequence))
+                        .ifPresent(
+                                run -> addBisectionKeys(findComponents(run), sumBytes(range) / rangeBytes, splitKeys));
             }
         }
         splitKeys.pollFirst();
         return List.copyOf(splitKeys);
+    }
+
+    /** A higher {@code partCount} only adds keys, so the runs that are written while a range grows have common boundaries. */
+    private static void addBisectionKeys(
+            List<List<FileMetadata>> components, long partCount, Set<ByteString> splitKeys) {
+        if (partCount >= 2 && components.size() >= 2) {
+            int middle = components.size() / 2;
+            splitKeys.add(components.get(middle).getFirst().getMinKey());
+            addBisectionKeys(components.subList(0, middle), partCount / 2, splitKeys);
+            addBisectionKeys(components.subList(middle, components.size()), partCount / 2, splitKeys);
+        }
     }
 
     /** Returns how many of {@code splitKeys} have keys of {@code files} on both sides. */

@@ -300,8 +300,12 @@ final class MergePolicy {
                 : Optional.empty();
     }
 
-    private static Plan createPlan(Trigger trigger, List<List<FileMetadata>> runs) {
-        return new Plan(trigger, runs.stream().flatMap(List::stream).toList());
+    private Plan createPlan(Trigger trigger, List<List<FileMetadata>> runs) {
+        List<FileMetadata> inputs = runs.stream().flatMap(List::stream).toList();
+        return new Plan(
+                trigger,
+                inputs,
+                trigger == Trigger.SIZE_TIER && KeyRanges.sumBytes(inputs) >= configuration.rangeBytes());
     }
 
     /** Returns whether the rows up to {@code targetSequence} are merged as far as a compaction request asks. */

@@ -42,6 +42,8 @@ final class MergePolicyModel {
         LARGE_SHARD_SWEEP(562_500, 2_500, 450, 0, 0),
         /** A shard of 560 MB with deltas of 120,000 rows, scaled down in the same way. */
         LARGE_SHARD_SALE(234_000, 3_750, 200, 0.15, 0.15),
+        /** Inserts of random keys up to 6 GB with deltas of 400,000 rows, scaled down by FULL_SHARD_SCALE. */
+        FULL_SHARD_LOAD(0, 1_560, 200, 1, 0),
         /** A shard of 6 GB with deltas of 50,000 rows, scaled down by FULL_SHARD_SCALE. */
         FULL_SHARD(312_500, 195, 3000, 0.05, 0.05),
         /** The same with deltas of 400,000 rows. */
@@ -168,8 +170,11 @@ final class MergePolicyModel {
     }
 
     private long insertRow() {
-        liveKeys[liveRowCount++] = nextKey;
-        return createRow(nextKey++, false);
+        // The multiplier is a prime, so the keys are a permutation.
+        int key = workload == Workload.FULL_SHARD_LOAD ? (int) (nextKey * 2_654_435_761L % latestRows.length) : nextKey;
+        nextKey++;
+        liveKeys[liveRowCount++] = key;
+        return createRow(key, false);
     }
 
     private long drawRow() {

@@ -45,10 +45,12 @@ class MergePolicyTest {
         MergePolicyModel model = new MergePolicyModel(workload, MergePolicyConfiguration.DEFAULT);
         MergePolicyModel.Result result = model.runWorkload();
 
-        boolean isFullSize = workload.compareTo(MergePolicyModel.Workload.FULL_SHARD) >= 0;
+        boolean isFullSize = workload.name().startsWith(MergePolicyModel.Workload.FULL_SHARD.name());
         assertThat(result.writeAmplification()).isLessThanOrEqualTo(isFullSize ? 5 : 4);
         assertThat(result.peakSpaceAmplification()).isLessThan(2);
-        assertThat(result.maxJobBytes()).isLessThan(3 * model.getRangeBytes());
+        // A growing shard first separates into ranges in the merge of a whole tier.
+        int maxJobRangeCount = workload == MergePolicyModel.Workload.FULL_SHARD_LOAD ? 6 : 3;
+        assertThat(result.maxJobBytes()).isLessThan(maxJobRangeCount * model.getRangeBytes());
         assertThat(model.compactFully()).isZero();
     }
 
