@@ -247,15 +247,18 @@ public final class KeyCodec {
         byte[] target = output.reserve(2 * (end - start) + 2);
         int position = output.getSize();
         int index = start;
-        // Whole words are copied until one has a zero byte.
-        for (; index + Long.BYTES <= end; index += Long.BYTES, position += Long.BYTES) {
-            long word = Bytes.getLong(data, index);
+        // Words are copied until one has a zero byte. The last one is padded with bytes that are not zero.
+        while (index < end) {
+            int length = Math.min(Long.BYTES, end - index);
+            long word = Bytes.getPaddedLong(data, index, length) | (-2L << (Byte.SIZE * length - 1));
             if (((word - 0x0101_0101_0101_0101L) & ~word & 0x8080_8080_8080_8080L) != 0) {
                 break;
             }
             Bytes.setLong(target, position, word);
+            index += length;
+            position += length;
         }
-        for (; index < end; index++) {
+for (; index < end; index++) {
             target[position++] = data[index];
             if (data[index] == 0) {
                 target[position++] = (byte) 0xFF;
