@@ -2,10 +2,14 @@ package io.mergepool.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergepool.client.MergepoolClient;
 import io.mergepool.cluster.LocalCluster;
 import io.mergepool.cluster.ProcessStatus;
 import io.mergepool.cluster.Role;
 import io.mergepool.cluster.Signal;
+import io.mergepool.protocol.AdminServiceGrpc;
+import io.mergepool.protocol.FileKind;
+import io.mergepool.protocol.TableReference;
 import io.mergepool.store.ObjectStore.ObjectSummary;
 import io.mergepool.store.S3ObjectStore;
 import java.io.IOException;
@@ -57,12 +61,29 @@ class StoredClusterTest {
             assertThat(cluster.fetchRows("table", "files", "--tenant", TENANT_NAME, "--table=orders")
                             .findValuesAsText("kind"))
                     .containsOnly("base", "delta");
+            assertThat(countUnindexedFiles(cluster)).isPositive();
 
             cluster.runCommand("tenant", "resume-compaction", TENANT_NAME).requireOutput();
+            TestCluster.waitUntil("the pool has added the key indexes", () -> countUnindexedFiles(cluster) == 0);
+            assertTables(cluster, expectedOrders);
             cluster.compactOrders(TENANT_NAME);
             cluster.runCommand("compact", "--tenant", TENANT_NAME, "--table=samples", "--wait")
                     .requireOutput();
             assertTables(cluster, expectedOrders);
+        }
+    }
+
+    private static long countUnindexedFiles(TestCluster cluster) throws IOException {
+        LocalCluster processes = cluster.getLocalCluster();
+        TableReference table = TableReference.newBuilder()
+                .setTenantName(TENANT_NAME)
+                .setTableName("orders")
+                .build();
+        try (MergepoolClient client = processes.connect(processes.loadTenantToken(TENANT_NAME))) {
+            return client.callAdmin(AdminServiceGrpc.getGetManifestsMethod(), table).getManifestsList().stream()
+                    .flatMap(manifest -> manifest.getFilesList().stream())
+                    .filter(file -> file.getKind() == FileKind.BASE && file.getKeyIndexOffset() == 0)
+                    .count();
         }
     }
 

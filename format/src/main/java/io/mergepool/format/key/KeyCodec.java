@@ -258,7 +258,7 @@ public final class KeyCodec {
             index += length;
             position += length;
         }
-for (; index < end; index++) {
+        for (; index < end; index++) {
             target[position++] = data[index];
             if (data[index] == 0) {
                 target[position++] = (byte) 0xFF;

@@ -3,18 +3,13 @@ package io.mergepool.format.index;
 import com.google.common.base.Preconditions;
 import io.mergepool.format.RandomAccessSource;
 import io.mergepool.format.batch.RowBatch;
-import io.mergepool.format.encoding.ByteInput;
 import io.mergepool.format.encoding.ByteOutput;
-import io.mergepool.format.encoding.Bytes;
-import io.mergepool.format.key.KeyCodec;
-import io.mergepool.format.key.Keys;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnBuffer;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -31,30 +26,22 @@ final class KeyIndexBenchmark {
 
     private KeyIndexBenchmark() {}
 
-
-
-
-
-
-
-
-
     public static void main(String[] arguments) {
         KeyShape shape = KeyShape.valueOf(arguments[0]);
         RowBatch rows = shape.createSortedKeys(new SplittableRandom(), KEY_COUNT + 100);
         for (int round = 0; round < 3; round++) {
             measureIndex(shape, rows, /* hasFilters= */ false);
-measureIndex(shape, rows, /* hasFilters= */ true);
-}
-}
+            measureIndex(shape, rows, /* hasFilters= */ true);
+        }
+    }
 
-private static long readCpuNanos() {
+    private static long readCpuNanos() {
         return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
     private static void measureIndex(KeyShape shape, RowBatch rows, boolean hasFilters) {
-KeyIndexEncoder encoder = new KeyIndexEncoder(PAGE_ROW_COUNT, hasFilters);
-ByteOutput output = new ByteOutput(0);
+        KeyIndexEncoder encoder = new KeyIndexEncoder(PAGE_ROW_COUNT, hasFilters);
+        ByteOutput output = new ByteOutput(0);
         List<ColumnBuffer> columns =
                 rows.columns().stream().map(_ -> new ColumnBuffer()).toList();
         for (int index = 0; index < columns.size(); index++) {
@@ -68,8 +55,10 @@ ByteOutput output = new ByteOutput(0);
             output.setSize(0);
             long startNanos = readCpuNanos();
             for (int start = 0; start < KEY_COUNT; start += PAGE_ROW_COUNT) {
-                pages.add(encoder.encodePage(shape.keyCodec, columns, selection, start, PAGE_ROW_COUNT, output.getSize()));
-output.writeBytes(encoder.getPageBytes().getData(), 0, pages.getLast().length());
+                pages.add(encoder.encodePage(
+                        shape.keyCodec, columns, selection, start, PAGE_ROW_COUNT, output.getSize()));
+                output.writeBytes(
+                        encoder.getPageBytes().getData(), 0, pages.getLast().length());
             }
             buildNanos = Math.min(buildNanos, readCpuNanos() - startNanos);
         }
@@ -92,7 +81,8 @@ output.writeBytes(encoder.getPageBytes().getData(), 0, pages.getLast().length())
             RandomAccessSource source = RandomAccessSource.wrap(memory);
             System.out.printf(
                     "%s hasFilters=%s: %.1f bytes, build %.1f ns, uniform %.0f ns, Zipf 0.8 %.0f ns%n",
-                    shape, hasFilters,
+                    shape,
+                    hasFilters,
                     (double) size / KEY_COUNT,
                     (double) buildNanos / KEY_COUNT,
                     measureSearches(source, allPages, keys, 0),
@@ -104,7 +94,7 @@ output.writeBytes(encoder.getPageBytes().getData(), 0, pages.getLast().length())
     private static double measureSearches(
             RandomAccessSource source, List<KeyIndexPage> pages, BytesVector keys, double exponent) {
         KeyIndexDecoder decoder = new KeyIndexDecoder();
-long totalKeyCount = (long) KEY_COUNT * COPY_COUNT;
+        long totalKeyCount = (long) KEY_COUNT * COPY_COUNT;
         int[] expectedRows = new SplittableRandom()
                 .doubles(SEARCH_COUNT)
                 .mapToLong(fraction -> (long) (totalKeyCount * Math.pow(fraction, 1 / (1 - exponent))))
@@ -122,7 +112,7 @@ long totalKeyCount = (long) KEY_COUNT * COPY_COUNT;
         for (int index = 0; index < SEARCH_COUNT; index++) {
             KeyIndexPage page = pages.get(expectedRows[index] / PAGE_ROW_COUNT);
             decoder.openPage(source, page);
-int rowIndex = decoder.findRow( searchKeys.getData(), offsets[index], offsets[index + 1]);
+            int rowIndex = decoder.findRow(searchKeys.getData(), offsets[index], offsets[index + 1]);
             Preconditions.checkState(rowIndex == expectedRows[index] % PAGE_ROW_COUNT, "Wrong rowIndex=%s", rowIndex);
         }
         return (double) (readCpuNanos() - startNanos) / SEARCH_COUNT;
