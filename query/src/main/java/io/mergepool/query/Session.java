@@ -25,13 +25,17 @@ public record Session(
         MemoryManager memory,
         String tenantName,
         BooleanSupplier cancellationCheck) {
+    /** This much of a message leaves the direct memory at once. */
+    private static final long FLOW_CONTROL_WINDOW_BYTES = 1 << 20;
+
     /** Calls {@link Warehouse#write}, and reserves the encoded rows and their copy in the messages to other nodes. */
     public CompletableFuture<Void> writeRows(TableDefinition table, RowBatch rows, @Nullable RequestId requestId) {
         long sizeBytes = RowBatches.estimateSizeBytes(rows);
         List<MemoryReservation> copies =
                 List.of(createReservation(MemoryUse.INGEST), createReservation(MemoryUse.NETWORK));
         try {
-            copies.forEach(copy -> copy.reserveBytes(sizeBytes));
+            copies.getFirst().reserveBytes(sizeBytes);
+            copies.getLast().reserveBytes(Math.max(0, sizeBytes - FLOW_CONTROL_WINDOW_BYTES));
             return warehouse
                     .write(table, rows, requestId)
                     .whenComplete((_, _) -> copies.forEach(MemoryReservation::close));
