@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +73,15 @@ public final class RetryingStore implements AutoCloseable {
     }
 
     public CompletableFuture<Void> put(String key, ByteBuffer body) {
-        return retries.createRequest(() -> store.put(key, body.duplicate())).sendRequest();
+        return putWhileNeeded(key, body, () -> true);
+    }
+
+    /** Like {@link #put}, but completes without the object once {@code isNeeded} is false before an attempt. */
+    public CompletableFuture<Void> putWhileNeeded(String key, ByteBuffer body, BooleanSupplier isNeeded) {
+        return retries.<Void>createRequest(() -> isNeeded.getAsBoolean()
+                        ? store.put(key, body.duplicate())
+                        : CompletableFuture.completedFuture(null))
+                .sendRequest();
     }
 
     public CompletableFuture<Void> delete(List<String> keys) {

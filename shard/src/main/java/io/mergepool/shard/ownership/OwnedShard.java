@@ -299,6 +299,12 @@ public final class OwnedShard {
         return release;
     }
 
+    /** Starts a release that flushes nothing. */
+    void prepareDrop() {
+        var _ = releaseShard();
+        flusher.cancelFlushes();
+    }
+
     private void closeTable() {
         context.handleResult(
                 context.continueOnLoop(CompletableFuture.runAsync(table::close, serialExecutor))

@@ -208,6 +208,7 @@ public final class ShardSet {
                 id,
                 () -> groupCollector
                         .createDropMarker(id)
+                        .thenRun(() -> Optional.ofNullable(shardsById.get(id)).ifPresent(OwnedShard::prepareDrop))
                         .thenCompose(_ -> releaseIfOwned(id))
                         .thenCompose(_ -> claims.dropShard(id))
                         .thenRun(() -> unreadableShards.removeShard(id)));

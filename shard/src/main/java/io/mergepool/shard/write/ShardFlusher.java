@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -54,6 +55,7 @@ public final class ShardFlusher {
     private List<FileMetadata> replacedFiles = List.of();
 
     private String flushingName = "";
+    private boolean isCancelled;
 
     public ShardFlusher(HostContext context, OwnedShard shard, FlushPolicy policy) {
         this.context = context;
@@ -68,10 +70,20 @@ public final class ShardFlusher {
     /** Stores {@code encodedBatches}, which follow the flushed_sequence of {@code manifest}. */
     public static CompletableFuture<FileMetadata> uploadDeltaFile(
             HostContext context, String name, Manifest manifest, Supplier<List<byte[]>> encodedBatches) {
+        return uploadDeltaFile(context, name, manifest, encodedBatches, () -> true);
+    }
+
+    private static CompletableFuture<FileMetadata> uploadDeltaFile(
+            HostContext context,
+            String name,
+            Manifest manifest,
+            Supplier<List<byte[]>> encodedBatches,
+            BooleanSupplier isNeeded) {
         return context.continueOnLoop(context.computeInBackground(
                         () -> DeltaFile.writeEncoded(name, encodedBatches.get(), manifest.getFlushedSequence() + 1)))
-                .thenCompose(file ->
-                        context.store.put(name, ByteBuffer.wrap(file.data())).thenApply(_ -> file.metadata()));
+                .thenCompose(file -> context.store
+                        .putWhileNeeded(name, ByteBuffer.wrap(file.data()), isNeeded)
+                        .thenApply(_ -> file.metadata()));
     }
 
     void addCommit(Commit commit) {
@@ -144,9 +156,18 @@ public final class ShardFlusher {
         return request;
     }
 
+    /**
+     * Ends all flushing for a drop, which must not wait for a store that is full. The manifest then stays as after a crash,
+     * with the unflushed commits in the log.
+     */
+    public void cancelFlushes() {
+        isCancelled = true;
+        continueFlushing();
+    }
+
     /** Does nothing while a flush is in progress. */
     public void startFlush() {
-        if (isFlushing() || waitingCommits.isEmpty()) {
+        if (isCancelled || isFlushing() || waitingCommits.isEmpty()) {
             return;
         }
         long flushBytes = 0;
@@ -205,7 +226,12 @@ public final class ShardFlusher {
 
     private void uploadFile(List<byte[]> blocks, CompletableFuture<LedgerState> ledger) {
         context.handleResult(
-                uploadDeltaFile(context, flushingName, removeReplacedFiles(shard.getManifest()), () -> blocks),
+                uploadDeltaFile(
+                        context,
+                        flushingName,
+                        removeReplacedFiles(shard.getManifest()),
+                        () -> blocks,
+                        () -> !isCancelled),
                 file -> {
                     context.metrics.flushedFiles.increment();
                     context.handleResult(
@@ -237,6 +263,9 @@ public final class ShardFlusher {
     }
 
     private void recordFlush(UnaryOperator<Manifest> addFile, LedgerState ledger) {
+        if (isCancelled) {
+            return;
+        }
         shard.getManifestWriter()
                 .editManifest(
                         manifest -> StoredManifest.setNextSlot(
@@ -265,7 +294,7 @@ public final class ShardFlusher {
         if (!flushRequests.isEmpty() || waitingBytes >= TARGET_DELTA_BYTES) {
             startFlush();
         }
-        if (!isFlushing()) {
+        if (isCancelled || !isFlushing()) {
             flushRequests.forEach(request -> request.complete(null));
             flushRequests.clear();
         }
