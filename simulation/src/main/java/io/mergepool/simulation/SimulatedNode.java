@@ -30,6 +30,7 @@ final class SimulatedNode {
     final SimulatedProcess process;
     final StorageShardHost host;
     final JobOwner jobOwner;
+final CompletableFuture<Void> startup;
 
     private final SimulatedCluster cluster;
     private final Simulator simulator;
@@ -73,7 +74,7 @@ final class SimulatedNode {
                         new SimpleMeterRegistry()));
         jobOwner = cluster.attemptChecker.observeOwner(this);
         jobQueue.start();
-        var _ = host.start().thenRun(() -> isStarted = true);
+        startup = host.start().thenRun(() -> isStarted = true);
         var _ = host.getTermination().thenAccept(isFenced -> {
             simulator.recordEvent(isFenced ? "node fenced" : "node stopped", host.getNodeId());
             process.kill();

@@ -1,0 +1,176 @@
+package io.mergepool.simulation;
+
+import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.protocol.DirectAppend;
+import io.mergepool.protocol.LeaseRecord;
+import io.mergepool.protocol.NodeLeaseState;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.ledger.LedgerStates;
+import io.mergepool.shard.wal.GroupLog;
+import io.mergepool.shard.write.BacklogBound;
+import io.mergepool.store.StoredMessages;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.mergepool.simulation.ScriptedCluster.SHARD;
+import static io.mergepool.simulation.ScriptedCluster.createRequestId;
+
+import io.mergepool.simulation.SimulatedBucket.Fault;
+import io.mergepool.simulation.SimulatedBucket.Operation;
+
+/** Direct appends, leader failover and the cost of the group log, in virtual time. The first node leads at first. */
+class GroupLogTest {
+    private final ScriptedCluster script = new ScriptedCluster(new BacklogBound(1000, 1L << 30, 10_000));
+    private final Simulator simulator = script.simulator;
+    private final SimulatedNode first = script.owner;
+    private final SimulatedNode second = script.startNode("second");
+    private long batchNumber;
+
+    private DirectAppend createAppend(RowBatch rows) {
+        return DirectAppend.newBuilder()
+                .setTableId(SHARD.getTableId())
+                .setProducer(LedgerStates.createRequest(createRequestId("producer", ++batchNumber)))
+                .addPieces(GroupLog.createPiece(SHARD.getShardIndex(), BatchCodec.encode(rows)))
+                .build();
+    }
+
+    private boolean tryAppend(SimulatedNode node, int streamIndex, DirectAppend append) {
+        return simulator.waitForResult(node.host.appendDirectly(streamIndex, append)
+                .handle((response, error) -> error == null && response.getDeclinedShardIndexesCount() == 0));
+    }
+
+    /** Repeats the append until the leader accepts it, and returns how long that took. */
+    private Duration appendRows(SimulatedNode node, long value, long... ids) {
+        long startNanos = simulator.loop.getNanoTime();
+        RowBatch rows = script.createUpserts(value, ids);
+        DirectAppend append = createAppend(rows);
+        for (int attemptCount = 1; !tryAppend(node, script.getManifest().getLog().getStreamIndex(), append); attemptCount++) {
+            assertThat(attemptCount).isLessThan(200);
+            simulator.advanceTime(Duration.ofMillis(20));
+        }
+        TestTable.applyChanges(script.expectedRows, TestTable.listChanges(rows));
+        return Duration.ofNanos(simulator.loop.getNanoTime() - startNanos);
+    }
+
+    private void followStream(SimulatedNode node, int shardIndex) {
+        ShardId shard = SHARD.toBuilder().setShardIndex(shardIndex).build();
+        simulator.waitForResult(node.host.createShard(shard, "tenant", "table", script.cluster.table.schema()));
+        simulator.waitForResult(node.host.acquireShard(shard));
+    }
+
+    private void moveShard(String nodeName) {
+        simulator.waitForResult(script.owner.host.releaseShard(SHARD));
+        script.acquireOnNewNode(nodeName);
+    }
+
+    private void assertReadHasAllRows() {
+        simulator.waitForResult(script.owner.host.awaitAcknowledgedWrites(List.of(SHARD)));
+        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
+    }
+
+    @Test
+    void acknowledgesSoonAfterLeaderAndOwnerPause() {
+        followStream(second, 1);
+        appendRows(second, 1, 1);
+        first.process.pause(false);
+
+        assertThat(appendRows(second, 2, 2)).isLessThan(Duration.ofMillis(1500));
+        assertThat(appendRows(second, 3, 1)).isLessThan(Duration.ofMillis(100));
+
+        script.acquireOnNewNode("third");
+        assertReadHasAllRows();
+    }
+
+    @Test
+    void deposedLeaderVouchesForNoRead() {
+        moveShard("third");
+        followStream(second, 1);
+        appendRows(second, 1, 1);
+        assertReadHasAllRows();
+        script.cluster.network.blockLink("second", "first");
+        script.cluster.bucket.setFaultScript(request -> {
+            if (request.processName().equals("second") && request.operation() == Operation.PUT && request.key().endsWith("/leader")) {
+                script.cluster.network.blockLink("first", SimulatedNetwork.STORE_NAME);
+            }
+            return Fault.NONE;
+        });
+
+        appendRows(second, 2, 1);
+
+        assertReadHasAllRows();
+    }
+
+    @Test
+    void staysWithinBacklogBoundWhileOwnerFetches() {
+        appendRows(second, 1, 0);
+        long rowCount = 1;
+        for (int index = 0; index < 300; index++) {
+            rowCount += tryAppend(second, 0, createAppend(script.createUpserts(1, 1, 2, 3, 4, 5))) ? 5 : 0;
+            simulator.advanceTime(Duration.ofMillis(10));
+        }
+
+        assertThat(rowCount).isBetween(500L, 1000L).isEqualTo(simulator.waitForResult(first.host.readStatus()).getBacklogRowCount());
+    }
+
+    @Test
+    void declinesAppendsToFormerStreamAndToDroppedShard() {
+        appendRows(second, 1, 1, 2);
+        first.host.setPreferredStream(1);
+        script.waitUntil(() -> first.host.getStreamIndex(SHARD) == 1);
+        assertThat(tryAppend(second, 0, createAppend(script.createUpserts(2, 1)))).isFalse();
+        appendRows(second, 3, 2);
+        assertReadHasAllRows();
+
+        simulator.waitForResult(first.host.dropShard(SHARD));
+
+        assertThat(tryAppend(second, 1, createAppend(script.createUpserts(4, 1)))).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {8, 48})
+    void idleNodeCostsUnder20DollarsAMonth(int nodeCount) {
+        followStream(second, 1);
+        for (int index = 2; index < nodeCount; index++) {
+            SimulatedNode node = script.startNode("node" + index);
+            node.host.setPreferredStream(index / 8);
+            followStream(node, index);
+        }
+        simulator.advanceTime(Duration.ofSeconds(20));
+        List<SimulatedBucket.Request> requests = new ArrayList<>();
+        script.cluster.bucket.setFaultScript(request -> {
+            requests.add(request);
+            return Fault.NONE;
+        });
+
+        simulator.advanceTime(Duration.ofMinutes(1));
+
+        double dollars = requests.stream()
+                // This cluster sweeps every 10 s, and a real one every hour.
+                .filter(request -> !request.key().endsWith("/files/") && !request.key().endsWith("/slots/"))
+                .mapToDouble(request -> request.operation() == Operation.GET ? 0.0004 / 1000 : 0.005 / 1000)
+                .sum();
+        assertThat(dollars * Duration.ofDays(30).toMinutes() / nodeCount).isBetween(13.0, 18.5);
+    }
+
+    @Test
+    void refusesToJoinWhileNodeOfVersion1Renews() {
+        String key = BucketLayout.getLeasePrefix(SimulatedCluster.GROUP_NAME) + "old";
+        LeaseRecord.Builder lease = LeaseRecord.newBuilder().setHolderId("old").setNode(NodeLeaseState.newBuilder().setNodeName("old"));
+        SimulatedNode refused = script.cluster.startNode("third");
+        for (int version = 1; version < 6; version++) {
+            script.putObject(key, StoredMessages.encodeMessage(lease.setVersion(version).build()));
+            simulator.advanceTime(Duration.ofSeconds(1));
+        }
+
+        assertThat(refused.startup.exceptionNow()).hasMessageContaining("Node old", "format version 1");
+        assertThat(script.cluster.bucket.listKeys("")).noneMatch(name -> name.contains("third"));
+        script.startNode("fourth");
+        assertThat(script.cluster.bucketChecker.isRevoked("old")).isTrue();
+    }
+}
