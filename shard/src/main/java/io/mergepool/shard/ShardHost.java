@@ -23,6 +23,7 @@ import io.mergepool.shard.ownership.NodeMember;
 import io.mergepool.storage.ShardSnapshot;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -116,8 +117,8 @@ public interface ShardHost {
     /** Chooses the log stream into which this node moves its shards. */
     void setPreferredStream(int streamIndex);
 
-    /** Returns the log stream of a served shard. Throws NOT_OWNER. */
-    int getStreamIndex(ShardId shard);
+    /** Returns the log stream of a served shard, or nothing while it is closed to direct appends. Throws NOT_OWNER. */
+    OptionalInt findOpenStream(ShardId shard);
 
     /** Sends pieces of any nodes' shards to their stream's leader. Completes when those that it accepts are durable. */
     CompletableFuture<LogResponse> appendDirectly(int streamIndex, DirectAppend append);

@@ -36,6 +36,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -256,8 +257,9 @@ public final class StorageShardHost implements ShardHost {
     }
 
     @Override
-    public int getStreamIndex(ShardId shard) {
-        return shards.getServingShard(shard).getStreamIndex();
+    public OptionalInt findOpenStream(ShardId shard) {
+        OwnedShard owned = shards.getServingShard(shard);
+        return owned.getLog().isOpen() ? OptionalInt.of(owned.getStreamIndex()) : OptionalInt.empty();
     }
 
     @Override

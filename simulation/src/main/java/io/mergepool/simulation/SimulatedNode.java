@@ -30,7 +30,7 @@ final class SimulatedNode {
     final SimulatedProcess process;
     final StorageShardHost host;
     final JobOwner jobOwner;
-final CompletableFuture<Void> startup;
+    final CompletableFuture<Void> startup;
 
     private final SimulatedCluster cluster;
     private final Simulator simulator;

@@ -1,5 +1,9 @@
 package io.mergepool.simulation;
 
+import static io.mergepool.simulation.ScriptedCluster.SHARD;
+import static io.mergepool.simulation.ScriptedCluster.createRequestId;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.DirectAppend;
@@ -10,19 +14,16 @@ import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.wal.GroupLog;
 import io.mergepool.shard.write.BacklogBound;
+import io.mergepool.simulation.SimulatedBucket.Fault;
+import io.mergepool.simulation.SimulatedBucket.Operation;
 import io.mergepool.store.StoredMessages;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.mergepool.simulation.ScriptedCluster.SHARD;
-import static io.mergepool.simulation.ScriptedCluster.createRequestId;
-
-import io.mergepool.simulation.SimulatedBucket.Fault;
-import io.mergepool.simulation.SimulatedBucket.Operation;
 
 /** Direct appends, leader failover and the cost of the group log, in virtual time. The first node leads at first. */
 class GroupLogTest {
@@ -41,7 +42,8 @@ class GroupLogTest {
     }
 
     private boolean tryAppend(SimulatedNode node, int streamIndex, DirectAppend append) {
-        return simulator.waitForResult(node.host.appendDirectly(streamIndex, append)
+        return simulator.waitForResult(node.host
+                .appendDirectly(streamIndex, append)
                 .handle((response, error) -> error == null && response.getDeclinedShardIndexesCount() == 0));
     }
 
@@ -50,7 +52,9 @@ class GroupLogTest {
         long startNanos = simulator.loop.getNanoTime();
         RowBatch rows = script.createUpserts(value, ids);
         DirectAppend append = createAppend(rows);
-        for (int attemptCount = 1; !tryAppend(node, script.getManifest().getLog().getStreamIndex(), append); attemptCount++) {
+        for (int attemptCount = 1;
+                !tryAppend(node, script.getManifest().getLog().getStreamIndex(), append);
+                attemptCount++) {
             assertThat(attemptCount).isLessThan(200);
             simulator.advanceTime(Duration.ofMillis(20));
         }
@@ -95,7 +99,9 @@ class GroupLogTest {
         assertReadHasAllRows();
         script.cluster.network.blockLink("second", "first");
         script.cluster.bucket.setFaultScript(request -> {
-            if (request.processName().equals("second") && request.operation() == Operation.PUT && request.key().endsWith("/leader")) {
+            if (request.processName().equals("second")
+                    && request.operation() == Operation.PUT
+                    && request.key().endsWith("/leader")) {
                 script.cluster.network.blockLink("first", SimulatedNetwork.STORE_NAME);
             }
             return Fault.NONE;
@@ -115,21 +121,25 @@ class GroupLogTest {
             simulator.advanceTime(Duration.ofMillis(10));
         }
 
-        assertThat(rowCount).isBetween(500L, 1000L).isEqualTo(simulator.waitForResult(first.host.readStatus()).getBacklogRowCount());
+        assertThat(rowCount)
+                .isBetween(500L, 1000L)
+                .isEqualTo(simulator.waitForResult(first.host.readStatus()).getBacklogRowCount());
     }
 
     @Test
     void declinesAppendsToFormerStreamAndToDroppedShard() {
         appendRows(second, 1, 1, 2);
         first.host.setPreferredStream(1);
-        script.waitUntil(() -> first.host.getStreamIndex(SHARD) == 1);
-        assertThat(tryAppend(second, 0, createAppend(script.createUpserts(2, 1)))).isFalse();
+        script.waitUntil(() -> first.host.findOpenStream(SHARD).equals(OptionalInt.of(1)));
+        assertThat(tryAppend(second, 0, createAppend(script.createUpserts(2, 1))))
+                .isFalse();
         appendRows(second, 3, 2);
         assertReadHasAllRows();
 
         simulator.waitForResult(first.host.dropShard(SHARD));
 
-        assertThat(tryAppend(second, 1, createAppend(script.createUpserts(4, 1)))).isFalse();
+        assertThat(tryAppend(second, 1, createAppend(script.createUpserts(4, 1))))
+                .isFalse();
     }
 
     @ParameterizedTest
@@ -152,7 +162,8 @@ class GroupLogTest {
 
         double dollars = requests.stream()
                 // This cluster sweeps every 10 s, and a real one every hour.
-                .filter(request -> !request.key().endsWith("/files/") && !request.key().endsWith("/slots/"))
+                .filter(request ->
+                        !request.key().endsWith("/files/") && !request.key().endsWith("/slots/"))
                 .mapToDouble(request -> request.operation() == Operation.GET ? 0.0004 / 1000 : 0.005 / 1000)
                 .sum();
         assertThat(dollars * Duration.ofDays(30).toMinutes() / nodeCount).isBetween(13.0, 18.5);
@@ -161,10 +172,13 @@ class GroupLogTest {
     @Test
     void refusesToJoinWhileNodeOfVersion1Renews() {
         String key = BucketLayout.getLeasePrefix(SimulatedCluster.GROUP_NAME) + "old";
-        LeaseRecord.Builder lease = LeaseRecord.newBuilder().setHolderId("old").setNode(NodeLeaseState.newBuilder().setNodeName("old"));
+        LeaseRecord.Builder lease = LeaseRecord.newBuilder()
+                .setHolderId("old")
+                .setNode(NodeLeaseState.newBuilder().setNodeName("old"));
         SimulatedNode refused = script.cluster.startNode("third");
         for (int version = 1; version < 6; version++) {
-            script.putObject(key, StoredMessages.encodeMessage(lease.setVersion(version).build()));
+            script.putObject(
+                    key, StoredMessages.encodeMessage(lease.setVersion(version).build()));
             simulator.advanceTime(Duration.ofSeconds(1));
         }
 

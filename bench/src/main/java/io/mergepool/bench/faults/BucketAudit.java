@@ -7,6 +7,7 @@ import io.mergepool.client.MergepoolClient;
 import io.mergepool.cluster.LocalCluster;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.FileMetadata;
+import io.mergepool.protocol.LogSlot;
 import io.mergepool.protocol.StoreLocation;
 import io.mergepool.protocol.TableReference;
 import io.mergepool.protocol.WalObject;
@@ -78,9 +79,20 @@ public final class BucketAudit {
                 .collect(Collectors.toSet());
         return store.list("").join().stream()
                 .filter(object -> object.key().contains("/wal/")
-                        ? object.sizeBytes() != FENCE_BYTES
+                        ? object.sizeBytes() != FENCE_BYTES && !isStreamState(store, object.key())
                         : object.key().contains("/files/") && !liveNames.contains(object.key()))
                 .map(ObjectStore.ObjectSummary::key)
                 .toList();
+    }
+
+    /** An idle log stream keeps its record and a checkpoint without rows. */
+    private static boolean isStreamState(ObjectStore store, String key) {
+        return key.endsWith("/leader")
+                || store.get(key)
+                        .join()
+                        .map(object -> StoredMessages.decodeMessage(key, object.body(), LogSlot.parser())
+                                        .getSectionsCount()
+                                == 0)
+                        .orElse(true);
     }
 }

@@ -46,6 +46,9 @@ public final class BatchRouter {
     /** After this time without a reachable leader the owners are asked, whose router knows when to give up. */
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(2);
 
+    /** In place of a stream index: the leader would decline the shard, but answer only with the other pieces. */
+    private static final int CLOSED = -1;
+
     private final Catalog catalog;
     private final ShardHost host;
     private final ShardRouter ownerRouter;
@@ -124,6 +127,9 @@ public final class BatchRouter {
         }
 
         CompletableFuture<List<ShardOutcome>> sendPieces(List<BatchPiece> pieces) {
+            if (streamIndex == CLOSED) {
+                return sendToOwners(pieces);
+            }
             DirectAppend append = DirectAppend.newBuilder()
                     .setTableId(table.tableId())
                     .setProducer(request)
@@ -197,8 +203,9 @@ public final class BatchRouter {
                             .thenApply(results -> results.firstEntry().getValue())
                             .exceptionally(ShardErrors::createResult)
                             .thenApply(result -> {
-                                if (result.hasStreamIndex()) {
-                                    streamIndexes.set(shardIndex, result.getStreamIndex());
+                                if (result.getErrorCode().isEmpty()) {
+                                    streamIndexes.set(
+                                            shardIndex, result.hasStreamIndex() ? result.getStreamIndex() : CLOSED);
                                 }
                                 return ShardErrors.getOutcome(result);
                             }));

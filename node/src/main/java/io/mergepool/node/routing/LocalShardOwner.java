@@ -71,11 +71,10 @@ public final class LocalShardOwner implements ShardOwner {
         RequestId requestId = request.hasRequestId() ? request.getRequestId() : null;
         return switch (operation.getOperationCase()) {
             case ROWS -> {
-                ShardResult result = ShardResult.newBuilder()
-                        .setStreamIndex(host.getStreamIndex(shard))
-                        .build();
+                ShardResult.Builder result = ShardResult.newBuilder();
+                host.findOpenStream(shard).ifPresent(result::setStreamIndex);
                 yield host.write(shard, operation.getRows().toByteArray(), requestId)
-                        .thenApply(_ -> result);
+                        .thenApply(_ -> result.build());
             }
             case MUTATION -> applyMutation(shard, operation.getMutation(), false, requestId);
             case CHECKED_MUTATION -> applyMutation(shard, operation.getCheckedMutation(), true, requestId);

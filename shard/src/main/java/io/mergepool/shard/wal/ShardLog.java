@@ -70,7 +70,7 @@ public final class ShardLog {
     private long sentAppendNumber;
     private long storedAppendNumber;
     /** The receipt of the CLOSE entry, unless an OPEN entry follows it. */
-    private @Nullable CompletableFuture<Void> closing;
+    private volatile @Nullable CompletableFuture<Void> closing;
 
     private int closeCount;
     private long lastCloseNanos;
@@ -166,6 +166,11 @@ public final class ShardLog {
             closing = appendControl(LogEntry.Kind.CLOSE);
         }
         return closing;
+    }
+
+    /** Thread-safe. */
+    public boolean isOpen() {
+        return closing == null;
     }
 
     public void reopenShard() {
