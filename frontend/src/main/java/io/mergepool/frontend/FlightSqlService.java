@@ -3,7 +3,6 @@ package io.mergepool.frontend;
 import io.grpc.BindableService;
 import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
-import io.mergepool.format.batch.RowMutation;
 import io.mergepool.frontend.flight.CallAuthenticator;
 import io.mergepool.frontend.flight.CallMemory;
 import io.mergepool.frontend.flight.FlightRequestHandler;
@@ -18,6 +17,7 @@ import io.mergepool.query.Session;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.Warehouse;
+import io.mergepool.storage.scan.RowMutation;
 import java.util.function.BooleanSupplier;
 
 /**

@@ -1,12 +1,7 @@
 package io.mergepool.node;
 
-import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import io.mergepool.common.GrpcErrors;
-import io.mergepool.format.batch.BatchCodec;
-import io.mergepool.format.batch.BatchIterator;
-import io.mergepool.format.batch.RowBatch;
 import io.mergepool.node.admin.ShardVerifier;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.membership.Membership;
@@ -20,25 +15,18 @@ import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.PeerServiceGrpc;
 import io.mergepool.protocol.RequestBatch;
 import io.mergepool.protocol.ResponseBatch;
-import io.mergepool.protocol.ScanChunk;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.ShardOperations;
-import io.mergepool.protocol.ShardResult;
 import io.mergepool.protocol.ShardResults;
-import io.mergepool.protocol.ShardScan;
-import io.mergepool.protocol.ShardSelection;
-import io.mergepool.protocol.SnapshotReference;
 import io.mergepool.protocol.VerificationResult;
 import io.mergepool.shard.ShardHost;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 
 /** The calls from other nodes of the group. No method blocks: blocking work runs on the given executor. */
 final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
-    private static final int MAX_SMALL_SCAN_BYTES = 1 << 20;
 
     private final ShardOwner localOwner;
     private final ShardHost host;
@@ -66,26 +54,6 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
         return handler;
     }
 
-    private ShardResults runSmallScan(ShardOperations request) {
-        ShardResults.Builder response = ShardResults.newBuilder().setCallId(request.getCallId());
-        try (BatchIterator batches = localOwner.startScan(request.getScan()).get()) {
-            long sizeBytes = 0;
-            for (RowBatch batch = batches.readBatch(); batch != null; batch = batches.readBatch()) {
-                byte[] rows = BatchCodec.encode(batch);
-                sizeBytes += rows.length;
-                if (sizeBytes > MAX_SMALL_SCAN_BYTES) {
-                    response.clearScanBatches().setIsScanTooLarge(true);
-                    break;
-                }
-                response.addScanBatches(UnsafeByteOperations.unsafeWrap(rows));
-            }
-            response.addResults(ShardResult.getDefaultInstance());
-        } catch (RuntimeException error) {
-            response.clearScanBatches().addResults(ShardErrors.createResult(error));
-        }
-        return response.build();
-    }
-
     private CompletableFuture<ShardResults> answerLogRequest(ShardOperations request) {
         ShardResults.Builder results = ShardResults.newBuilder().setCallId(request.getCallId());
         return host.handleLogRequest(request.getLogRequest())
@@ -98,50 +66,6 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
     /** Ends the operation streams, which would otherwise keep the server from terminating. */
     void endStreams() {
         openStreams.forEach(ResponseStream::endStream);
-    }
-
-    @Override
-    public void scanShards(ShardScan scan, StreamObserver<ScanChunk> observer) {
-        ServerCallStreamObserver<ScanChunk> stream = (ServerCallStreamObserver<ScanChunk>) observer;
-        Semaphore stateChanges = new Semaphore(0);
-        stream.setOnReadyHandler(stateChanges::release);
-        stream.setOnCancelHandler(stateChanges::release);
-        executor.execute(() -> {
-            try (BatchIterator batches = localOwner.startScan(scan).get()) {
-                for (RowBatch batch = batches.readBatch(); batch != null; batch = batches.readBatch()) {
-                    while (!stream.isReady() && !stream.isCancelled()) {
-                        stateChanges.acquireUninterruptibly();
-                    }
-                    if (stream.isCancelled()) {
-                        return;
-                    }
-                    stream.onNext(ScanChunk.newBuilder()
-                            .setRows(UnsafeByteOperations.unsafeWrap(BatchCodec.encode(batch)))
-                            .build());
-                }
-                stream.onCompleted();
-            } catch (RuntimeException error) {
-                stream.onError(GrpcErrors.toStatusException(error));
-            }
-        });
-    }
-
-    @Override
-    public void holdSnapshots(ShardSelection shards, StreamObserver<SnapshotReference> observer) {
-        CompletableFuture<Void> cancellation = new CompletableFuture<>();
-        ((ServerCallStreamObserver<SnapshotReference>) observer).setOnCancelHandler(() -> cancellation.complete(null));
-        executor.execute(() -> {
-            try {
-                ShardOwner.SnapshotHandle handle =
-                        localOwner.startSnapshots(shards).get();
-                var _ = cancellation.thenRun(handle::close);
-                observer.onNext(SnapshotReference.newBuilder()
-                        .setSnapshotId(handle.snapshotId())
-                        .build());
-            } catch (RuntimeException error) {
-                observer.onError(GrpcErrors.toStatusException(error));
-            }
-        });
     }
 
     @Override
@@ -193,8 +117,6 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
             for (ShardOperations request : batch.getRequestsList()) {
                 if (request.hasLogRequest()) {
                     var _ = answerLogRequest(request).thenAccept(responses::sendResponse);
-                } else if (request.hasScan()) {
-                    executor.execute(() -> responses.sendResponse(runSmallScan(request)));
                 } else {
                     var _ = localOwner.executeOperations(request).thenAccept(responses::sendResponse);
                 }

@@ -116,10 +116,16 @@ class RandomPlanTest {
                     .limit(6)
                     .toList();
             for (int round = 0; round < 20; round++) {
+                group.getShards(table).getFirst().hasLocalIndexes = plans.random.nextInt(4) > 0;
                 changeRows(group, plans, table, 9_000, plans.selectValue(1, 8, 100, 1500));
                 group.getShards(table)
                         .forEach(plans.<Consumer<TestShard>>selectValue(
-                                TestShard::mergeDeltaFiles, TestShard::clusterRows, _ -> {}, _ -> {}, _ -> {}));
+                                TestShard::mergeDeltaFiles,
+                                TestShard::clusterRows,
+                                shard -> shard.mergeDeltaRange(1, 2),
+                                _ -> {},
+                                _ -> {},
+                                _ -> {}));
                 for (PlanNode aggregate : aggregates) {
                     // A later query stores its summaries before this one, which has an older snapshot, reads them.
                     group.snapshotListener = round % 4 > 0

@@ -1,5 +1,6 @@
 package io.mergepool.query;
 
+import com.google.common.collect.Iterables;
 import io.mergepool.format.EncodedFile;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.DeltaFile;
@@ -30,7 +31,10 @@ final class TestShard implements FileCache {
     private final TableSchema schema;
     private final Map<String, byte[]> contents = new ConcurrentHashMap<>();
     private final List<FileMetadata> deltaFiles = new ArrayList<>();
-    private final TreeMap<byte[], Version> unmergedVersions = new TreeMap<>(Arrays::compareUnsigned);
+    private final List<List<Version>> deltaVersions = new ArrayList<>();
+
+    /** Without it, a write leaves the search for the rows that it hides to the first read. */
+    volatile boolean hasLocalIndexes = true;
 
     TestShard(TableSchema schema) {
         this.schema = schema;
@@ -50,7 +54,7 @@ final class TestShard implements FileCache {
         List<Version> versions = IntStream.range(0, rows.size())
                 .mapToObj(index -> new Version(rows.get(index), firstSequence + index, isDelete))
                 .toList();
-        versions.forEach(version -> unmergedVersions.put(encodeKey(schema, version.row), version));
+        deltaVersions.add(versions);
         RowBatch batch = createBatch(versions);
         table.publish(table.prepare(batch), firstSequence);
         deltaFiles.add(addFile(DeltaFile.write("delta-" + contents.size(), schema, List.of(batch), firstSequence)));
@@ -62,16 +66,24 @@ final class TestShard implements FileCache {
 
     /** Replaces the in-memory rows with one more base file. */
     void mergeDeltaFiles() {
-        if (!deltaFiles.isEmpty()) {
-            Collection<Version> versions = unmergedVersions.values();
+        mergeDeltaRange(0, deltaFiles.size());
+    }
+
+    /** Merges the delta files [start, end) of those that remain. */
+    void mergeDeltaRange(int start, int end) {
+        if (start < end && end <= deltaFiles.size()) {
+            TreeMap<byte[], Version> latestVersions = new TreeMap<>(Arrays::compareUnsigned);
+            Iterables.concat(deltaVersions.subList(start, end))
+                    .forEach(version -> latestVersions.put(encodeKey(schema, version.row), version));
+            Collection<Version> versions = latestVersions.values();
             FileMetadata output = addFile(BaseFiles.write(
                     "base-" + contents.size(),
                     schema,
                     createBatch(versions),
                     versions.stream().mapToLong(Version::sequence).toArray()));
-            table.commitInstall(table.prepareInstall(List.copyOf(deltaFiles), List.of(output)));
-            deltaFiles.clear();
-            unmergedVersions.clear();
+            table.commitInstall(table.prepareInstall(List.copyOf(deltaFiles.subList(start, end)), List.of(output)));
+            deltaFiles.subList(start, end).clear();
+            deltaVersions.subList(start, end).clear();
         }
     }
 
@@ -96,7 +108,7 @@ final class TestShard implements FileCache {
         return new CachedFile() {
             @Override
             public boolean isIndexLocal() {
-                return true;
+                return hasLocalIndexes;
             }
 
             @Override

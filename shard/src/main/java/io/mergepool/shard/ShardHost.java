@@ -1,7 +1,6 @@
 package io.mergepool.shard;
 
 import io.mergepool.format.TableSchema;
-import io.mergepool.format.batch.RowMutation;
 import io.mergepool.protocol.AttemptGrant;
 import io.mergepool.protocol.BeginAttemptRequest;
 import io.mergepool.protocol.DirectAppend;
@@ -21,6 +20,7 @@ import io.mergepool.shard.compaction.ShardCompaction;
 import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.shard.ownership.NodeMember;
 import io.mergepool.storage.ShardSnapshot;
+import io.mergepool.storage.scan.RowMutation;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;

@@ -2,9 +2,7 @@ package io.mergepool.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.ScanRequest;
@@ -165,7 +163,7 @@ final class ShardTableModelTest {
 
     @ParameterizedTest
     @EnumSource
-    void repeatedAggregationsFollowWritesAndInstalls(RandomTable table) {
+    void repeatedScansFollowWritesAndInstalls(RandomTable table) {
         RandomOwner owner = new RandomOwner(table, 2);
         ModelShard shard = owner.shard;
         shard.installMerge(shard.mergeFiles(shard.liveFiles, _ -> true));
@@ -174,9 +172,7 @@ final class ShardTableModelTest {
         }
         List<ScanRequest> requests = Stream.generate(
                         () -> ReferenceScan.createRequest(table, owner.keyCount, owner.random))
-                .filter(request -> request.getIsAggregation()
-                        && request.getKeysCount() == 0
-                        && request.getColumnIndexesCount() < 3)
+                .filter(request -> request.getKeysCount() == 0 && request.getColumnIndexesCount() < 3)
                 .limit(16)
                 .toList();
         OpenSnapshot previous = owner.acquireSnapshot();
@@ -194,7 +190,7 @@ final class ShardTableModelTest {
             }
             OpenSnapshot current = owner.acquireSnapshot();
             for (ScanRequest request : requests) {
-                // An older snapshot may find the summaries of a newer one.
+
                 OpenSnapshot open = owner.random.nextInt(3) == 0 ? previous : current;
                 ReferenceScan.verifyResult(
                         Scans.scan(List.of(open.snapshot.duplicate()), request),
@@ -292,15 +288,15 @@ final class ShardTableModelTest {
         }
         for (int iteration = 0; iteration < 200; iteration++) {
             ScanRequest request = ReferenceScan.createRequest(table, keyCount, random);
-            List<BatchIterator> partialResults = Lists.partition(shards, 2).stream()
-                    .map(group -> Scans.scan(
-                            group.stream()
+            ReferenceScan.verifyResult(
+                    Scans.scan(
+                            shards.stream()
                                     .map(shard -> shard.table.acquireSnapshot())
                                     .toList(),
-                            request))
-                    .toList();
-            ReferenceScan.verifyResult(
-                    Scans.combine(partialResults, table.schema, request), table.schema, request, expectedRows);
+                            request),
+                    table.schema,
+                    request,
+                    expectedRows);
         }
         for (ModelShard shard : shards) {
             shard.close();

@@ -5,21 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.format.Column;
-import io.mergepool.format.ColumnType;
-import io.mergepool.format.TableSchema;
-import io.mergepool.format.batch.BatchIterator;
-import io.mergepool.format.batch.RowBatchBuilder;
-import io.mergepool.protocol.Aggregate;
+import io.mergepool.memory.MemoryManager;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.storage.file.BaseFile;
 import io.mergepool.storage.memtable.MemtableSize;
 import io.mergepool.storage.scan.ColumnPageCache;
+import io.mergepool.storage.scan.PageFilter;
+import io.mergepool.storage.scan.ScanContext;
+import io.mergepool.storage.scan.ScanSplits;
 import io.mergepool.storage.scan.Scans;
-import java.math.BigDecimal;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -112,40 +108,6 @@ final class ShardTableTest {
     }
 
     @Test
-    void aggregationStopsAtItsMemoryLimit() {
-        shard.writeDeltaFile(IntStream.range(0, 20_000), false);
-        ScanRequest request = ScanRequest.newBuilder()
-                .setIsAggregation(true)
-                .addColumnIndexes(0)
-                .setMaxMemoryBytes(100_000)
-                .build();
-        try (BatchIterator result = Scans.scan(List.of(shard.table.acquireSnapshot()), request)) {
-            assertFailsWith(ErrorCode.QUERY_LIMIT_EXCEEDED, "limit is 100000 bytes", result::readBatch);
-        }
-    }
-
-    @Test
-    void sumBeyondThirtyEightDigitsIsAnError() {
-        ColumnType type = ColumnType.createDecimal(38, 0);
-        TableSchema schema = new TableSchema(List.of(new Column("id", type, false)), List.of(0), OptionalInt.empty());
-        ScanRequest request = ScanRequest.newBuilder()
-                .setIsAggregation(true)
-                .addAggregates(Aggregate.newBuilder().setFunction(Aggregate.Function.SUM))
-                .build();
-        try (ShardTable table = ShardTable.open(schema, List.of(), shard.cache)) {
-            table.publish(
-                    table.prepare(new RowBatchBuilder(List.of(type))
-                            .appendUpsert(new BigDecimal("9".repeat(38)))
-                            .appendUpsert(BigDecimal.ONE)
-                            .build()),
-                    1);
-            try (BatchIterator result = Scans.scan(List.of(table.acquireSnapshot()), request)) {
-                assertFailsWith(ErrorCode.INVALID_ARGUMENT, "SUM overflows", result::readBatch);
-            }
-        }
-    }
-
-    @Test
     void invalidRequestReleasesItsSnapshots() {
         shard.writeDeltaFile(IntStream.of(1), false);
         compactShard();
@@ -165,24 +127,22 @@ final class ShardTableTest {
             int scannedColumn = 2;
             shard.writeDeltaFile(IntStream.range(0, 3000), false);
             shard.installMerge(shard.mergeFiles(shard.liveFiles, _ -> true));
-            ScanRequest request = ScanRequest.newBuilder()
-                    .setIsAggregation(true)
-                    .addColumnIndexes(scannedColumn)
-                    .build();
-            ReferenceScan.verifyResult(
-                    Scans.scan(List.of(shard.table.acquireSnapshot()), request),
-                    shard.definition.schema,
-                    request,
-                    shard.expectedRows);
+            ColumnPageCache cache = new ColumnPageCache(MemoryManager.createUnlimited());
+            try (ShardSnapshot snapshot = shard.table.acquireSnapshot()) {
+                ScanRequest request = ScanRequest.getDefaultInstance();
+                ScanContext context = new ScanContext(request, PageFilter.NONE, cache, true, _ -> {});
+                ScanSplits.listSplits(List.of(snapshot), request)
+                        .forEach(split -> split.readWindows(context)
+                                .forEachRemaining(
+                                        window -> window.getPage(scannedColumn).findPackedColumn()));
+            }
 
             shard.installMerge(shard.mergeFiles(shard.liveFiles, _ -> true));
 
             try (ShardSnapshot snapshot = shard.table.acquireSnapshot()) {
                 BaseFile output = snapshot.fileSet.files.getFirst();
-                assertThat(ColumnPageCache.containsPage(output, scannedColumn, 0))
-                        .isTrue();
-                assertThat(ColumnPageCache.containsPage(output, scannedColumn + 1, 0))
-                        .isFalse();
+                assertThat(cache.containsPage(output, scannedColumn, 0)).isTrue();
+                assertThat(cache.containsPage(output, scannedColumn + 1, 0)).isFalse();
             }
         }
     }

@@ -8,7 +8,6 @@ import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.format.batch.RowBatches;
-import io.mergepool.format.batch.RowMutation;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.Values;
@@ -31,6 +30,8 @@ import io.mergepool.query.plan.RowChange;
 import io.mergepool.query.scan.ScanPlan;
 import io.mergepool.query.vector.Batch;
 import io.mergepool.sql.relation.Calls;
+import io.mergepool.storage.scan.PageFilter;
+import io.mergepool.storage.scan.RowMutation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -46,6 +47,9 @@ import org.jspecify.annotations.Nullable;
  * that it changes, so applying all of them to each candidate in turn equals running the statements one after another.
  */
 public final class BoundMutation implements RowMutation {
+    /** Bounds the buffers of the scan's filter, which no reservation covers. */
+    private static final int MAX_FILTER_NODE_COUNT = 256;
+
     private final Session session;
     private final TableSchema schema;
     private final List<ColumnType> types;
@@ -125,6 +129,22 @@ public final class BoundMutation implements RowMutation {
     @Override
     public ScanRequest getScanRequest() {
         return scanRequest;
+    }
+
+    @Override
+    public PageFilter createFilter() {
+        if (changes.size() != 1) {
+            return PageFilter.NONE;
+        }
+        List<Expression> conjuncts = Expressions.splitConjuncts(
+                        changes.getFirst().condition())
+                .stream()
+                .filter(conjunct -> !Expressions.canFail(conjunct))
+                .toList();
+        Expression condition = Expressions.combineConjuncts(conjuncts);
+        return Expressions.countNodes(condition) > MAX_FILTER_NODE_COUNT
+                ? PageFilter.NONE
+                : ScanPlan.create(schema, condition).createFilter(List.of(), _ -> {});
     }
 
     @Override

@@ -3,11 +3,8 @@ package io.mergepool.node.routing;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.format.batch.BatchIterator;
-import io.mergepool.format.batch.RowMutation;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogSnapshot;
-import io.mergepool.node.routing.ShardOwner.SnapshotHandle;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.node.rpc.ShardErrors;
 import io.mergepool.protocol.RequestId;
@@ -17,19 +14,15 @@ import io.mergepool.protocol.ShardOperation;
 import io.mergepool.protocol.ShardOperations;
 import io.mergepool.protocol.ShardResult;
 import io.mergepool.protocol.ShardResults;
-import io.mergepool.protocol.ShardScan;
-import io.mergepool.protocol.ShardSelection;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.shard.ShardHost;
-import io.mergepool.storage.ShardSnapshot;
-import io.mergepool.storage.scan.Scans;
+import io.mergepool.storage.scan.RowMutation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Executes requests on the shards that this node owns. */
@@ -38,7 +31,6 @@ public final class LocalShardOwner implements ShardOwner {
     private final Catalog catalog;
     private final BiFunction<TableDefinition, byte[], RowMutation> mutationDecoder;
     private final Executor executor;
-    private final HeldSnapshots heldSnapshots = new HeldSnapshots();
 
     /** @param executor runs {@code mutationDecoder}, which may block */
     public LocalShardOwner(
@@ -127,42 +119,5 @@ public final class LocalShardOwner implements ShardOwner {
                         .setIsCompacted(progress.isComplete())
                         .setErrorMessage(progress.failureCause())
                         .build());
-    }
-
-    @Override
-    public Supplier<BatchIterator> startScan(ShardScan scan) {
-        return () -> Scans.scan(
-                scan.getSnapshotId().isEmpty()
-                        ? acquireSnapshots(scan.getTableId(), scan.getShardIndexesList())
-                        : heldSnapshots.duplicateSnapshots(scan.getSnapshotId(), scan.getShardIndexesList()),
-                scan.getRequest());
-    }
-
-    @Override
-    public Supplier<SnapshotHandle> startSnapshots(ShardSelection shards) {
-        return () -> {
-            List<Integer> shardIndexes = shards.getShardIndexesList();
-            String snapshotId =
-                    heldSnapshots.addSnapshots(shardIndexes, acquireSnapshots(shards.getTableId(), shardIndexes));
-            return new SnapshotHandle(this, shards, snapshotId, () -> heldSnapshots.releaseSnapshots(snapshotId));
-        };
-    }
-
-    private List<ShardSnapshot> acquireSnapshots(long tableId, List<Integer> shardIndexes) {
-        Futures.awaitResult(
-                host.awaitAcknowledgedWrites(shardIndexes.stream()
-                        .map(shardIndex -> CatalogSnapshot.createShardId(tableId, shardIndex))
-                        .toList()),
-                "read the log of the shards");
-        List<ShardSnapshot> snapshots = new ArrayList<>();
-        try {
-            for (int shardIndex : shardIndexes) {
-                snapshots.add(host.acquireSnapshot(CatalogSnapshot.createShardId(tableId, shardIndex)));
-            }
-            return snapshots;
-        } catch (RuntimeException error) {
-            snapshots.forEach(ShardSnapshot::close);
-            throw error;
-        }
     }
 }

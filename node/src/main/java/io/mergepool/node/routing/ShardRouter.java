@@ -3,22 +3,16 @@ package io.mergepool.node.routing;
 import io.grpc.Context;
 import io.mergepool.common.Backoff;
 import io.mergepool.common.ErrorCode;
-import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogSnapshot;
-import io.mergepool.node.routing.ShardOwner.SnapshotHandle;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.node.rpc.ShardErrors;
 import io.mergepool.protocol.GroupMember;
 import io.mergepool.protocol.RequestId;
-import io.mergepool.protocol.ScanRequest;
 import io.mergepool.protocol.ShardOperation;
 import io.mergepool.protocol.ShardOperations;
 import io.mergepool.protocol.ShardResult;
-import io.mergepool.protocol.ShardScan;
-import io.mergepool.protocol.ShardSelection;
 import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.TableDefinition;
 import java.time.Duration;
@@ -33,9 +27,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiFunction;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -132,82 +123,12 @@ public final class ShardRouter {
         });
     }
 
-    /** Blocks until every shard in {@code shardIndexes} has a snapshot, and returns one partial result per owner. */
-    List<BatchIterator> openScans(
-            TableDefinition table,
-            List<Integer> shardIndexes,
-            ScanRequest request,
-            BiFunction<ShardOwner, ShardScan, Supplier<BatchIterator>> startScan) {
-        return openOnOwners(
-                table,
-                shardIndexes,
-                (owner, ownerShards) -> startScan.apply(
-                        owner,
-                        ShardScan.newBuilder()
-                                .setTableId(table.tableId())
-                                .addAllShardIndexes(ownerShards)
-                                .setRequest(request)
-                                .build()),
-                BatchIterator::close);
-    }
-
-    /** Blocks until every shard in {@code shardIndexes} has a snapshot, and returns handles that the caller closes. */
-    List<SnapshotHandle> openSnapshots(TableDefinition table, List<Integer> shardIndexes) {
-        return openOnOwners(
-                table,
-                shardIndexes,
-                (owner, ownerShards) -> owner.startSnapshots(ShardSelection.newBuilder()
-                        .setTableId(table.tableId())
-                        .addAllShardIndexes(ownerShards)
-                        .build()),
-                SnapshotHandle::close);
-    }
-
-    private <T> List<T> openOnOwners(
-            TableDefinition table,
-            List<Integer> shardIndexes,
-            BiFunction<ShardOwner, List<Integer>, Supplier<T>> startRead,
-            Consumer<T> closeResult) {
-        List<T> results = new ArrayList<>();
-        Retry retry = new Retry(table);
-        try {
-            for (List<Integer> remaining = shardIndexes; ; ) {
-                Map<List<Integer>, Supplier<T>> scans = new LinkedHashMap<>();
-                groupByOwner(table, remaining, shardIndex -> shardIndex)
-                        .forEach((owner, ownerShards) -> scans.put(ownerShards, startRead.apply(owner, ownerShards)));
-                remaining = new ArrayList<>();
-                MergepoolException cause = null;
-                for (Map.Entry<List<Integer>, Supplier<T>> scan : scans.entrySet()) {
-                    try {
-                        results.add(scan.getValue().get());
-                    } catch (RuntimeException error) {
-                        remaining.addAll(scan.getKey());
-                        if (cause == null || isRetryable(cause)) {
-                            cause = GrpcErrors.toMergepoolException(error);
-                        }
-                    }
-                }
-                if (cause == null) {
-                    return results;
-                }
-                if (!isRetryable(cause)) {
-                    throw cause;
-                }
-                Futures.awaitResult(retry.prepareAttempt(cause), "find the owners of table " + table.name());
-            }
-        } catch (RuntimeException error) {
-            results.forEach(closeResult);
-            throw error;
-        }
-    }
-
-    /** The local owner comes first: its scans run when they are awaited, and so overlap those of the others. */
     private <T> Map<ShardOwner, List<T>> groupByOwner(
             TableDefinition definition, List<T> items, ToIntFunction<T> getShardIndex) {
         CatalogSnapshot snapshot = catalog.getSnapshot();
         CatalogSnapshot.Table table = snapshot.getActiveTable(definition);
         Map<ShardOwner, List<T>> groups = new LinkedHashMap<>();
-        groups.put(localOwner, new ArrayList<>());
+
         for (T item : items) {
             // Without a member to ask, the local owner answers NOT_OWNER and the request is repeated.
             ShardOwner owner = snapshot.findMember(table.entry().getNodeNames(getShardIndex.applyAsInt(item)))
@@ -216,7 +137,7 @@ public final class ShardRouter {
                     .orElse(localOwner);
             groups.computeIfAbsent(owner, _ -> new ArrayList<>()).add(item);
         }
-        groups.values().removeIf(List::isEmpty);
+
         return groups;
     }
 

@@ -10,17 +10,15 @@ import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
-import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.protocol.CatalogTable;
-import io.mergepool.protocol.ScanRequest;
+import io.mergepool.protocol.ShardOperation;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.store.InMemoryObjectStore;
-import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -34,22 +32,19 @@ class ShardRouterTest {
         TableDefinition table = createTable(catalog);
         AtomicInteger attemptCount = new AtomicInteger();
         try (Context.CancellableContext callContext = Context.current().withCancellation()) {
-            Supplier<BatchIterator> refusedScan = () -> {
+            ShardOwner owner = _ -> {
                 if (attemptCount.incrementAndGet() == 3) {
                     callContext.cancel(null);
                 }
-                throw new MergepoolException(ErrorCode.NOT_OWNER, "Scripted refusal");
+                return CompletableFuture.failedFuture(new MergepoolException(ErrorCode.NOT_OWNER, "Scripted refusal"));
             };
-            ShardOwner owner = (ShardOwner) Proxy.newProxyInstance(
-                    getClass().getClassLoader(),
-                    new Class<?>[] {ShardOwner.class},
-                    (_, method, _) -> method.getName().equals("hashCode") ? (Object) 0 : refusedScan);
             // The group has no members, so every request goes to the local owner and none to a peer.
             ShardRouter router = new ShardRouter(catalog, null, "node", owner, Runnable::run);
 
-            assertThatThrownBy(() -> callContext.call(() -> router.openScans(
-                            table, List.of(0), ScanRequest.getDefaultInstance(), ShardOwner::startScan)))
-                    .hasMessage("Scripted refusal");
+            assertThatThrownBy(() -> callContext.call(
+                            () -> router.executeOperations(table, List.of(ShardOperation.getDefaultInstance()), null)
+                                    .join()))
+                    .hasMessageContaining("Scripted refusal");
         }
         assertThat(attemptCount).hasValue(3);
     }

@@ -105,7 +105,7 @@ final class AggregateExecutor {
                 && !hasLargeStates
                 && PlanExecutor.findScan(node.input()) instanceof PlanNode.Scan scan) {
             TableScan tableScan = executor.createScan(scan, List.of(), true);
-            new SummarizedScan(total, plainInput, executor.fragment.summaries, computeSignature(tableScan))
+            new SummarizedScan(total, plainInput, executor.fragment.caches.summaries(), computeSignature(tableScan))
                     .aggregateRows(tableScan, (source, worker) -> addRowOperators(node.input(), source, worker), tasks);
             return combineGroups(total, spec, describeDistribution(node.input(), tableScan), node.groupIndexes());
         }

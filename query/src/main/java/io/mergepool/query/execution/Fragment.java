@@ -9,7 +9,6 @@ import io.mergepool.protocol.QueryEnd;
 import io.mergepool.protocol.QueryMessage;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.query.TableDefinition;
-import io.mergepool.query.aggregation.SummaryCache;
 import io.mergepool.query.exchange.Exchanges;
 import io.mergepool.query.exchange.Mailboxes;
 import io.mergepool.query.pipeline.Pipeline;
@@ -27,7 +26,7 @@ final class Fragment {
     final Mailboxes mailboxes;
     final Exchanges exchanges;
     final ScanPlans scanPlans;
-    final SummaryCache summaries;
+    final QueryCaches caches;
 
     /** By node index. Only the coordinator knows them. */
     private final List<List<ShardId>> shardsOfNodes;
@@ -39,13 +38,13 @@ final class Fragment {
             PlanFragment message,
             List<List<ShardId>> shardsOfNodes,
             ScanPlans scanPlans,
-            SummaryCache summaries,
+            QueryCaches caches,
             TaskGroup tasks,
             Mailboxes mailboxes) {
         this.message = message;
         this.shardsOfNodes = shardsOfNodes;
         this.scanPlans = scanPlans;
-        this.summaries = summaries;
+        this.caches = caches;
         this.tasks = tasks;
         this.mailboxes = mailboxes;
         this.exchanges = new Exchanges(mailboxes, tasks);

@@ -91,6 +91,7 @@ final class PlanExecutor {
                 fragment.scanPlans.getPlan(scan),
                 fragment.getSnapshots(scan.table()),
                 RuntimeFilter.mapColumns(filters, scan.columnIndexes()::get),
+                fragment.caches.pages(),
                 cachesProjection);
     }
 

@@ -25,6 +25,7 @@ import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.plan.TableStatistics;
 import io.mergepool.query.task.TaskGroup;
 import io.mergepool.query.task.TaskScheduler;
+import io.mergepool.storage.scan.ColumnPageCache;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
@@ -55,7 +56,7 @@ public final class QueryEngine implements AutoCloseable {
     private final MemoryManager memory;
     private final Executor planExecutor;
     private final TaskScheduler scheduler;
-    private final SummaryCache summaries;
+    private final QueryCaches caches;
     private final QueryMetrics metrics;
     private final Map<Long, Registration> registrationsByQueryId = new ConcurrentHashMap<>();
 
@@ -70,7 +71,7 @@ public final class QueryEngine implements AutoCloseable {
         this.memory = memory;
         this.planExecutor = planExecutor;
         this.scheduler = new TaskScheduler(threadCount);
-        this.summaries = new SummaryCache(memory);
+        this.caches = new QueryCaches(new ColumnPageCache(memory), new SummaryCache(memory));
         this.metrics = new QueryMetrics(registry, registrationsByQueryId::size);
     }
 
@@ -168,7 +169,7 @@ public final class QueryEngine implements AutoCloseable {
                 message,
                 shards,
                 scanPlans,
-                summaries,
+                caches,
                 tasks,
                 new Mailboxes(queryId, message.getNodeIndex(), message.getNodesCount(), connector, reservation));
         registrationsByQueryId.put(queryId, new Registration(fragment, options, System.nanoTime()));

@@ -2,6 +2,7 @@ package io.mergepool.query.pipeline;
 
 import com.google.common.math.LongMath;
 import io.mergepool.format.ColumnType;
+import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.evaluator.VectorCompiler;
 import io.mergepool.query.evaluator.VectorExpression;
 import io.mergepool.query.evaluator.VectorPredicate;
@@ -22,11 +23,12 @@ public final class StreamingOperators {
         VectorPredicate predicate = new VectorCompiler(worker.getReservation()).compilePredicate(condition);
         ScanBuffers buffers = worker.createBuffers();
         Batch output = worker.createBatch(types);
-        return input.mapBatches(batch -> {
-            int[] rows = buffers.getSelection(batch.getRowCount());
-            int count = predicate.selectRows(batch, Batch.ALL_ROWS, batch.getRowCount(), rows);
-            return count == batch.getRowCount() ? batch : output.selectRows(batch, rows, count);
-        });
+        return (hasTextCall(condition) ? new TextSlicer(input, List.of(condition), worker) : input)
+                .mapBatches(batch -> {
+                    int[] rows = buffers.getSelection(batch.getRowCount());
+                    int count = predicate.selectRows(batch, Batch.ALL_ROWS, batch.getRowCount(), rows);
+                    return count == batch.getRowCount() ? batch : output.selectRows(batch, rows, count);
+                });
     }
 
     public static Operator createProjection(
@@ -39,7 +41,9 @@ public final class StreamingOperators {
                     : compiler.compileExpression(expressions.get(index));
         }
         Batch output = worker.createBatch(types);
-        return input.mapBatches(batch -> {
+        List<Expression> computedText =
+                expressions.stream().filter(StreamingOperators::hasTextCall).toList();
+        return (computedText.isEmpty() ? input : new TextSlicer(input, computedText, worker)).mapBatches(batch -> {
             output.setRowCount(batch.getRowCount());
             for (int index = 0; index < kernels.length; index++) {
                 if (kernels[index] instanceof VectorExpression kernel) {
@@ -54,6 +58,12 @@ public final class StreamingOperators {
             }
             return output;
         });
+    }
+
+    private static boolean hasTextCall(Expression expression) {
+        return expression instanceof Expression.Call call
+                && (call.type().kind() == TypeKind.VARCHAR
+                        || call.arguments().stream().anyMatch(StreamingOperators::hasTextCall));
     }
 
     /** Returns up to {@code rowLimit} rows after the first {@code offset}, counted over all workers. */

@@ -9,6 +9,7 @@ import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.task.Worker;
 import io.mergepool.query.vector.Batch;
 import io.mergepool.storage.ShardSnapshot;
+import io.mergepool.storage.scan.ColumnPageCache;
 import io.mergepool.storage.scan.RowBlock;
 import io.mergepool.storage.scan.ScanContext;
 import io.mergepool.storage.scan.ScanSplit;
@@ -30,6 +31,7 @@ public record TableScan(
         ScanPlan plan,
         List<ShardSnapshot> snapshots,
         List<RuntimeFilter> runtimeFilters,
+        ColumnPageCache pageCache,
         boolean cachesProjection) {
     /** Small enough that workers finish together, and large enough to reuse what they know of a dictionary. */
     private static final int SPLIT_ROW_COUNT = 1 << 15;
@@ -50,6 +52,7 @@ public record TableScan(
         return new ScanContext(
                 request,
                 plan.createFilter(runtimeFilters, worker.getReservation()),
+                pageCache,
                 cachesProjection,
                 worker.getReservation());
     }

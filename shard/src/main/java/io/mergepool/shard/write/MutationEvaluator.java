@@ -10,13 +10,13 @@ import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.format.batch.RowBatches;
-import io.mergepool.format.batch.RowMutation;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.protocol.KeyRange;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.storage.ShardSnapshot;
+import io.mergepool.storage.scan.RowMutation;
 import io.mergepool.storage.scan.Scans;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -129,7 +129,7 @@ public final class MutationEvaluator {
             ShardSnapshot snapshot, ScanRequest request, boolean isChecked, Predicate<RowBatch> consumer) {
         int sliceRowCount =
                 Math.clamp(MAX_SLICE_BYTES / Math.max(1, mutation.getMaxAssignedBytes()), 1, Integer.MAX_VALUE);
-        try (BatchIterator candidates = Scans.scan(List.of(snapshot), request)) {
+        try (BatchIterator candidates = Scans.scan(List.of(snapshot), request, mutation.createFilter())) {
             for (RowBatch batch = candidates.readBatch(); batch != null; batch = candidates.readBatch()) {
                 for (int start = 0; start < batch.rowCount(); start += sliceRowCount) {
                     if (!evaluateRows(

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +42,9 @@ public final class BaseFile extends Segment {
     final byte[] minKey;
     public final byte[] maxKey;
     public final List<byte[]> pageFirstKeys = new ArrayList<>();
+
+    /** The cache that has taken a page of this file, if one has. */
+    public volatile @Nullable ColumnPageCache pageCache;
 
     private final FileCache cache;
     private volatile boolean hasKeyIndex;
@@ -230,7 +234,9 @@ public final class BaseFile extends Segment {
 
     /** Frees the file's cached data. No read may follow. */
     public void close() {
-        ColumnPageCache.removePages(this);
+        if (pageCache instanceof ColumnPageCache pages) {
+            pages.removePages(this);
+        }
         cache.removeFile(metadata);
     }
 }

@@ -281,7 +281,7 @@ public final class MemoryChunk extends Segment implements IntFunction<ColumnPage
         long stringBytes = 0;
         for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
             columns[columnIndex].appendRows(source.apply(columnIndex), start, firstRow - startRow, count);
-            stringBytes += columns[columnIndex].getDataLength();
+            stringBytes += columns[columnIndex].estimateExpandedLength(appendedRowCount + count);
         }
         appendedRowCount += count;
         averageRowBytes = (int) (stringBytes / appendedRowCount) + Long.BYTES * columns.length;

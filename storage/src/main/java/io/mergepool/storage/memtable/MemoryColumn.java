@@ -51,6 +51,7 @@ final class MemoryColumn {
     private int[] offsets = NO_OFFSETS;
     private boolean isDeduplicating;
     private int entryCount;
+    private int maxRepeatedLength;
     private @Nullable BytesDictionary dictionary;
     private volatile VectorColumn page;
 
@@ -93,6 +94,11 @@ final class MemoryColumn {
     /** Returns a page that holds at least the rows published so far. */
     VectorColumn getPage() {
         return page;
+    }
+
+    /** Returns an upper bound on the length of {@code rowCount} rows without their dictionary. */
+    long estimateExpandedLength(int rowCount) {
+        return getDataLength() + (long) maxRepeatedLength * rowCount;
     }
 
     int getDataLength() {
@@ -211,6 +217,7 @@ final class MemoryColumn {
         if (dictionary != null) {
             int code = dictionary.addValue(source, start, end) + 1;
             if (code < entryCount) {
+                maxRepeatedLength = Math.max(maxRepeatedLength, end - start);
                 return code;
             }
         } else if (isDeduplicating) {

@@ -95,7 +95,7 @@ final class FileScanner implements RowSource {
     @Override
     public RowWindow selectRows(int pageIndex, int[] rowsInPage) {
         IntFunction<ColumnPage> columns = columnIndex -> {
-            ColumnPage page = ColumnPageCache.findPage(file, columnIndex, pageIndex);
+            ColumnPage page = loader.findCachedPage(columnIndex, pageIndex);
             return page != null ? page : new LazyPage(columnIndex, pageIndex, file.prefetcher.isLocal());
         };
         return new RowWindow(columns, rowsInPage, rowsInPage.length, buffers).applyFilter(context.filter);
@@ -151,7 +151,7 @@ final class FileScanner implements RowSource {
 
         private ColumnPage getWholePage() {
             if (wholePage == null) {
-                wholePage = loader.getPage(columnIndex, pageIndex, shouldCache);
+                wholePage = loader.getPage(columnIndex, pageIndex, shouldCache ? context.pageCache : null);
             }
             return wholePage;
         }

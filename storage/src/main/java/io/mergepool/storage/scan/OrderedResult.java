@@ -2,6 +2,7 @@ package io.mergepool.storage.scan;
 
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.parquet.BaseFileWriter;
 import io.mergepool.format.vector.BytesVector;
@@ -25,6 +26,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Returns rows in key order. It merges keys only, and then decodes the other columns of the rows that it returns. */
 final class OrderedResult extends ResultIterator {
+    /** A batch ends, even if it is empty, after this many windows without a match. */
+    private static final int MAX_SKIPPED_WINDOW_COUNT = 32;
+
+    /** The unclustered rows that count as one window. */
+    private static final int CHUNK_WINDOW_ROW_COUNT = 64;
+
     private final List<ShardSnapshot> snapshots;
     private final Iterator<KeyBounds> remainingBounds;
     private final ScanContext context;
@@ -48,6 +55,9 @@ final class OrderedResult extends ResultIterator {
     private abstract static class RowCursor extends KeyCursor {
         final ScanBuffers buffers = new ScanBuffers();
 
+        /** Whether the current row does not match. The cursor stops there so that it does not search far ahead. */
+        boolean isSkipping;
+
         /** Adds the current row to the batch that is being built. */
         abstract void takeRow(InterleavedRows rows);
 
@@ -59,9 +69,14 @@ final class OrderedResult extends ResultIterator {
     RowBatch computeBatch(long maxRowCount) {
         InterleavedRows rows = new InterleavedRows();
         long sizeBytes = 0;
-        while (rows.getRowCount() < Math.min(maxRowCount, TARGET_BATCH_ROW_COUNT) && sizeBytes < TARGET_BATCH_BYTES) {
+        int skippedCount = 0;
+        while (rows.getRowCount() < Math.min(maxRowCount, TARGET_BATCH_ROW_COUNT)
+                && sizeBytes < TARGET_BATCH_BYTES
+                && skippedCount < MAX_SKIPPED_WINDOW_COUNT) {
             RowCursor cursor = heap.advanceRow();
-            if (cursor != null) {
+            if (cursor != null && cursor.isSkipping) {
+                skippedCount++;
+            } else if (cursor != null) {
                 cursor.takeRow(rows);
                 sizeBytes += cursor.estimateRowBytes();
             } else if (remainingBounds.hasNext()) {
@@ -73,7 +88,9 @@ final class OrderedResult extends ResultIterator {
         batchFileRows.forEach(
                 source -> source.scanner.file.prefetcher.prefetchRows(columnIndexes, source.rowIndexes, source.count));
         batchFileRows.clear();
-        return rows.buildBatch(columnIndexes.size());
+        return rows.getRowCount() == 0 && skippedCount == MAX_SKIPPED_WINDOW_COUNT
+                ? new RowBatchBuilder(columnTypes, 0).build()
+                : rows.buildBatch(columnIndexes.size());
     }
 
     /** The rows that one batch takes from one cursor. */
@@ -191,9 +208,11 @@ final class OrderedResult extends ResultIterator {
                     Math.min(Math.min(endRow, scanner.getPageStartRow(pageIndex + 1)), startRow + windowRowCount);
             windowRowCount = Math.min(2 * windowRowCount, ClusteredRows.PAGE_ROW_COUNT);
             RowWindow window = scanner.readWindow(startRow, windowEndRow);
-            selection = window.selection;
-            selectedCount = window.selectedCount;
-            keys = selectedCount == 0 ? null : rows.readKeys(pageIndex, selection, selectedCount);
+            isSkipping = window.selectedCount == 0;
+            selection =
+                    isSkipping ? new int[] {windowEndRow - 1 - scanner.getPageStartRow(pageIndex)} : window.selection;
+            selectedCount = Math.max(1, window.selectedCount);
+            keys = rows.readKeys(pageIndex, selection, selectedCount);
         }
 
         @Override
@@ -220,9 +239,10 @@ final class OrderedResult extends ResultIterator {
 
         @Override
         public boolean advanceRow() {
-            while (keys.advanceRow()) {
+            for (int rowCount = 1; keys.advanceRow(); rowCount++) {
                 sequence = keys.getSequence();
-                if (context.filter.equals(PageFilter.NONE) || matchesPredicates()) {
+                isSkipping = !context.filter.equals(PageFilter.NONE) && !matchesPredicates();
+                if (!isSkipping || rowCount == CHUNK_WINDOW_ROW_COUNT) {
                     setKey(keys.keyData, keys.keyStart, keys.keyEnd);
                     return true;
                 }
@@ -282,6 +302,15 @@ final class OrderedResult extends ResultIterator {
             for (selectionIndex++; selectionIndex >= selectedCount; ) {
                 if (scanner != null && windowEndRow < fileEndRow) {
                     readWindow(scanner);
+                    if (selectedCount == 0
+                            && windowEndRow < fileEndRow
+                            && windowEndRow == scanner.getPageStartRow(pageIndex + 1)) {
+                        // No later row precedes the next page's first key, which is known without reading the index.
+                        BytesVector firstKeys = scanner.file.reader.getPageFirstKeys();
+                        setKey(firstKeys.data(), firstKeys.getStart(pageIndex + 1), firstKeys.getEnd(pageIndex + 1));
+                        isSkipping = true;
+                        return true;
+                    }
                 } else if (remainingFiles.hasNext()) {
                     BaseFile file = remainingFiles.next();
                     scanner = new FileScanner(snapshot, file, context, buffers);
@@ -295,6 +324,7 @@ final class OrderedResult extends ResultIterator {
             ByteOutput key = keys.readKey(
                     Objects.requireNonNull(scanner).file, pageIndex, pageStartRow + selection[selectionIndex]);
             setKey(key.getData(), 0, key.getSize());
+            isSkipping = false;
             return true;
         }
 

@@ -36,14 +36,14 @@ public final class PageLoader {
         for (BaseFile output : outputFiles) {
             PageLoader loader = new PageLoader(output, _ -> decodeBuffers);
             for (BaseFile input : inputFiles) {
-                if (input.overlapsFile(output)) {
-                    loader.preloadPages(input);
+                if (input.pageCache instanceof ColumnPageCache cache && input.overlapsFile(output)) {
+                    loader.preloadPages(input, cache);
                 }
             }
         }
     }
 
-    private void preloadPages(BaseFile input) {
+    private void preloadPages(BaseFile input, ColumnPageCache cache) {
         for (int pageIndex = 0; pageIndex < file.reader.getPageCount(); pageIndex++) {
             byte[] firstKey = file.pageFirstKeys.get(pageIndex);
             if (Arrays.compareUnsigned(firstKey, input.maxKey) > 0) {
@@ -51,30 +51,47 @@ public final class PageLoader {
             }
             int inputPageIndex = input.reader.findPageOfKey(firstKey);
             for (int columnIndex = 0; columnIndex < cursors.length && inputPageIndex >= 0; columnIndex++) {
-                if (ColumnPageCache.containsPage(input, columnIndex, inputPageIndex)) {
-                    getPage(columnIndex, pageIndex, /* shouldCache= */ true);
+                if (cache.containsPage(input, columnIndex, inputPageIndex)) {
+                    getPage(columnIndex, pageIndex, cache);
                 }
             }
         }
     }
 
-    /**
-     * Returns a page. Without {@code shouldCache}, it may be valid only until the next use of the decode buffers. Byte
-     * strings without a dictionary are never cached.
-     */
-    ColumnPage getPage(int columnIndex, int pageIndex, boolean shouldCache) {
-        PackedColumn cachedPage = ColumnPageCache.findPage(file, columnIndex, pageIndex);
-        if (cachedPage != null) {
+    @Nullable
+    ColumnPage findCachedPage(int columnIndex, int pageIndex) {
+        return file.pageCache instanceof ColumnPageCache cache ? cache.findPage(file, columnIndex, pageIndex) : null;
+    }
+
+    /** Returns a page. Without a {@code cache} to add it to, it may be valid only until the next use of the decode buffers. */
+    ColumnPage getPage(int columnIndex, int pageIndex, @Nullable ColumnPageCache cache) {
+        if (findCachedPage(columnIndex, pageIndex) instanceof ColumnPage cachedPage) {
             return cachedPage;
         }
         if (pageIndex >= prefetchedEndPages[columnIndex]) {
             prefetchedEndPages[columnIndex] = file.prefetcher.prefetchPages(columnIndex, pageIndex);
         }
-        ColumnPage page = file.readWithRetry(() -> decodePage(columnIndex, pageIndex, shouldCache));
-        if (shouldCache && page instanceof PackedColumn packed) {
-            ColumnPageCache.addPage(file, columnIndex, pageIndex, packed);
+        ColumnPage page = file.readWithRetry(() -> decodePage(columnIndex, pageIndex, cache != null));
+        if (cache != null) {
+            cache.addPage(file, columnIndex, pageIndex, page, estimateMemoryBytes(page, pageIndex));
         }
         return page;
+    }
+
+    /** Includes the page's share of its row group's dictionary. */
+    private int estimateMemoryBytes(ColumnPage page, int pageIndex) {
+        if (!(page instanceof PackedColumn packed)) {
+            return countBytes((BytesVector) ((VectorColumn) page).vector());
+        }
+        int groupIndex = file.reader.findRowGroupOfPage(pageIndex);
+        int groupPageCount =
+                file.reader.getRowGroupFirstPage(groupIndex + 1) - file.reader.getRowGroupFirstPage(groupIndex);
+        return packed.getMemoryBytes()
+                + (packed.dictionary == null ? 0 : countBytes(packed.dictionary) / groupPageCount);
+    }
+
+    private static int countBytes(BytesVector strings) {
+        return strings.data().length + (Integer.BYTES + 1) * strings.offsets().length;
     }
 
     private ColumnPage decodePage(int columnIndex, int pageIndex, boolean shouldPack) {

@@ -1,5 +1,6 @@
 package io.mergepool.storage.scan;
 
+import com.google.common.collect.Iterators;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.vector.BytesVector;
@@ -18,7 +19,7 @@ final class ProjectionResult extends ResultIterator {
 
     ProjectionResult(Iterator<RowWindow> windows, ScanRequest request, Runnable closeInputs) {
         super(request.getRowLimit(), closeInputs);
-        this.windows = windows;
+        this.windows = Iterators.filter(windows, window -> window.selectedCount > 0);
         this.columnIndexes = request.getColumnIndexesList();
     }
 

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** A scan result that applies the row limit and closes its inputs at its end. */
 abstract class ResultIterator implements BatchIterator {
     static final int TARGET_BATCH_ROW_COUNT = 4096;
-    static final int TARGET_BATCH_BYTES = 4 << 20;
+    static final int TARGET_BATCH_BYTES = 1 << 20;
 
     private final Runnable closeInputs;
     private long remainingRowCount;
@@ -21,7 +21,7 @@ abstract class ResultIterator implements BatchIterator {
         this.closeInputs = closeInputs;
     }
 
-    /** Returns the next non-empty batch, or null at the end. Rows beyond {@code maxRowCount} are discarded. */
+    /** Returns the next batch, or null at the end. Rows beyond {@code maxRowCount} are discarded. */
     abstract @Nullable RowBatch computeBatch(long maxRowCount);
 
     @Override

@@ -1,12 +1,12 @@
 package io.mergepool.storage.scan;
 
-import io.mergepool.format.TableSchema;
 import io.mergepool.protocol.ScanRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The filter and the buffers of one thread's part of a scan. */
 public final class ScanContext {
@@ -19,23 +19,22 @@ public final class ScanContext {
     /** Hold the selection of the current window. */
     final ScanBuffers buffers;
 
+    final @Nullable ColumnPageCache pageCache;
     private final boolean cachesProjection;
     private final LongConsumer reserveBytes;
     private final Map<Integer, ScanBuffers> decodeBuffersByColumn = new HashMap<>();
-
-    ScanContext(ScanRequest request, TableSchema schema) {
-        this(
-                request,
-                request.getFiltersCount() == 0 ? PageFilter.NONE : new PredicateFilter(request, schema),
-                request.getIsAggregation(),
-                _ -> {});
-    }
 
     /**
      * @param cachesProjection whether the page cache takes the projected columns besides the filtered ones. An export must not fill it
      * @param reserveBytes is called before a buffer grows
      */
-    public ScanContext(ScanRequest request, PageFilter filter, boolean cachesProjection, LongConsumer reserveBytes) {
+    public ScanContext(
+            ScanRequest request,
+            PageFilter filter,
+            @Nullable ColumnPageCache pageCache,
+            boolean cachesProjection,
+            LongConsumer reserveBytes) {
+        this.pageCache = pageCache;
         this.request = request;
         this.filter = filter;
         this.cachesProjection = cachesProjection;

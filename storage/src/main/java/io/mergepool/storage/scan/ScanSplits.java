@@ -33,7 +33,7 @@ public final class ScanSplits {
                     .forEach(keys -> splits.add(new KeySplit(snapshots, keys)));
             return splits;
         }
-        ScanContext context = new ScanContext(request, PageFilter.NONE, false, _ -> {});
+        ScanContext context = new ScanContext(request, PageFilter.NONE, null, false, _ -> {});
         for (KeyBounds bounds : KeyBounds.fromRequest(request)) {
             snapshots.forEach(snapshot -> splits.addAll(listRangeSplits(snapshot, bounds, context)));
         }

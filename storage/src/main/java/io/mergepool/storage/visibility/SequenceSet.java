@@ -1,7 +1,6 @@
 package io.mergepool.storage.visibility;
 
 import com.google.common.math.IntMath;
-import io.mergepool.storage.scan.LongIndex;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -7,7 +7,6 @@ import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
-import io.mergepool.protocol.Aggregate;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.storage.ModelShard;
@@ -152,11 +151,8 @@ final class MemtableTest {
         }
     }
 
-    private static void verifySum(ModelShard shard) {
-        ScanRequest request = ScanRequest.newBuilder()
-                .setIsAggregation(true)
-                .addAggregates(Aggregate.newBuilder().setFunction(Aggregate.Function.SUM))
-                .build();
+    private static void verifyRows(ModelShard shard) {
+        ScanRequest request = ScanRequest.newBuilder().addColumnIndexes(0).build();
         ReferenceScan.verifyResult(
                 Scans.scan(List.of(shard.table.acquireSnapshot()), request),
                 shard.definition.schema,
@@ -165,26 +161,26 @@ final class MemtableTest {
     }
 
     @Test
-    void repeatedAggregationIsExactAfterAnInstallHasReplacedTheLastChunk() {
+    void scanIsExactAfterAnInstallHasReplacedTheLastChunk() {
         try (ModelShard shard = new ModelShard(RandomTable.INTEGER_KEY, random)) {
             // Sequences start at 1, so the second delta file begins a chunk.
             shard.writeDeltaFile(IntStream.range(1, 2 * MemoryChunk.ROW_CAPACITY), false);
             FileMetadata lastDelta = shard.writeDeltaFile(IntStream.range(10_000, 10_010), false);
-            verifySum(shard);
+            verifyRows(shard);
             shard.installMerge(shard.mergeFiles(List.of(lastDelta), _ -> true));
             shard.writeDeltaFile(IntStream.of(20_000), false);
-            verifySum(shard);
+            verifyRows(shard);
         }
     }
 
     @Test
-    void repeatedAggregationIsExactAfterAnInstallHasRemovedTheFirstRowsOfAChunk() {
+    void scanIsExactAfterAnInstallHasRemovedTheFirstRowsOfAChunk() {
         try (ModelShard shard = new ModelShard(RandomTable.INTEGER_KEY, random)) {
             FileMetadata firstDelta = shard.writeDeltaFile(IntStream.range(10_000, 10_010), false);
             shard.writeDeltaFile(IntStream.range(0, 2 * MemoryChunk.ROW_CAPACITY), false);
-            verifySum(shard);
+            verifyRows(shard);
             shard.installMerge(shard.mergeFiles(List.of(firstDelta), _ -> true));
-            verifySum(shard);
+            verifyRows(shard);
         }
     }
 

@@ -1,10 +1,10 @@
-package io.mergepool.storage.scan;
+package io.mergepool.storage.visibility;
 
 import io.mergepool.format.key.Keys;
 import java.util.Arrays;
 
 /** Assigns consecutive indexes to distinct long values. Not thread-safe. */
-public final class LongIndex {
+final class LongIndex {
     private long[] values;
     /** Open addressing. A slot holds index + 1, or 0. */
     private int[] slots;
@@ -12,30 +12,18 @@ public final class LongIndex {
     private int hashShift;
     private int size;
 
-    public LongIndex(int expectedSize) {
+    LongIndex(int expectedSize) {
         values = new long[Integer.highestOneBit(Math.max(8, expectedSize)) * 2];
         slots = new int[2 * values.length];
         hashShift = Long.numberOfLeadingZeros(slots.length - 1);
     }
 
-    int getSize() {
-        return size;
-    }
-
-    long getValue(int index) {
-        return values[index];
-    }
-
-    long getMemoryBytes() {
-        return 16L * values.length;
-    }
-
-    public boolean containsValue(long value) {
+    boolean containsValue(long value) {
         return slots[findSlot(value)] != 0;
     }
 
     /** Returns the index of {@code value}, which is added if it is new. */
-    public int addValue(long value) {
+    int addValue(long value) {
         int slotIndex = findSlot(value);
         if (slots[slotIndex] != 0) {
             return slots[slotIndex] - 1;

@@ -1,11 +1,17 @@
-package io.mergepool.format.batch;
+package io.mergepool.storage.scan;
 
+import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.ScanRequest;
 
 /** An UPDATE or DELETE with bound parameters. The shard's owner may evaluate it more than once. */
 public interface RowMutation {
-    /** Returns the scan for candidate rows: no aggregation, no limit, and every column in schema order. */
+    /** Returns the scan for candidate rows: no limit, and every column in schema order. */
     ScanRequest getScanRequest();
+
+    /** Returns a filter for one scan, which passes at least the rows that match and never fails on a value. */
+    default PageFilter createFilter() {
+        return PageFilter.NONE;
+    }
 
     /** Returns the upserts or tombstones for those of {@code candidates} that match. Key columns are unchanged. */
     RowBatch computeChanges(RowBatch candidates);

@@ -1,0 +1,270 @@
+package io.mergepool.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.grpc.Context;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.ColumnType;
+import io.mergepool.format.batch.BatchIterator;
+import io.mergepool.format.key.KeyCodec;
+import io.mergepool.memory.MemoryManager;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
+import io.mergepool.protocol.QuerySelection;
+import io.mergepool.query.execution.QueryEngine;
+import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.Expressions;
+import io.mergepool.query.expression.ScalarFunction;
+import io.mergepool.query.plan.AggregateCall;
+import io.mergepool.query.plan.JoinKey;
+import io.mergepool.query.plan.JoinKind;
+import io.mergepool.query.plan.PlanNode;
+import io.mergepool.query.plan.SortKey;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Limits, cancellation and failures. After each, no node may keep a part of the query or its memory. */
+class QueryLifecycleTest {
+    private static final AggregateCall ROW_COUNT =
+            new AggregateCall(AggregateCall.Kind.COUNT, -1, false, -1, 0, ColumnType.BIGINT);
+    private static final int ROW_COUNT_OF_TABLE = 6000;
+
+    @AutoClose
+    private static final EngineGroup GROUP = new EngineGroup(3, 96 << 20);
+
+    @AutoClose
+    private static final ExecutorService CLIENTS = Executors.newCachedThreadPool();
+
+    private static final TableDefinition TABLE = GROUP.createTable(RandomPlans.SCHEMA, 3);
+
+    @BeforeAll
+    static void writeRows() {
+        GROUP.writeRows(
+                TABLE,
+                IntStream.range(0, ROW_COUNT_OF_TABLE)
+                        .mapToObj(new RandomPlans(1)::createRow)
+                        .toList(),
+                false);
+    }
+
+    @AfterEach
+    void waitUntilIdle() {
+        GROUP.snapshotListener = () -> {};
+        GROUP.waitUntilIdle();
+    }
+
+    private static Expression compareColumn(int column, ScalarFunction comparison, Object value) {
+        return RandomPlans.createCall(
+                comparison,
+                ColumnType.BOOLEAN,
+                RandomPlans.createColumn(column),
+                new Expression.Constant(value, RandomPlans.TYPES.get(column)));
+    }
+
+    private static PlanNode scanIds(long rowCount) {
+        return new PlanNode.Scan(
+                TABLE, List.of(RandomPlans.ID), compareColumn(RandomPlans.ID, ScalarFunction.LESS, rowCount));
+    }
+
+    private static PlanNode multiplyRows(PlanNode input, long factor) {
+        return new PlanNode.Join(JoinKind.INNER, input, scanIds(factor), List.of(), Expression.TRUE, 1e9, 1);
+    }
+
+    private static PlanNode countRows(PlanNode input) {
+        return new PlanNode.Aggregate(input, List.of(), List.of(ROW_COUNT));
+    }
+
+    private static PlanNode createEndlessPlan() {
+        return countRows(multiplyRows(multiplyRows(multiplyRows(scanIds(6000), 6000), 6000), 6000));
+    }
+
+    private static PlanNode countPairs(long factor) {
+        return countRows(
+                new PlanNode.Aggregate(multiplyRows(scanIds(6000), factor), List.of(0, 1), List.of(ROW_COUNT)));
+    }
+
+    private static CompletableFuture<List<Object[]>> startPlan(PlanNode plan, Context context) {
+        return CompletableFuture.supplyAsync(() -> GROUP.runPlan(plan), context.fixedContextExecutor(CLIENTS));
+    }
+
+    private static CompletableFuture<List<Object[]>> startEndlessPlan(Context context) {
+        CompletableFuture<List<Object[]>> result = startPlan(createEndlessPlan(), context);
+        EngineGroup.waitUntil(() -> GROUP.members.stream()
+                .allMatch(member ->
+                        member.engine.selectQueries(QuerySelection.getDefaultInstance()).getQueriesList().stream()
+                                .anyMatch(query -> query.getCpuMillis() > 20)));
+        return result;
+    }
+
+    private static void checkFailure(Runnable action, ErrorCode code, String message) {
+        assertThatThrownBy(action::run)
+                .hasMessageContaining(message)
+                .matches(error -> MergepoolException.hasCode(error, code));
+    }
+
+    @Test
+    void cancelledCallStopsEveryNode() {
+        Context.CancellableContext call = Context.ROOT.withCancellation();
+        CompletableFuture<?> result = startEndlessPlan(call);
+        call.close();
+        checkFailure(result::join, ErrorCode.UNAVAILABLE, "client cancelled");
+    }
+
+    @Test
+    void cancellationOnAnyNodeAppliesOnlyToTheSelectedTenant() {
+        CompletableFuture<?> result = startEndlessPlan(Context.ROOT);
+        QueryEngine engine = GROUP.members.getLast().engine;
+        assertThat(engine.selectQueries(QuerySelection.newBuilder()
+                                .setTenantName("other")
+                                .setCancels(true)
+                                .build())
+                        .getQueriesList())
+                .isEmpty();
+        assertThat(GROUP.runPlan(countPairs(10)).getFirst()).containsExactly(60_000L);
+        assertThat(result).isNotDone();
+        engine.selectQueries(QuerySelection.newBuilder()
+                .setTenantName("tenant")
+                .setCancels(true)
+                .build());
+        checkFailure(result::join, ErrorCode.QUERY_LIMIT_EXCEEDED, "query cancel");
+        assertThat(GROUP.members
+                        .getLast()
+                        .registry
+                        .get("mergepool.query.cpu")
+                        .tag("tenant", "tenant")
+                        .counter()
+                        .count())
+                .isPositive();
+    }
+
+    @Test
+    void brokenLinkBetweenTwoOwnersFailsTheQuery() {
+        CompletableFuture<?> result = startEndlessPlan(Context.ROOT);
+        GROUP.members.get(1).links.remove(2).breakLink();
+        checkFailure(result::join, ErrorCode.UNAVAILABLE, "link is broken");
+    }
+
+    @Test
+    void timeoutAndMemoryLimitAreNamed() {
+        checkFailure(
+                () -> GROUP.runPlan(
+                        createEndlessPlan(), 0, new QueryOptions("tenant", "", Long.MAX_VALUE, Duration.ofMillis(50))),
+                ErrorCode.QUERY_LIMIT_EXCEEDED,
+                "timeout of 50 ms");
+        checkFailure(
+                () -> GROUP.runPlan(
+                        countPairs(6000), 0, new QueryOptions("tenant", "", 5_000_000, Duration.ofMinutes(1))),
+                ErrorCode.QUERY_LIMIT_EXCEEDED,
+                "memory limit of 5000000 bytes");
+    }
+
+    @Test
+    void fiftyOversizedGroupingsFailWhileAnotherTenantIsServed() {
+        List<CompletableFuture<List<Object[]>>> results = Stream.generate(
+                        () -> startPlan(countPairs(6000), Context.ROOT))
+                .limit(50)
+                .toList();
+        do {
+            assertThat(GROUP.runPlan(
+                                    countRows(scanIds(77)),
+                                    1,
+                                    new QueryOptions("other", "", Long.MAX_VALUE, Duration.ofMinutes(1)))
+                            .getFirst())
+                    .containsExactly(77L);
+        } while (!results.stream().allMatch(CompletableFuture::isDone));
+        results.forEach(result -> assertThatThrownBy(result::join)
+                .hasCauseInstanceOf(MergepoolException.class)
+                .hasMessageContaining("memory")
+                .hasMessageNotContaining("OutOfMemory"));
+    }
+
+    @Test
+    void unreadSortedResultYieldsItsMemoryToAnotherTenant() {
+        PlanNode sort = new PlanNode.Sort(
+                multiplyRows(scanIds(6000), 500), List.of(new SortKey(1, true, false)), PlanNode.NO_LIMIT);
+        MemoryManager memory = GROUP.members.getFirst().memory;
+        try (BatchIterator result = GROUP.members.getFirst().engine.executeQuery(sort, EngineGroup.OPTIONS);
+                MemoryReservation memtable = memory.createReservation("other", MemoryUse.MEMTABLE)) {
+            assertThat(result.readBatch()).isNotNull();
+            assertThat(memory.getReservedBytes(MemoryUse.STATEMENT)).isGreaterThan(15 << 20);
+            memtable.forceReserveBytes(80 << 20);
+            GROUP.waitUntilIdle();
+            checkFailure(result::readBatch, ErrorCode.RETRY_LATER, "cancelled");
+        }
+    }
+
+    @Test
+    void limitEndsAnEndlessInput() {
+        PlanNode rows = createEndlessPlan().getInputs().getFirst();
+        PlanNode partitionedJoin = new PlanNode.Join(
+                JoinKind.FULL, rows, scanIds(6000), List.of(new JoinKey(3, 0, false)), Expression.TRUE, 1e9, 1);
+        assertThat(GROUP.runPlan(countRows(new PlanNode.Limit(partitionedJoin, 5, 300_000)))
+                        .getFirst())
+                .containsExactly(300_000L);
+    }
+
+    @Test
+    void lookupTakesOneMessageEachWay() {
+        Object[] row = GROUP.getRows(TABLE).stream()
+                .filter(candidate -> KeyCodec.getShardIndex(TestShard.encodeKey(RandomPlans.SCHEMA, candidate), 3) == 2)
+                .findFirst()
+                .orElseThrow();
+        PlanNode lookup = new PlanNode.Scan(
+                TABLE,
+                RandomPlans.ALL_COLUMNS,
+                Expressions.combineConjuncts(List.of(
+                        compareColumn(0, ScalarFunction.EQUAL, row[0]),
+                        compareColumn(1, ScalarFunction.EQUAL, row[1]))));
+        try (EngineGroup group = new EngineGroup(3, 1 << 30)) {
+            group.writeRows(group.createTable(RandomPlans.SCHEMA, 3), List.<Object[]>of(row), false);
+            assertThat(group.runPlan(lookup)).containsExactly(row);
+            group.waitUntilIdle();
+            assertThat(group.messageCount).hasValue(2);
+        }
+    }
+
+    @Test
+    void rangeScanIsCompleteWhenOneNodeHasAllItsRows() {
+        TableDefinition skewed = GROUP.createTable(RandomPlans.SCHEMA, 3);
+        GROUP.writeRows(
+                skewed,
+                GROUP.getRows(TABLE).stream()
+                        .filter(row -> (Long) row[1] > 2000
+                                || KeyCodec.getShardIndex(TestShard.encodeKey(RandomPlans.SCHEMA, row), 3) == 1)
+                        .toList(),
+                false);
+        new ReferenceEngine(GROUP)
+                .checkPlan(new PlanNode.Sort(
+                        new PlanNode.Scan(skewed, RandomPlans.ALL_COLUMNS, Expression.TRUE),
+                        List.of(new SortKey(0, false, false), new SortKey(1, false, false)),
+                        200));
+    }
+
+    @Test
+    void overflowOnAnyNodeReachesTheClient() {
+        Expression product = RandomPlans.createCall(
+                ScalarFunction.MULTIPLY,
+                ColumnType.BIGINT,
+                new Expression.ColumnReference(0, ColumnType.BIGINT),
+                new Expression.Constant(Long.MAX_VALUE / 5998, ColumnType.BIGINT));
+        assertThat(GROUP.runPlan(new PlanNode.Project(scanIds(5999), List.of(product))))
+                .hasSize(5999);
+        IntStream.range(0, 3)
+                .forEach(nodeIndex -> checkFailure(
+                        () -> GROUP.runPlan(
+                                new PlanNode.Project(scanIds(6000), List.of(product)), nodeIndex, EngineGroup.OPTIONS),
+                        ErrorCode.INVALID_ARGUMENT,
+                        "5999"));
+    }
+}

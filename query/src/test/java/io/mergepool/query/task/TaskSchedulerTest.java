@@ -1,0 +1,46 @@
+package io.mergepool.query.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class TaskSchedulerTest {
+    @Test
+    void sharesCpuTimeByWeightAndNotByTaskCount() throws InterruptedException {
+        CountDownLatch remainingSlices = new CountDownLatch(1000);
+        AtomicLong lightNanos = new AtomicLong();
+        AtomicLong heavyNanos = new AtomicLong();
+        try (TaskScheduler scheduler = new TaskScheduler(1)) {
+            CountDownLatch start = new CountDownLatch(1);
+            for (int index = 0; index < 9; index++) {
+                AtomicLong cpuNanos = index == 0 ? heavyNanos : lightNanos;
+                scheduler.scheduleTask(
+                        index == 0 ? scheduler.getQueue("heavy", 3) : scheduler.getQueue("light", 1),
+                        new TaskScheduler.SlicedTask() {
+                            @Override
+                            public boolean runSlice() {
+                                Uninterruptibles.awaitUninterruptibly(start);
+                                long endNanos = TaskScheduler.readThreadCpuNanos() + TaskScheduler.SLICE_NANOS;
+                                while (TaskScheduler.readThreadCpuNanos() < endNanos) {
+                                    Thread.onSpinWait();
+                                }
+                                remainingSlices.countDown();
+                                return remainingSlices.getCount() > 0;
+                            }
+
+                            @Override
+                            public void addCpuNanos(long addedNanos) {
+                                cpuNanos.addAndGet(addedNanos);
+                            }
+                        });
+            }
+            start.countDown();
+            remainingSlices.await();
+        }
+        // These are the times that the scheduler itself measured, so the machine's load does not affect their ratio.
+        assertThat((double) heavyNanos.get() / (double) lightNanos.get()).isBetween(2.0, 4.5);
+    }
+}
