@@ -1,5 +1,6 @@
 package io.mergepool.common;
 
+import java.util.function.LongSupplier;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -12,12 +13,15 @@ public final class SlowStart {
     /** A server that returns sooner has not restarted. */
     private static final Duration MIN_OUTAGE = Duration.ofSeconds(1);
 
-    private volatile @Nullable Long failureNanos;
-    private volatile long returnNanos = System.nanoTime() - RAMP_DURATION.toNanos();
+    private final LongSupplier nanoClock;
+private volatile @Nullable Long failureNanos;
+    private volatile long returnNanos;
+
+public SlowStart(LongSupplier nanoClock) { this.nanoClock = nanoClock; this.returnNanos = nanoClock.getAsLong() - RAMP_DURATION.toNanos(); }
 
     public synchronized void recordFailure() {
         if (failureNanos == null) {
-            failureNanos = System.nanoTime();
+            failureNanos = nanoClock.getAsLong();
         }
     }
 
@@ -25,15 +29,15 @@ public final class SlowStart {
         Long outageStartNanos = failureNanos;
         if (outageStartNanos != null) {
             failureNanos = null;
-            if (System.nanoTime() - outageStartNanos > MIN_OUTAGE.toNanos()) {
-                returnNanos = System.nanoTime();
+            if (nanoClock.getAsLong() - outageStartNanos > MIN_OUTAGE.toNanos()) {
+                returnNanos = nanoClock.getAsLong();
             }
         }
     }
 
     /** Returns true for a share of all values of {@code hash} that grows with the square of the time since the return. */
     public boolean acceptsRequest(int hash) {
-        double progress = (double) (System.nanoTime() - returnNanos) / RAMP_DURATION.toNanos();
+        double progress = (double) (nanoClock.getAsLong() - returnNanos) / RAMP_DURATION.toNanos();
         return Integer.toUnsignedLong(hash) * 0x1p-32 < progress * progress;
     }
 }

@@ -39,7 +39,7 @@ final class S3Endpoint implements AutoCloseable {
     private final S3ObjectClient objectClient;
     private final Map<Thread, Transmission> transmissions = new ConcurrentHashMap<>();
     private final AtomicBoolean isProbing = new AtomicBoolean();
-    private final SlowStart slowStart = new SlowStart();
+    private final SlowStart slowStart = new SlowStart(System::nanoTime);
     private volatile Health health = Health.HEALTHY;
     private volatile long lastContactNanos = System.nanoTime();
 

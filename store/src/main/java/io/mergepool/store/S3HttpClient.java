@@ -104,17 +104,10 @@ final class S3HttpClient implements SdkHttpClient {
 
     /** A store's certificate may chain to a public root, whatever CA the cluster itself uses. */
     private static SSLContext createTlsContext(TlsSettings tls, Path caFile) {
-        try (InputStream input = Files.newInputStream(caFile)) {
-            TrustManagerFactory defaults = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            defaults.init((KeyStore) null);
-            List<X509Certificate> roots =
-                    Lists.newArrayList(((X509TrustManager) defaults.getTrustManagers()[0]).getAcceptedIssuers());
-            CertificateFactory.getInstance("X.509")
-                    .generateCertificates(input)
-                    .forEach(root -> roots.add((X509Certificate) root));
+        try {
             return ((JdkSslContext) tls.buildContext(SslContextBuilder.forClient()
                             .sslProvider(SslProvider.JDK)
-                            .trustManager(roots)))
+                            .trustManager(loadTrustedRoots(caFile))))
                     .context();
         } catch (IOException | GeneralSecurityException error) {
             throw new MergepoolException(
@@ -124,7 +117,17 @@ final class S3HttpClient implements SdkHttpClient {
         }
     }
 
-    @Override
+    static List<X509Certificate> loadTrustedRoots(Path caFile) throws IOException, GeneralSecurityException {
+TrustManagerFactory defaults = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+defaults.init((KeyStore) null);
+List<X509Certificate> roots = Lists.newArrayList(((X509TrustManager) defaults.getTrustManagers()[0]).getAcceptedIssuers());
+try (InputStream input = Files.newInputStream(caFile)) {
+CertificateFactory.getInstance("X.509").generateCertificates(input).forEach(root -> roots.add((X509Certificate) root));
+}
+return roots;
+}
+
+@Override
     public ExecutableHttpRequest prepareRequest(HttpExecuteRequest executeRequest) {
         SdkHttpRequest source = executeRequest.httpRequest();
         HttpUriRequestBase request = new HttpUriRequestBase(source.method().name(), source.getUri());

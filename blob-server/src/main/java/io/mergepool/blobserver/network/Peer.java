@@ -53,7 +53,7 @@ public final class Peer {
     private final AtomicBoolean isHeartbeatInFlight = new AtomicBoolean();
     private final AtomicBoolean isResponsive = new AtomicBoolean();
     private final AtomicLong roundTripNanos = new AtomicLong();
-    private final SlowStart slowStart = new SlowStart();
+    private final SlowStart slowStart = new SlowStart(System::nanoTime);
     private volatile String lastFailure = "not connected yet";
     private volatile @Nullable RaftStatus firstStatus;
     private volatile Runnable failureListener = () -> {};
