@@ -1,7 +1,7 @@
 package io.mergepool.common;
 
-import java.util.function.LongSupplier;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,10 +14,13 @@ public final class SlowStart {
     private static final Duration MIN_OUTAGE = Duration.ofSeconds(1);
 
     private final LongSupplier nanoClock;
-private volatile @Nullable Long failureNanos;
+    private volatile @Nullable Long failureNanos;
     private volatile long returnNanos;
 
-public SlowStart(LongSupplier nanoClock) { this.nanoClock = nanoClock; this.returnNanos = nanoClock.getAsLong() - RAMP_DURATION.toNanos(); }
+    public SlowStart(LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+        this.returnNanos = nanoClock.getAsLong() - RAMP_DURATION.toNanos();
+    }
 
     public synchronized void recordFailure() {
         if (failureNanos == null) {

@@ -1,10 +1,11 @@
 package io.mergepool.common;
 
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class SlowStartTest {
     @ParameterizedTest
@@ -17,6 +18,9 @@ final class SlowStartTest {
         slowStart.recordSuccess();
         clock.advanceTime(Duration.ofSeconds(secondsSinceReturn));
 
-        assertThat(IntStream.range(0, 256).filter(index -> slowStart.acceptsRequest(index << 24)).count()).isEqualTo(expectedCount);
+        assertThat(IntStream.range(0, 256)
+                        .filter(index -> slowStart.acceptsRequest(index << 24))
+                        .count())
+                .isEqualTo(expectedCount);
     }
 }

@@ -118,16 +118,19 @@ final class S3HttpClient implements SdkHttpClient {
     }
 
     static List<X509Certificate> loadTrustedRoots(Path caFile) throws IOException, GeneralSecurityException {
-TrustManagerFactory defaults = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-defaults.init((KeyStore) null);
-List<X509Certificate> roots = Lists.newArrayList(((X509TrustManager) defaults.getTrustManagers()[0]).getAcceptedIssuers());
-try (InputStream input = Files.newInputStream(caFile)) {
-CertificateFactory.getInstance("X.509").generateCertificates(input).forEach(root -> roots.add((X509Certificate) root));
-}
-return roots;
-}
+        TrustManagerFactory defaults = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        defaults.init((KeyStore) null);
+        List<X509Certificate> roots =
+                Lists.newArrayList(((X509TrustManager) defaults.getTrustManagers()[0]).getAcceptedIssuers());
+        try (InputStream input = Files.newInputStream(caFile)) {
+            CertificateFactory.getInstance("X.509")
+                    .generateCertificates(input)
+                    .forEach(root -> roots.add((X509Certificate) root));
+        }
+        return roots;
+    }
 
-@Override
+    @Override
     public ExecutableHttpRequest prepareRequest(HttpExecuteRequest executeRequest) {
         SdkHttpRequest source = executeRequest.httpRequest();
         HttpUriRequestBase request = new HttpUriRequestBase(source.method().name(), source.getUri());

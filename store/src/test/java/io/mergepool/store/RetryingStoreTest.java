@@ -120,21 +120,25 @@ final class RetryingStoreTest {
     }
 
     @Test
-void reportsProblemOnlyWhileRequestHasFailedForTenSeconds() {
-StoreHealth health = new StoreHealth();
-writeError = new MergepoolException(ErrorCode.UNAVAILABLE, "No progress");
-var _ = new StoreRetries(loop, loop, new SplittableRandom(1), health, null).createRequest(() -> writeError == null ? bucket.get("key") : CompletableFuture.failedFuture(writeError)).sendRequest();
+    void reportsProblemOnlyWhileRequestHasFailedForTenSeconds() {
+        StoreHealth health = new StoreHealth();
+        writeError = new MergepoolException(ErrorCode.UNAVAILABLE, "No progress");
+        var _ = new StoreRetries(loop, loop, new SplittableRandom(1), health, null)
+                .createRequest(
+                        () -> writeError == null ? bucket.get("key") : CompletableFuture.failedFuture(writeError))
+                .sendRequest();
 
-loop.advanceTime(Duration.ofSeconds(9));
-assertThat(health.findProblem(loop.getNanoTime())).isEmpty();
-loop.advanceTime(Duration.ofSeconds(2));
-assertThat(health.findProblem(loop.getNanoTime())).contains("No progress");
-writeError = null;
-loop.advanceTime(Duration.ofSeconds(1));
-assertThat(health.findProblem(loop.getNanoTime())).isEmpty();
-}
+        loop.advanceTime(Duration.ofSeconds(9));
+        assertThat(health.findProblem(loop.getNanoTime())).isEmpty();
+        loop.advanceTime(Duration.ofSeconds(2));
+        assertThat(health.findProblem(loop.getNanoTime())).contains("No progress");
+        writeError = null;
+        loop.advanceTime(Duration.ofSeconds(1));
+        assertThat(health.findProblem(loop.getNanoTime())).isEmpty();
+    }
 
-@Test void delaysTakingLeaseWhileThrottled() {
+    @Test
+    void delaysTakingLeaseWhileThrottled() {
         bucket.put("lease", ByteBuffer.wrap(StoredMessages.encodeMessage(LeaseRecord.getDefaultInstance())))
                 .join();
         LeaseObserver observer = new LeaseObserver(store, loop, "lease", LeaseConfiguration.DEFAULT);

@@ -52,6 +52,11 @@ public final class Catalog implements AutoCloseable {
         return snapshot;
     }
 
+    /** Returns the cause while the store is full or denies this node access. */
+    public Optional<String> findStoreRefusal() {
+        return store.findRefusal();
+    }
+
     /** {@code listener} runs on the event loop for each newer version. */
     public void addChangeListener(Consumer<CatalogSnapshot> listener) {
         changeListeners.add(listener);

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -130,6 +131,10 @@ public final class BatchRouter {
             if (streamIndex == CLOSED) {
                 return sendToOwners(pieces);
             }
+            Optional<String> storeRefusal = catalog.findStoreRefusal();
+            if (storeRefusal.isPresent()) {
+                return failWrite(storeRefusal.get());
+            }
             DirectAppend append = DirectAppend.newBuilder()
                     .setTableId(table.tableId())
                     .setProducer(request)
@@ -142,7 +147,15 @@ public final class BatchRouter {
                     .thenCompose(result -> result);
         }
 
+        private static CompletableFuture<List<ShardOutcome>> failWrite(String message) {
+            return CompletableFuture.completedFuture(
+                    List.of(new ShardOutcome(0, false, new MergepoolException(ErrorCode.UNAVAILABLE, message))));
+        }
+
         private CompletableFuture<List<ShardOutcome>> handleResponse(List<BatchPiece> pieces, LogResponse response) {
+            if (!response.getStoreRefusal().isEmpty()) {
+                return failWrite(response.getStoreRefusal());
+            }
             Set<Integer> declinedIndexes = Set.copyOf(response.getDeclinedShardIndexesList());
             if (declinedIndexes.size() < pieces.size()) {
                 outcomes.add(STORED);
@@ -158,8 +171,7 @@ public final class BatchRouter {
             if (System.nanoTime() - startNanos > Futures.REQUEST_TIMEOUT.toNanos()) {
                 String message = "The log of table %s was unavailable for %d s"
                         .formatted(table.name(), Futures.REQUEST_TIMEOUT.toSeconds());
-                return CompletableFuture.completedFuture(
-                        List.of(new ShardOutcome(0, false, new MergepoolException(ErrorCode.UNAVAILABLE, message))));
+                return failWrite(message);
             }
             Duration delay = LEADER_BACKOFF.computeDelay(leaderFailureCount++, ThreadLocalRandom.current());
             return System.nanoTime() - startNanos > LEADER_TIMEOUT.toNanos()

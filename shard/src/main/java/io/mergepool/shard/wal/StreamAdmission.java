@@ -52,7 +52,8 @@ final class StreamAdmission {
         LogResponse.Builder response = LogResponse.newBuilder();
         ShardId.Builder id = ShardId.newBuilder().setTableId(append.getTableId());
         LogEntry.Builder entryBuilder = LogEntry.newBuilder().setProducer(append.getProducer());
-        boolean isFull = pipeline.isFull() || term.store.findRefusal().isPresent();
+        term.store.findRefusal().ifPresent(response::setStoreRefusal);
+        boolean isFull = pipeline.isFull() || !response.getStoreRefusal().isEmpty();
         for (BatchPiece piece : append.getPiecesList()) {
             StreamShard shard =
                     shards.get(id.setShardIndex(piece.getShardIndex()).build());
