@@ -279,9 +279,11 @@ public final class StorageShardHost implements ShardHost {
 
     @Override
     public CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardId> shardIds) {
-        return callAsync(() -> ShardLog.awaitAcknowledgedWrites(shardIds.stream()
-                .map(shard -> shards.getServingShard(shard).getLog())
-                .toList()));
+        return submitTask(result -> HostContext.forwardOutcome(
+                ShardLog.awaitAcknowledgedWrites(shardIds.stream()
+                        .map(shard -> shards.getServingShard(shard).getLog())
+                        .toList()),
+                result));
     }
 
     private <T> CompletableFuture<T> callAfterAcknowledgedWrites(ShardId shard, Supplier<CompletableFuture<T>> call) {

@@ -3,6 +3,7 @@ package io.mergepool.simulation;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static io.mergepool.simulation.ScriptedCluster.createRequestId;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -140,6 +142,30 @@ class GroupLogTest {
 
         assertThat(tryAppend(second, 1, createAppend(script.createUpserts(4, 1))))
                 .isFalse();
+    }
+
+    @Test
+    void leavesShardUnloadedWhoseLogDoesNotFitInMemory() {
+        ScriptedCluster small = new ScriptedCluster(new BacklogBound(1_000_000, 2 << 20, 10_000));
+        SimulatedNode successor = small.startNode("successor");
+        ShardId otherShard = SHARD.toBuilder().setShardIndex(1).build();
+        small.simulator.waitForResult(
+                successor.host.createShard(otherShard, "tenant", "table", small.cluster.table.schema()));
+        small.simulator.waitForResult(successor.host.acquireShard(otherShard));
+        byte[] rows = BatchCodec.encode(
+                small.createUpserts(1, LongStream.range(0, 14_000).toArray()));
+        small.simulator.waitForResult(successor.host.write(otherShard, rows, null));
+        small.simulator.waitForResult(small.owner.host.write(SHARD, rows, null));
+        small.owner.process.kill();
+        assertThat(small.getLiveNames()).isEmpty();
+        small.waitUntil(() -> small.cluster.bucketChecker.isRevoked(small.owner.host.getNodeId()));
+
+        assertThatThrownBy(() -> small.simulator.waitForResult(successor.host.acquireShard(SHARD)))
+                .hasMessageContaining("does not serve");
+        small.simulator.waitForResult(successor.host.acquireShard(SHARD));
+
+        assertThat(small.getManifest().getFlushedSequence()).isEqualTo(14_000);
+        assertThatThrownBy(() -> successor.host.acquireSnapshot(SHARD)).hasMessageContaining("does not fit");
     }
 
     @ParameterizedTest

@@ -238,6 +238,9 @@ public final class OwnedShard {
         streamIndex = getManifest().getLog().getStreamIndex();
         return context.continueOnLoop(log.attachShard(getManifest()).thenCompose(_ -> applier.getPublication()))
                 .thenRun(() -> {
+                    if (hasStoppedServing) {
+                        throw context.createNotOwnerError(id);
+                    }
                     hasReplayedLog = true;
                     handleManifestChange();
                 });
@@ -286,7 +289,7 @@ public final class OwnedShard {
     }
 
     /** The graceful move. Direct appends continue, and reach the next owner. */
-    CompletableFuture<Void> releaseShard() {
+    public CompletableFuture<Void> releaseShard() {
         if (!isReleasing) {
             isReleasing = true;
             hasStoppedServing = true;

@@ -135,10 +135,16 @@ public final class LogApplier implements ShardLog.Subscriber {
                 expandedBytes += entry.getExpandedBytes();
             }
         }
-        shard.getBacklog().addUnflushedRows(rowCount, expandedBytes);
         if (!shard.isServing()) {
             shard.getBacklog().recordInheritedRows(rowCount);
+            if (shard.isLoaded() && !shard.getBacklog().canLoadRows(rowCount, expandedBytes)) {
+                // The release flushes them, and the next claim leaves the shard unloaded.
+                context.executeOnLoop(() -> {
+                    var _ = shard.releaseShard();
+                });
+            }
         }
+        shard.getBacklog().addUnflushedRows(rowCount, expandedBytes);
         lastWriteNanos = position.arrivalNanos();
         lastPublication = delivery.publication;
         uncheckedDeliveries.add(delivery);

@@ -124,6 +124,11 @@ public final class ShardBacklog implements AutoCloseable {
                 .build();
     }
 
+    /** Returns whether rows that a new owner replays from the log fit in memory. */
+    boolean canLoadRows(long rowCount, long expandedBytes) {
+        return backlog.canLoadBytes(tenant, estimator.estimateRowBytes(rowCount, expandedBytes));
+    }
+
     /** Counts rows that were logged before this node served the shard. */
     void recordInheritedRows(long rowCount) {
         backlog.recordInheritedRows(rowCount);
