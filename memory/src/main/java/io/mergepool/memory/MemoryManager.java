@@ -29,10 +29,10 @@ public final class MemoryManager {
     private static final double DIRECT_CAPACITY_FRACTION = 0.6;
 
     /** The live heap of a node without shards. */
-    private static final long PROCESS_HEAP_BYTES = 40L << 20;
+    private static final long PROCESS_HEAP_BYTES = 32L << 20;
 
     /** The chunks that Netty keeps while no message is in transit. */
-    private static final long PROCESS_DIRECT_BYTES = 48L << 20;
+    private static final long PROCESS_DIRECT_BYTES = 40L << 20;
 
     record Cache(String name, long maxBytes, LongSupplier getUsedBytes, LongConsumer setLimitBytes) {}
 

@@ -144,7 +144,7 @@ final class StorageNode implements AutoCloseable {
                         memory,
                         registry));
         createdHost.complete(host);
-        rowClusterer = new RowClusterer(host::listTables);
+        rowClusterer = new RowClusterer(host::listTables, memory);
 
         catalog = new Catalog(settings.groupName(), store, controlLoop);
         catalog.addChangeListener(snapshot -> snapshot.getMessage()
@@ -162,7 +162,7 @@ final class StorageNode implements AutoCloseable {
         membership = new Membership(self, catalog, peers, host);
 
         Tenants tenants = new Tenants(catalog, peers);
-        Tables tables = new Tables(catalog, peers, host);
+        Tables tables = new Tables(catalog, peers, host); tables.reserveSchemas(memory);
         ShardOwner localOwner = new LocalShardOwner(host, catalog, this::decodeMutation, requestThreads);
         ShardRouter router = new ShardRouter(catalog, peers, host.getNodeId(), localOwner, requestThreads);
         queryEngine = new GroupQueryCluster(

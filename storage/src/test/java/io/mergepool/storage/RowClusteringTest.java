@@ -6,6 +6,7 @@ import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.RowBatchBuilder;
+import io.mergepool.memory.MemoryManager;
 import io.mergepool.storage.cache.InMemoryFileCache;
 import io.mergepool.storage.memtable.ClusteringPolicy;
 import io.mergepool.storage.memtable.RowClusterer;
@@ -108,7 +109,7 @@ final class RowClusteringTest {
 
     @Test
     void clustersOnlyRowsThatWaitedForTwoPasses() {
-        try (RowClusterer clusterer = new RowClusterer(() -> List.of(table))) {
+        try (RowClusterer clusterer = new RowClusterer(() -> List.of(table), MemoryManager.createUnlimited())) {
             insertRows(ROW_COUNT);
             clusterer.clusterTables();
             insertRows(4 * ROW_COUNT);

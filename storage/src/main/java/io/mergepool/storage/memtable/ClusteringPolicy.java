@@ -1,5 +1,8 @@
 package io.mergepool.storage.memtable;
 
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryManager;
+import java.util.function.LongPredicate;
 import io.mergepool.storage.scan.RowWindow;
 import io.mergepool.storage.visibility.SequenceRanges;
 import java.util.Optional;
@@ -10,11 +13,14 @@ import java.util.Optional;
  *
  * @param minSequenceCount the least number of new sequences for which a run is created
  * @param maxRunBytes the size up to which runs are combined; a job needs that much memory beside its inputs
+ * @param tryReserveBytes reserves the memory of the next job
  */
-public record ClusteringPolicy(int minSequenceCount, long maxRunBytes) {
-    public static final ClusteringPolicy DEFAULT = new ClusteringPolicy(
-            4 * MemoryChunk.ROW_CAPACITY,
-            Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 32));
+public record ClusteringPolicy(int minSequenceCount, long maxRunBytes, LongPredicate tryReserveBytes) {
+    public ClusteringPolicy(int minSequenceCount, long maxRunBytes) { this(minSequenceCount, maxRunBytes, _ -> true); }
+
+/** Returns a policy that starts a job only if {@code reservation} can grow to the size of its result. */
+static ClusteringPolicy createDefault(MemoryManager memory, MemoryReservation reservation) {
+return new ClusteringPolicy(4 * MemoryChunk.ROW_CAPACITY, Math.min(128 << 20, memory.getHeapCapacityBytes() / 22), sizeBytes -> { reservation.setBytes(0); return reservation.tryReserveBytes(sizeBytes); }); }
 
     /** A job may add half to the size of its inputs, and this much for the dictionaries of a small one. */
     private static final int MAX_EXTRA_BYTES = 1 << 20;
@@ -23,8 +29,7 @@ public record ClusteringPolicy(int minSequenceCount, long maxRunBytes) {
     public Optional<ClusteringJob> selectJob(Memtable rows, long endSequence) {
         for (ClusteredRun run : rows.clusteredRuns) {
             if (2 * run.countVisibleRows() < run.rows().rowCount) {
-                return Optional.of(
-                        createJob(rows, run.index().startSequence, run.index().endSequence, run.rows().memoryBytes));
+                return createJob(rows, run.index().startSequence, run.index().endSequence, run.rows().memoryBytes);
             }
         }
         // Rows are appended to the chunk of the next sequence, and only sorted rows can be merged.
@@ -56,7 +61,7 @@ public record ClusteringPolicy(int minSequenceCount, long maxRunBytes) {
             memoryBytes += run.rows().memoryBytes;
             visibleRowCount += runRowCount;
         }
-        return Optional.of(createJob(rows, start, end, memoryBytes));
+        return createJob(rows, start, end, memoryBytes);
     }
 
     private boolean fitsInRun(long sequenceCount, long memoryBytes) {
@@ -67,7 +72,7 @@ public record ClusteringPolicy(int minSequenceCount, long maxRunBytes) {
         return sequence & -MemoryChunk.ROW_CAPACITY;
     }
 
-    private static ClusteringJob createJob(Memtable rows, long startSequence, long endSequence, long inputBytes) {
-        return new ClusteringJob(rows, startSequence, endSequence, inputBytes + inputBytes / 2 + MAX_EXTRA_BYTES);
+    private Optional<ClusteringJob> createJob(Memtable rows, long startSequence, long endSequence, long inputBytes) {
+        long maxBytes = inputBytes + inputBytes / 2 + MAX_EXTRA_BYTES; return tryReserveBytes.test(maxBytes) ? Optional.of(new ClusteringJob(rows, startSequence, endSequence, maxBytes)) : Optional.empty();
     }
 }

@@ -1,5 +1,8 @@
 package io.mergepool.storage.memtable;
 
+import io.mergepool.memory.MemoryManager;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
 import io.mergepool.storage.ShardTable;
 import java.time.Duration;
 import java.util.Collection;
@@ -32,13 +35,17 @@ public final class RowClusterer implements AutoCloseable {
     private record Progress(long lastPassSequence, long earlierPassSequence) {}
 
     private final Supplier<Collection<ShardTable>> listTables;
+    private final MemoryReservation reservation;
+    private final ClusteringPolicy policy;
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("row-clusterer").daemon().factory());
     private Map<ShardTable, Progress> progressByTable = Map.of();
     private long workStartNanos;
 
     /** @param listTables returns the open tables; called from the clusterer's thread */
-    public RowClusterer(Supplier<Collection<ShardTable>> listTables) {
+    public RowClusterer(Supplier<Collection<ShardTable>> listTables, MemoryManager memory) {
+        this.reservation = memory.createReservation(MemoryManager.NO_TENANT, MemoryUse.MEMTABLE);
+        this.policy = ClusteringPolicy.createDefault(memory, reservation);
         this.listTables = listTables;
     }
 
@@ -55,9 +62,11 @@ public final class RowClusterer implements AutoCloseable {
             newProgress.put(table, new Progress(table.getNextSequence(), progress.lastPassSequence));
             workStartNanos = System.nanoTime();
             try {
-                table.clusterRows(ClusteringPolicy.DEFAULT, progress.earlierPassSequence, this::pauseWork);
+                table.clusterRows(policy, progress.earlierPassSequence, this::pauseWork);
             } catch (RuntimeException e) {
                 LOGGER.error("Cannot cluster the in-memory rows of a shard; scans read them in arrival order", e);
+            } finally {
+                reservation.setBytes(0);
             }
         }
         progressByTable = newProgress;
