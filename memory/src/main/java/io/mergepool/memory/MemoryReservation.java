@@ -106,6 +106,10 @@ public final class MemoryReservation implements AutoCloseable {
         pool.requestArbitrationIfDue();
     }
 
+    public long getLimitBytes() {
+        return limitBytes;
+    }
+
     public long getUsedBytes() {
         return usedBytes;
     }

@@ -162,7 +162,8 @@ final class StorageNode implements AutoCloseable {
         membership = new Membership(self, catalog, peers, host);
 
         Tenants tenants = new Tenants(catalog, peers);
-        Tables tables = new Tables(catalog, peers, host); tables.reserveSchemas(memory);
+        Tables tables = new Tables(catalog, peers, host);
+        tables.reserveSchemas(memory);
         ShardOwner localOwner = new LocalShardOwner(host, catalog, this::decodeMutation, requestThreads);
         ShardRouter router = new ShardRouter(catalog, peers, host.getNodeId(), localOwner, requestThreads);
         queryEngine = new GroupQueryCluster(

@@ -23,7 +23,7 @@ final class RowClusteringTest {
             List.of(new Column("id", ColumnType.BIGINT, false), new Column("text", ColumnType.VARCHAR, true)),
             List.of(0),
             OptionalInt.empty());
-    private static final int ROW_COUNT = ClusteringPolicy.DEFAULT.minSequenceCount();
+    private static final int ROW_COUNT = new ClusteringPolicy(8192, 128 << 20).minSequenceCount();
     private static final ClusteringPolicy POLICY = new ClusteringPolicy(ROW_COUNT, 1 << 30);
 
     private final ShardTable table = ShardTable.open(SCHEMA, List.of(), new InMemoryFileCache());

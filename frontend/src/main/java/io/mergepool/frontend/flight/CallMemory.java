@@ -15,6 +15,7 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
+import io.mergepool.query.SqlLimits;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +42,8 @@ public final class CallMemory extends ServerStreamTracer {
     private static final long CALL_BYTES = 16 << 10;
 
     private static final long UNRESERVED_MESSAGE_BYTES = 4 << 10;
+    private static final long SMALL_MESSAGE_BYTES = 2 << 20;
+    private static final long MEDIUM_MESSAGE_BYTES = 12 << 20;
 
     /** Protobuf collects a large field in pieces and then joins them. */
     private static final int PARSED_COPY_COUNT = 2;
@@ -57,6 +60,7 @@ public final class CallMemory extends ServerStreamTracer {
     /** Null until the caller is authenticated. */
     private @Nullable Reservations reservations;
 
+    private long partialMessageBytes;
     private long receivedBytes;
     private long parsedBytes;
     private long unsentBytes;
@@ -103,13 +107,15 @@ public final class CallMemory extends ServerStreamTracer {
 
     @Override
     public synchronized void inboundWireSize(long sizeBytes) {
-        receivedBytes += sizeBytes;
+        partialMessageBytes += sizeBytes;
         updateReservations();
     }
 
     @Override
     public synchronized void inboundMessageRead(int messageIndex, long wireBytes, long uncompressedBytes) {
         completeMessageBytes.add(wireBytes);
+        receivedBytes += wireBytes;
+        partialMessageBytes = 0;
         hasCompressedMessage |= uncompressedBytes < 0;
     }
 
@@ -129,13 +135,27 @@ public final class CallMemory extends ServerStreamTracer {
             return;
         }
         try {
-            resizeReservation(reservations.direct, Math.max(0, receivedBytes + unsentBytes - UNRESERVED_MESSAGE_BYTES));
+            long expectedBytes = estimateMessageBytes(reservations.direct.getLimitBytes() / 2);
+            resizeReservation(
+                    reservations.direct,
+                    Math.max(0, expectedBytes + receivedBytes + unsentBytes - UNRESERVED_MESSAGE_BYTES));
             resizeReservation(reservations.heap, Math.max(CALL_BYTES, PARSED_COPY_COUNT * parsedBytes));
         } catch (MergepoolException error) {
             refusal = error;
             isClosed = true;
             GrpcErrors.refuseCall(reservations.call, error);
         }
+    }
+
+    /**
+     * Returns what to reserve for the incomplete message, whose length gRPC does not tell. If concurrent large messages
+     * reserved only what has arrived, they would grow together and most would be refused near their end.
+     */
+    private long estimateMessageBytes(long maxBytes) {
+        long stepBytes = partialMessageBytes <= SMALL_MESSAGE_BYTES
+                ? 0
+                : partialMessageBytes <= MEDIUM_MESSAGE_BYTES ? MEDIUM_MESSAGE_BYTES : SqlLimits.MAX_WRITE_BYTES;
+        return Math.max(partialMessageBytes, Math.min(stepBytes, maxBytes));
     }
 
     private static void resizeReservation(MemoryReservation reservation, long sizeBytes) {
@@ -194,19 +214,16 @@ public final class CallMemory extends ServerStreamTracer {
 
         @Override
         public void onMessage(Q message) {
-            synchronized (CallMemory.this) {
-                receivedBytes -= completeMessageBytes.remove();
-                updateReservations();
-            }
             if (refusal == null) {
                 super.onMessage(message);
             }
-            // A call with a single request holds it until the end.
-            if (!callReservations.call.getMethodDescriptor().getType().clientSendsOneMessage()) {
-                synchronized (CallMemory.this) {
+            synchronized (CallMemory.this) {
+                receivedBytes -= completeMessageBytes.remove();
+                // A call with a single request holds it until the end.
+                if (!callReservations.call.getMethodDescriptor().getType().clientSendsOneMessage()) {
                     parsedBytes = completeMessageBytes.isEmpty() ? 0 : completeMessageBytes.element();
-                    updateReservations();
                 }
+                updateReservations();
             }
         }
 

@@ -1,11 +1,11 @@
 package io.mergepool.storage.memtable;
 
-import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryManager;
-import java.util.function.LongPredicate;
+import io.mergepool.memory.MemoryReservation;
 import io.mergepool.storage.scan.RowWindow;
 import io.mergepool.storage.visibility.SequenceRanges;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 
 /**
  * Chooses the in-memory rows to cluster next. A shard has about one clustered run per doubling of its visible rows, up
@@ -16,11 +16,18 @@ import java.util.Optional;
  * @param tryReserveBytes reserves the memory of the next job
  */
 public record ClusteringPolicy(int minSequenceCount, long maxRunBytes, LongPredicate tryReserveBytes) {
-    public ClusteringPolicy(int minSequenceCount, long maxRunBytes) { this(minSequenceCount, maxRunBytes, _ -> true); }
+    public ClusteringPolicy(int minSequenceCount, long maxRunBytes) {
+        this(minSequenceCount, maxRunBytes, _ -> true);
+    }
 
-/** Returns a policy that starts a job only if {@code reservation} can grow to the size of its result. */
-static ClusteringPolicy createDefault(MemoryManager memory, MemoryReservation reservation) {
-return new ClusteringPolicy(4 * MemoryChunk.ROW_CAPACITY, Math.min(128 << 20, memory.getHeapCapacityBytes() / 22), sizeBytes -> { reservation.setBytes(0); return reservation.tryReserveBytes(sizeBytes); }); }
+    /** Returns a policy that starts a job only if {@code reservation} can grow to the size of its result. */
+    static ClusteringPolicy createDefault(MemoryManager memory, MemoryReservation reservation) {
+        return new ClusteringPolicy(
+                4 * MemoryChunk.ROW_CAPACITY, Math.min(128 << 20, memory.getHeapCapacityBytes() / 22), sizeBytes -> {
+                    reservation.setBytes(0);
+                    return reservation.tryReserveBytes(sizeBytes);
+                });
+    }
 
     /** A job may add half to the size of its inputs, and this much for the dictionaries of a small one. */
     private static final int MAX_EXTRA_BYTES = 1 << 20;
@@ -73,6 +80,9 @@ return new ClusteringPolicy(4 * MemoryChunk.ROW_CAPACITY, Math.min(128 << 20, me
     }
 
     private Optional<ClusteringJob> createJob(Memtable rows, long startSequence, long endSequence, long inputBytes) {
-        long maxBytes = inputBytes + inputBytes / 2 + MAX_EXTRA_BYTES; return tryReserveBytes.test(maxBytes) ? Optional.of(new ClusteringJob(rows, startSequence, endSequence, maxBytes)) : Optional.empty();
+        long maxBytes = inputBytes + inputBytes / 2 + MAX_EXTRA_BYTES;
+        return tryReserveBytes.test(maxBytes)
+                ? Optional.of(new ClusteringJob(rows, startSequence, endSequence, maxBytes))
+                : Optional.empty();
     }
 }

@@ -6,8 +6,8 @@ import io.mergepool.memory.MemoryUse;
 import io.mergepool.storage.ShardTable;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -56,7 +56,8 @@ public final class RowClusterer implements AutoCloseable {
 
     /** Runs one pass over the tables. */
     public void clusterTables() {
-        Map<ShardTable, Progress> newProgress = new HashMap<>();
+        // Weak, so that a closed table's rows are freed before the next pass.
+        Map<ShardTable, Progress> newProgress = new WeakHashMap<>();
         for (ShardTable table : listTables.get()) {
             Progress progress = progressByTable.getOrDefault(table, new Progress(0, 0));
             newProgress.put(table, new Progress(table.getNextSequence(), progress.lastPassSequence));
