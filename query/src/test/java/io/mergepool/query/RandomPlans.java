@@ -131,6 +131,15 @@ final class RandomPlans {
                             createConstant(type),
                             child.apply(type));
         }
+        if (random.nextInt(8) == 0) {
+            return Casts.isNumeric(type) && random.nextBoolean()
+                    ? createCall(selectValue(ScalarFunction.ABS, ScalarFunction.NEGATE), type, child.apply(type))
+                    : createCall(
+                            selectValue(ScalarFunction.GREATEST, ScalarFunction.LEAST),
+                            type,
+                            child.apply(type),
+                            child.apply(type));
+        }
         ScalarFunction addition = selectValue(ScalarFunction.ADD, ScalarFunction.SUBTRACT);
         Expression count = new Expression.Constant(random.nextLong(1, 12), ColumnType.BIGINT);
         return switch (type.kind()) {

@@ -2,7 +2,7 @@
 -- is followed by the DuckDB query that generates its rows.
 
 -- name: macros
-CREATE MACRO draw(id, salt, low, high) AS low + (hash(hash(id) // 3 + salt) % (high - low + 1))::BIGINT;
+CREATE MACRO draw(id, salt, low, high) AS low + (hash(id::BIGINT * 128 + salt) >> 1)::BIGINT % (high - low + 1);
 CREATE MACRO pick(id, salt, words) AS string_split(words, ',')[draw(id, salt, 1, len(string_split(words, ',')))];
 CREATE MACRO money(cents) AS (cents * 0.01)::DECIMAL(15, 2);
 CREATE MACRO scaled(row_count) AS greatest(4, row_count * getvariable('scale'))::BIGINT;

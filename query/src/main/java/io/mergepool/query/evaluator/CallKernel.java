@@ -1,7 +1,8 @@
 package io.mergepool.query.evaluator;
 
-import com.google.common.math.LongMath;
 import io.mergepool.format.ColumnType;
+import io.mergepool.format.encoding.Bytes;
+import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.format.vector.Values;
@@ -10,7 +11,11 @@ import io.mergepool.query.expression.ScalarFunctions;
 import io.mergepool.query.value.SqlValues;
 import io.mergepool.query.vector.Batch;
 import io.mergepool.query.vector.ColumnAppender;
+import io.mergepool.query.vector.WideDecimals;
 import io.mergepool.storage.scan.ScanBuffers;
+import java.math.RoundingMode;
+import java.util.function.IntFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  * for common cases, and leaves the others and the errors to this class.
  */
 abstract class CallKernel implements VectorExpression {
+    private static final long[] POWERS_OF_TEN = LongStream.iterate(1, power -> 10 * power)
+            .limit(ColumnType.MAX_LONG_PRECISION + 1)
+            .toArray();
+
     final Expression.Call call;
     final ScanBuffers buffers;
     final ColumnAppender bytesResult;
@@ -79,6 +88,41 @@ abstract class CallKernel implements VectorExpression {
         return type.isBytes() ? bytesResult.getVector() : new LongVector(results, hasNull ? nulls : null);
     }
 
+    /** Collects the unscaled DECIMAL that {@code computeRow} gives each row. Returns null if one is out of range. */
+    final @Nullable ColumnVector tryComputeDecimals(
+            boolean @Nullable [] nulls, int count, IntFunction<Int128> computeRow) {
+        Int128 limit = new Int128()
+                .loadValue(new LongVector(POWERS_OF_TEN, null), 0)
+                .shiftDigits(call.type().precision(), RoundingMode.DOWN);
+        // The low words, then the high ones.
+        long[] words = buffers.getValues(2 * count);
+        long excessBits = 0;
+        try {
+            for (int index = 0; index < count; index++) {
+                if (nulls == null || !nulls[index]) {
+                    Int128 result = computeRow.apply(index);
+                    if (!result.hasMagnitudeBelow(limit)) {
+                        return null;
+                    }
+                    words[index] = result.getLowWord();
+                    words[count + index] = result.getHighWord();
+                    excessBits |= words[count + index] ^ (words[index] >> 63);
+                }
+            }
+        } catch (ArithmeticException _) {
+            return null;
+        }
+        LongVector lowWords = new LongVector(words, nulls);
+        if (excessBits == 0) {
+            return lowWords;
+        }
+        BytesVector decimals = WideDecimals.widenVector(lowWords, count);
+        for (int index = 0; index < count; index++) {
+            Bytes.setBigEndianLong(decimals.data(), index * ColumnType.WIDE_DECIMAL_BYTES, words[count + index]);
+        }
+        return decimals;
+    }
+
     /** Returns the flags of the rows in which either vector is NULL. */
     final boolean @Nullable [] combineNulls(ColumnVector left, ColumnVector right, int count) {
         boolean[] leftNulls = left.nulls();
@@ -106,7 +150,7 @@ abstract class CallKernel implements VectorExpression {
     static long getMaxValue(ColumnType type) {
         return switch (type.kind()) {
             case INT -> Integer.MAX_VALUE;
-            case DECIMAL -> type.isWideDecimal() ? Long.MAX_VALUE : LongMath.pow(10, type.precision()) - 1;
+            case DECIMAL -> type.isWideDecimal() ? Long.MAX_VALUE : POWERS_OF_TEN[type.precision()] - 1;
             default -> Long.MAX_VALUE;
         };
     }
@@ -118,6 +162,6 @@ abstract class CallKernel implements VectorExpression {
 
     /** Returns 10 to the power {@code exponent}, or 0 if that is not a long. */
     static long findPowerOfTen(int exponent) {
-        return exponent < 0 || exponent > ColumnType.MAX_LONG_PRECISION ? 0 : LongMath.pow(10, exponent);
+        return exponent < 0 || exponent > ColumnType.MAX_LONG_PRECISION ? 0 : POWERS_OF_TEN[exponent];
     }
 }

@@ -1,6 +1,5 @@
 package io.mergepool.query.evaluator;
 
-import com.google.common.math.LongMath;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.protocol.TypeKind;
@@ -9,9 +8,10 @@ import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.vector.WideDecimals;
 import io.mergepool.storage.scan.ScanBuffers;
 import java.math.RoundingMode;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The five arithmetic operators on integers and on decimals whose unscaled values fit in a long. */
+/** The five arithmetic operators on integers and decimals: in longs where the values allow it, and else in 128 bits. */
 final class ExactArithmeticKernel extends CallKernel {
     private final ScalarFunction function;
     private final long maxValue;
@@ -48,15 +48,58 @@ final class ExactArithmeticKernel extends CallKernel {
     ColumnVector tryComputeVector(ColumnVector[] arguments, int count) {
         LongVector left = WideDecimals.narrowVector(arguments[0], count, leftBuffers);
         LongVector right = WideDecimals.narrowVector(arguments[1], count, rightBuffers);
-        if (left == null || right == null || leftFactor == 0 || rightFactor == 0) {
-            return null;
+        boolean[] nulls = combineNulls(arguments[0], arguments[1], count);
+        boolean usesInt128 = call.type().kind() == TypeKind.DECIMAL && function != ScalarFunction.REMAINDER;
+        if (left != null && right != null && leftFactor != 0 && rightFactor != 0) {
+            long[] results = buffers.getValues(count);
+            if (tryComputeUnchecked(left.values(), right.values(), results, count)
+                    || (!usesInt128 && tryComputeChecked(left.values(), right.values(), nulls, results, count))) {
+                return new LongVector(results, nulls);
+            }
         }
-        long[] results = buffers.getValues(count);
-        boolean[] nulls = combineNulls(left, right, count);
-        return tryComputeUnchecked(left.values(), right.values(), results, count)
-                        || tryComputeChecked(left.values(), right.values(), nulls, results, count)
-                ? new LongVector(results, nulls)
+        return usesInt128
+                ? tryComputeWide(arguments[0], Objects.requireNonNullElse(right, arguments[1]), nulls, count)
                 : null;
+    }
+
+    private @Nullable ColumnVector tryComputeWide(
+            ColumnVector left, ColumnVector right, boolean @Nullable [] nulls, int count) {
+        int missingScale =
+                call.type().scale() - call.arguments().getFirst().type().scale();
+        int rightScale = call.arguments().getLast().type().scale();
+        RoundingMode mode = RoundingMode.HALF_UP;
+        Int128 result = new Int128();
+        if (function == ScalarFunction.MULTIPLY && right instanceof LongVector factors) {
+            return tryComputeDecimals(
+                    nulls,
+                    count,
+                    index -> result.loadValue(left, index)
+                            .multiplyBy(factors.values()[index])
+                            .shiftDigits(missingScale - rightScale, mode));
+        }
+        if (function == ScalarFunction.DIVIDE
+                && right instanceof LongVector divisors
+                && missingScale + rightScale >= 0) {
+            return tryComputeDecimals(
+                    nulls,
+                    count,
+                    index -> result.loadValue(left, index)
+                            .shiftDigits(missingScale + rightScale, mode)
+                            .divideBy(divisors.values()[index], mode));
+        }
+        if ((function == ScalarFunction.ADD || function == ScalarFunction.SUBTRACT)
+                && leftFactor != 0
+                && rightFactor != 0) {
+            Int128 addend = new Int128();
+            long addendFactor = function == ScalarFunction.ADD ? rightFactor : -rightFactor;
+            return tryComputeDecimals(
+                    nulls,
+                    count,
+                    index -> result.loadValue(left, index)
+                            .multiplyBy(leftFactor)
+                            .addValue(addend.loadValue(right, index).multiplyBy(addendFactor)));
+        }
+        return null;
     }
 
     /** Succeeds if the magnitudes of the operands exclude an overflow. */
@@ -126,10 +169,7 @@ final class ExactArithmeticKernel extends CallKernel {
             case ADD -> Math.addExact(left, right);
             case SUBTRACT -> Math.subtractExact(left, right);
             case MULTIPLY -> Math.multiplyExact(left, right);
-            case DIVIDE ->
-                call.type().kind() == TypeKind.DECIMAL && right != -1
-                        ? LongMath.divide(left, right, RoundingMode.HALF_UP)
-                        : Math.divideExact(left, right);
+            case DIVIDE -> Math.divideExact(left, right);
             default -> left % right;
         };
     }

@@ -11,9 +11,11 @@ import io.mergepool.query.expression.ScalarFunctions;
 import io.mergepool.query.value.Casts;
 import io.mergepool.query.vector.WideDecimals;
 import io.mergepool.storage.scan.ScanBuffers;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +36,15 @@ final class LongFunctionKernel extends CallKernel {
         super(call, compiler);
         sourceType = call.arguments().getFirst().type();
         inputBuffers = compiler.createBuffers();
-        function = call.function() == ScalarFunction.NOT ? value -> value ^ 1 : findNarrowFunction(call);
+        boolean isDouble = sourceType.kind() == TypeKind.DOUBLE;
+        LongUnaryOperator negate =
+                sourceType.kind() == TypeKind.INT ? value -> Math.negateExact((int) value) : Math::negateExact;
+        function = switch (call.function()) {
+            case NOT -> value -> value ^ 1;
+            case NEGATE -> isDouble ? bits -> bits ^ Long.MIN_VALUE : negate;
+            case ABS -> isDouble ? bits -> bits & Long.MAX_VALUE : value -> Math.max(value, negate.applyAsLong(value));
+            default -> findNarrowFunction(call);
+        };
     }
 
     /** Treats wide decimals as ones of 18 digits. A result beyond those fails, and is then computed row by row. */
@@ -57,15 +67,27 @@ final class LongFunctionKernel extends CallKernel {
     @Nullable
     ColumnVector tryComputeVector(ColumnVector[] arguments, int count) {
         LongVector input = WideDecimals.narrowVector(arguments[0], count, inputBuffers);
-        if (input == null) {
-            return null;
-        }
-        if (call.function() == ScalarFunction.CAST
-                && Casts.isExactNumeric(sourceType)
+        boolean isExact = Casts.isExactNumeric(sourceType);
+        if (input != null
+                && call.function() == ScalarFunction.CAST
+                && isExact
                 && tryCastNumbers(input, count) instanceof LongVector result) {
             return result;
         }
-        if (function == null
+        if (isExact
+                && call.type().kind() == TypeKind.DECIMAL
+                && (sourceType.isWideDecimal() || call.type().isWideDecimal())
+                && isRescaling()) {
+            Int128 value = new Int128();
+            RoundingMode mode = ScalarFunctions.getRoundingMode(call.function());
+            int addedScale = call.type().scale() - sourceType.scale();
+            return tryComputeDecimals(
+                    arguments[0].nulls(),
+                    count,
+                    index -> value.loadValue(arguments[0], index).shiftDigits(addedScale, mode));
+        }
+        if (input == null
+                || function == null
                 || (sourceType.isWideDecimal() && computeMagnitudeBound(input.values(), count) >= MAX_NARROW_DECIMAL)) {
             return null;
         }
@@ -79,9 +101,20 @@ final class LongFunctionKernel extends CallKernel {
                 }
             }
             return new LongVector(results, input.nulls());
-        } catch (MergepoolException _) {
+        } catch (MergepoolException | ArithmeticException _) {
             return null;
         }
+    }
+
+    /** Returns whether the call only brings its argument to the scale of its result. */
+    private boolean isRescaling() {
+        return switch (call.function()) {
+            case CAST -> true;
+            case ROUND, TRUNCATE, FLOOR, CEIL ->
+                call.arguments().getLast() instanceof Expression.Constant digitCount
+                        && Objects.equals(digitCount.value(), (long) call.type().scale());
+            default -> false;
+        };
     }
 
     private void applyThroughCache(LongUnaryOperator dateFunction, LongVector input, long[] results, int count) {

@@ -69,6 +69,7 @@ public final class VectorCompiler {
         ColumnType firstType = call.arguments().getFirst().type();
         return switch (call.function()) {
             case AND, OR -> new ConnectiveKernel(call, this);
+            case GREATEST, LEAST, POWER, DATE_DIFF, TIMESTAMP_DIFF -> new LongPairKernel(call, this);
             case CASE, COALESCE -> new ConditionalKernel(call, this);
             case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> new ComparisonKernel(call, this);
             case ADD, SUBTRACT, MULTIPLY, DIVIDE, REMAINDER ->

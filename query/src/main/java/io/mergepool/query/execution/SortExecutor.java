@@ -58,7 +58,10 @@ final class SortExecutor {
         Relation input = executor.executeConsumedNode(
                 node.input(), topN == null ? List.of() : List.of(topN.createRuntimeFilter()));
         Pipeline sorted = SortedRows.sortPipeline(
-                        topN == null ? input.rows() : topN.selectCandidates(input.rows()), node.keys(), executor.tasks)
+                        topN == null ? input.rows() : topN.selectCandidates(input.rows()),
+                        node.keys(),
+                        false,
+                        executor.tasks)
                 .releaseToPipeline();
         Pipeline firstRows = StreamingOperators.limitRows(sorted, 0, node.rowLimit())
                 .withWorkRowCount(Math.min(sorted.workRowCount(), node.rowLimit()));

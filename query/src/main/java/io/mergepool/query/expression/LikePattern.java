@@ -3,10 +3,13 @@ package io.mergepool.query.expression;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.mergepool.format.encoding.Bytes;
 import io.mergepool.query.value.SqlErrors;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** A LIKE pattern that matches UTF-8 bytes, in at most (text length x pattern length) steps. Immutable. */
 public final class LikePattern {
@@ -17,11 +20,18 @@ public final class LikePattern {
     private static final byte ANY_CHARACTER = (byte) 0xFF;
 
     private static final int NO_MATCH = -1;
+    private static final long LOW_BITS = 0x0101_0101_0101_0101L;
 
     /** The parts before, between and after the '%' wildcards. */
     private final byte[][] segments;
 
+    /** Whether the pattern has no '_'. */
+    private final boolean isLiteral;
+
     private LikePattern(byte[][] segments) {
+        this.isLiteral = Arrays.stream(segments)
+                .noneMatch(segment ->
+                        IntStream.range(0, segment.length).anyMatch(index -> segment[index] == ANY_CHARACTER));
         this.segments = segments;
     }
 
@@ -71,15 +81,35 @@ public final class LikePattern {
             return index == end;
         }
         for (int segmentIndex = 1; index != NO_MATCH && segmentIndex < segments.length - 1; segmentIndex++) {
-            index = findSegment(segments[segmentIndex], data, index, end);
+            index = findSegment(segments[segmentIndex], isLiteral, data, index, end);
         }
         return index != NO_MATCH && matchesSuffix(segments[segments.length - 1], data, index, end);
     }
 
     /** Returns the index after the first occurrence of the non-empty {@code segment}, or NO_MATCH. */
-    private static int findSegment(byte[] segment, byte[] data, int start, int end) {
+    private static int findSegment(byte[] segment, boolean isLiteral, byte[] data, int start, int end) {
         byte first = segment[0];
-        for (int index = start; index <= end - segment.length; index++) {
+        int index = start;
+        if (isLiteral) {
+            // Tests eight positions at once for the segment's first and last byte.
+            int lastOffset = segment.length - 1;
+            long firstBytes = (first & 0xFFL) * LOW_BITS;
+            long lastBytes = (segment[lastOffset] & 0xFFL) * LOW_BITS;
+            for (; index + lastOffset < end && index + lastOffset <= data.length - Long.BYTES; index += Long.BYTES) {
+                long differences = (Bytes.getLong(data, index) ^ firstBytes)
+                        | (Bytes.getLong(data, index + lastOffset) ^ lastBytes);
+                for (long candidates = (differences - LOW_BITS) & ~differences & (LOW_BITS << 7);
+                        candidates != 0;
+                        candidates &= candidates - 1) {
+                    int position = index + (Long.numberOfTrailingZeros(candidates) >>> 3);
+                    if (position + lastOffset < end
+                            && Arrays.equals(data, position, position + segment.length, segment, 0, segment.length)) {
+                        return position + segment.length;
+                    }
+                }
+            }
+        }
+        for (; index <= end - segment.length; index++) {
             if (data[index] == first || (first == ANY_CHARACTER && !isContinuation(data[index]))) {
                 int matchEnd = matchPrefix(segment, data, index, end);
                 if (matchEnd != NO_MATCH) {

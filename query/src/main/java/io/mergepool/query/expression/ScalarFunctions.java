@@ -129,7 +129,7 @@ public final class ScalarFunctions {
         };
     }
 
-    private static RoundingMode getRoundingMode(ScalarFunction function) {
+    public static RoundingMode getRoundingMode(ScalarFunction function) {
         return switch (function) {
             case TRUNCATE -> RoundingMode.DOWN;
             case FLOOR -> RoundingMode.FLOOR;

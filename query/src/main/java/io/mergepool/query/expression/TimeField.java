@@ -108,7 +108,9 @@ public enum TimeField {
     }
 
     long countBoundaries(Instant start, Instant end) {
-        return subtractLongs(getUnitIndex(end), getUnitIndex(start));
+        return subtractLongs(
+                getUnitIndex(Values.toLong(ColumnType.TIMESTAMP, end)),
+                getUnitIndex(Values.toLong(ColumnType.TIMESTAMP, start)));
     }
 
     long countWholeUnits(Instant start, Instant end) {
@@ -119,9 +121,12 @@ public enum TimeField {
                 / microCount;
     }
 
-    private long getUnitIndex(Instant time) {
-        long micros = Values.toLong(ColumnType.TIMESTAMP, time);
+    /** Returns the number of the unit that contains a timestamp. Consecutive units have consecutive numbers. */
+    public long getUnitIndex(long micros) {
         long epochDay = Math.floorDiv(micros, MICROS_PER_DAY);
+        if (this == DAY) {
+            return epochDay;
+        }
         if (monthCount > 0) {
             LocalDate date = LocalDate.ofEpochDay(epochDay);
             return Math.floorDiv(date.getYear() * 12L + date.getMonthValue() - 1, monthCount);

@@ -1,5 +1,6 @@
 package io.mergepool.query.sort;
 
+import com.google.common.primitives.Shorts;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.encoding.Bytes;
 import io.mergepool.format.vector.BytesVector;
@@ -58,10 +59,15 @@ public final class RowSorter {
     private final List<SortKey> keys;
     private final int[] order;
     private final long[] words;
+
+    /** By position: the number of leading keys in which the row equals the one before. Empty if not needed. */
+    private final short[] tiedKeyCounts;
+
     private final int[] scatteredOrder;
     private final long[] scatteredWords;
 
-    private RowSorter(RowStore rows, List<SortKey> keys) {
+    private RowSorter(RowStore rows, List<SortKey> keys, short[] tiedKeyCounts) {
+        this.tiedKeyCounts = tiedKeyCounts;
         this.rows = rows;
         this.keys = keys;
         order = new int[rows.rowCount()];
@@ -74,9 +80,10 @@ public final class RowSorter {
     }
 
     /** Returns the row indexes in order, reserved from {@code memory}. Rows that tie keep their order. Blocks. */
-    public static int[] sortRows(RowStore rows, List<SortKey> keys, MemoryReservation memory, TaskGroup tasks) {
+    static int[] sortRows(
+            RowStore rows, List<SortKey> keys, short[] tiedKeyCounts, MemoryReservation memory, TaskGroup tasks) {
         memory.reserveBytes((long) BYTES_PER_ROW * rows.rowCount());
-        RowSorter sorter = new RowSorter(rows, keys);
+        RowSorter sorter = new RowSorter(rows, keys, tiedKeyCounts);
         Queue<Range> nextRanges = new ConcurrentLinkedQueue<>();
         sorter.addKeyRange(0, rows.rowCount(), 0, nextRanges);
         while (!nextRanges.isEmpty()) {
@@ -96,7 +103,7 @@ public final class RowSorter {
 
     /** Like {@link #sortRows}, for a few rows on the calling thread. */
     static int[] sortFewRows(RowStore rows, List<SortKey> keys) {
-        RowSorter sorter = new RowSorter(rows, keys);
+        RowSorter sorter = new RowSorter(rows, keys, new short[0]);
         Queue<Range> ranges = new ArrayDeque<>();
         sorter.addKeyRange(0, rows.rowCount(), 0, ranges);
         Task task = sorter.new SortTask(ranges, ranges);
@@ -112,6 +119,9 @@ public final class RowSorter {
     }
 
     private void addKeyRange(int start, int end, int keyIndex, Queue<Range> target) {
+        if (end - start > 1 && tiedKeyCounts.length > 0) {
+            Arrays.fill(tiedKeyCounts, start + 1, end, Shorts.checkedCast(keyIndex));
+        }
         if (end - start > 1 && keyIndex < keys.size()) {
             target.add(
                     new Range(start, end, keyIndex, getColumn(keyIndex).nulls() == null ? 0 : NULL_FLAG_OFFSET, false));

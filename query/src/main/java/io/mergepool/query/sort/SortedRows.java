@@ -14,19 +14,26 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
-/** The rows of a pipeline, and their indexes in the order of sort keys. */
+/**
+ * The rows of a pipeline, and their indexes in the order of sort keys.
+ *
+ * @param tiedKeyCounts by position, if requested: the number of leading keys in which the row equals the one before
+ */
 @SuppressWarnings("ArrayRecordComponent")
-public record SortedRows(RowStore rows, int[] order, MemoryReservation memory) {
+public record SortedRows(RowStore rows, int[] order, short[] tiedKeyCounts, MemoryReservation memory) {
     /** Adds computed columns to a batch that has the rows at the positions from {@code start} on. */
     public interface BatchExtender {
         void addColumns(Batch batch, int start);
     }
 
     /** Blocks until all rows are read and sorted. */
-    public static SortedRows sortPipeline(Pipeline pipeline, List<SortKey> keys, TaskGroup tasks) {
+    public static SortedRows sortPipeline(Pipeline pipeline, List<SortKey> keys, boolean countsTies, TaskGroup tasks) {
         MemoryReservation memory = tasks.getMemory().createChild();
         RowStore rows = RowStore.concatenateRows(MaterializedRows.collectRows(pipeline, tasks), memory, tasks);
-        return new SortedRows(rows, RowSorter.sortRows(rows, keys, memory, tasks), memory);
+        memory.reserveBytes(countsTies ? (long) Short.BYTES * rows.rowCount() : 0);
+        short[] tiedKeyCounts = new short[countsTies ? rows.rowCount() : 0];
+        return new SortedRows(
+                rows, RowSorter.sortRows(rows, keys, tiedKeyCounts, memory, tasks), tiedKeyCounts, memory);
     }
 
     /** Sets the leading columns of {@code target} to the rows at the positions [start, end). */

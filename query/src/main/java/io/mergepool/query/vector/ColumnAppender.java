@@ -25,6 +25,11 @@ public final class ColumnAppender {
     private int capacity;
     private long reservedBytes;
 
+    /** The sizes before the last {@link #clearRows}, which the next rows probably reach too. */
+    private int previousRowCount;
+
+    private int previousDataLength;
+
     public ColumnAppender(ColumnType type, LongConsumer reserveBytes) {
         this.type = type;
         this.reserveBytes = reserveBytes;
@@ -135,7 +140,7 @@ public final class ColumnAppender {
         if (count <= capacity - rowCount) {
             return;
         }
-        int newCapacity = ArrayLimits.growCapacity(capacity, (long) rowCount + count);
+        int newCapacity = ArrayLimits.growCapacity(capacity, Math.max(previousRowCount, (long) rowCount + count));
         reserveArrays(newCapacity, data.length);
         capacity = newCapacity;
         if (isBytes) {
@@ -150,7 +155,8 @@ public final class ColumnAppender {
 
     private void reserveData(long length) {
         if (length > data.length) {
-            int newLength = ArrayLimits.growCapacity(data.length, length);
+            int newLength = ArrayLimits.growCapacity(
+                    data.length, Math.max(previousDataLength + previousDataLength / 16, length));
             reserveArrays(capacity, newLength);
             data = Arrays.copyOf(data, newLength);
         }
@@ -172,6 +178,8 @@ public final class ColumnAppender {
 
     /** Removes all rows. With {@code reusesValues}, that invalidates the vectors of longs that were returned. */
     public void clearRows(boolean reusesValues) {
+        previousRowCount = rowCount;
+        previousDataLength = isBytes ? offsets[rowCount] : 0;
         if (isBytes || !reusesValues) {
             values = NO_LONGS;
             data = NO_BYTES;

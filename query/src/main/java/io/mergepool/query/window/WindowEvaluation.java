@@ -52,9 +52,10 @@ public final class WindowEvaluation {
         SortedRows sorted = SortedRows.sortPipeline(
                 input,
                 Stream.concat(partitionKeys.stream(), node.sortKeys().stream()).toList(),
+                true,
                 tasks);
         WindowEvaluation evaluation =
-                new WindowEvaluation(sorted, new WindowFrames(sorted, partitionKeys, node.sortKeys(), tasks));
+                new WindowEvaluation(sorted, new WindowFrames(sorted, partitionKeys.size(), node.sortKeys(), tasks));
         List<Function<Worker, WindowFunction>> factories = node.calls().stream()
                 .map(call -> evaluation.prepareFunction(call, tasks))
                 .toList();
@@ -152,12 +153,18 @@ public final class WindowEvaluation {
             int[] valueIndexes = resultBuffers.getSelection(count);
             int[] sourceRows = rowBuffers.getSelection(count);
             int[] defaultRows = rowBuffers.getCodes(count);
+            // The offset of LAG and LEAD, or the position of NTH_VALUE.
+            LongVector numbers = hasDefault || call.kind() == WindowCall.Kind.NTH_VALUE
+                    ? (LongVector) batch.getColumn(call.argumentIndexes().get(1))
+                    : null;
             int sourceCount = 0;
             int defaultCount = 0;
             for (int index = 0; index < count; index++) {
                 int row = sorted.order()[start + index];
-                boolean isOffsetNull = hasDefault && getArgument(call, 1).isNull(row);
-                int position = isOffsetNull ? NO_POSITION : findValuePosition(call, start + index);
+                boolean isOffsetNull = numbers != null && numbers.isNull(index);
+                int position = isOffsetNull
+                        ? NO_POSITION
+                        : findValuePosition(call, start + index, numbers == null ? 0 : numbers.values()[index]);
                 valueIndexes[index] = 0;
                 if (position != NO_POSITION) {
                     sourceRows[sourceCount++] = sorted.order()[position];
@@ -180,16 +187,16 @@ public final class WindowEvaluation {
         };
     }
 
-    private int findValuePosition(WindowCall call, int position) {
+    private int findValuePosition(WindowCall call, int position, long number) {
         boolean usesFrame = call.kind() != WindowCall.Kind.LAG && call.kind() != WindowCall.Kind.LEAD;
         int start = usesFrame ? frames.findBound(call.start(), position, false) : frames.getPartitionStart(position);
         int end = usesFrame ? frames.findBound(call.end(), position, true) : frames.getPartitionEnd(position);
         long target = switch (call.kind()) {
-            case LAG -> LongMath.saturatedSubtract(position, readArgument(call, 1, position));
-            case LEAD -> LongMath.saturatedAdd(position, readArgument(call, 1, position));
+            case LAG -> LongMath.saturatedSubtract(position, number);
+            case LEAD -> LongMath.saturatedAdd(position, number);
             case FIRST_VALUE -> start;
             case LAST_VALUE -> end - 1L;
-            default -> LongMath.saturatedAdd(start - 1L, readArgument(call, 1, position));
+            default -> LongMath.saturatedAdd(start - 1L, number);
         };
         return target >= start && target < end ? (int) target : NO_POSITION;
     }

@@ -8,13 +8,10 @@ import io.mergepool.query.sort.SortedRows;
 import io.mergepool.query.task.TaskGroup;
 import io.mergepool.query.vector.RowComparator;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 
 /** The partitions, peer groups and frames of sorted rows, by position in the order. Read-only once it is built. */
 final class WindowFrames {
-    private static final byte STARTS_PEERS = 1;
-    private static final byte STARTS_PARTITION = 2;
 
     private final SortedRows sorted;
     private final List<SortKey> sortKeys;
@@ -34,49 +31,40 @@ final class WindowFrames {
     private int peerGroupCount;
     private int partitionCount;
 
-    /** Blocks until the rows are compared. */
-    WindowFrames(SortedRows sorted, List<SortKey> partitionKeys, List<SortKey> sortKeys, TaskGroup tasks) {
+    /** The rows were sorted by {@code partitionKeyCount} keys and then by sortKeys, with their ties counted. Blocks. */
+    WindowFrames(SortedRows sorted, int partitionKeyCount, List<SortKey> sortKeys, TaskGroup tasks) {
         this.sorted = sorted;
         this.sortKeys = sortKeys;
-        int[] order = sorted.order();
-        sorted.memory().reserveBytes(order.length);
-        byte[] boundaries = new byte[order.length];
-        AtomicInteger peerStartCount = new AtomicInteger();
-        AtomicInteger partitionStartCount = new AtomicInteger();
-        IntFunction<ColumnVector> columns = sorted.rows().columns()::get;
-        RowComparator partitionOrder = new RowComparator(sorted.rows().types(), partitionKeys);
-        RowComparator peerOrder = new RowComparator(sorted.rows().types(), sortKeys);
-        tasks.runRanges(order.length, Integer.MAX_VALUE, _ -> (start, end) -> {
-            int[] counts = new int[STARTS_PARTITION + 1];
-            for (int position = start; position < end; position++) {
-                if (position == 0
-                        || partitionOrder.compareRows(columns, order[position - 1], columns, order[position]) != 0) {
-                    boundaries[position] = STARTS_PARTITION;
-                } else if (peerOrder.compareRows(columns, order[position - 1], columns, order[position]) != 0) {
-                    boundaries[position] = STARTS_PEERS;
-                }
-                counts[boundaries[position]]++;
-            }
-            peerStartCount.addAndGet(counts[STARTS_PEERS] + counts[STARTS_PARTITION]);
-            partitionStartCount.addAndGet(counts[STARTS_PARTITION]);
-        });
-        sorted.memory()
-                .reserveBytes(Integer.BYTES * (order.length + 2L * peerStartCount.get() + partitionStartCount.get()));
-        peerGroups = new int[order.length];
-        peerStarts = new int[peerStartCount.get() + 1];
-        partitions = new int[peerStartCount.get()];
-        firstPeerGroups = new int[partitionStartCount.get() + 1];
-        peerStarts[partitions.length] = order.length;
-        firstPeerGroups[partitionStartCount.get()] = partitions.length;
-        tasks.runRanges(order.length, 1, _ -> (start, end) -> numberGroups(boundaries, start, end));
+        int rowCount = sorted.order().length;
+        int peerStartCount = countStarts(sorted.tiedKeyCounts(), partitionKeyCount + sortKeys.size());
+        int partitionStartCount = countStarts(sorted.tiedKeyCounts(), partitionKeyCount);
+        sorted.memory().reserveBytes(Integer.BYTES * (rowCount + 2L * peerStartCount + partitionStartCount));
+        peerGroups = new int[rowCount];
+        peerStarts = new int[peerStartCount + 1];
+        partitions = new int[peerStartCount];
+        firstPeerGroups = new int[partitionStartCount + 1];
+        peerStarts[peerStartCount] = rowCount;
+        firstPeerGroups[partitionStartCount] = peerStartCount;
+        tasks.runRanges(rowCount, 1, _ -> (start, end) -> numberGroups(partitionKeyCount, start, end));
     }
 
-    private void numberGroups(byte[] boundaries, int start, int end) {
+    /** Returns the number of rows that differ from the one before in their first {@code keyCount} keys. */
+    private static int countStarts(short[] tiedKeyCounts, int keyCount) {
+        int count = Math.min(1, tiedKeyCounts.length);
+        for (int position = 1; position < tiedKeyCounts.length; position++) {
+            count += (tiedKeyCounts[position] - keyCount) >>> 31;
+        }
+        return count;
+    }
+
+    private void numberGroups(int partitionKeyCount, int start, int end) {
+        short[] tiedKeyCounts = sorted.tiedKeyCounts();
+        int keyCount = partitionKeyCount + sortKeys.size();
         for (int position = start; position < end; position++) {
-            if (boundaries[position] == STARTS_PARTITION) {
+            if (position == 0 || tiedKeyCounts[position] < partitionKeyCount) {
                 firstPeerGroups[partitionCount++] = peerGroupCount;
             }
-            if (boundaries[position] != 0) {
+            if (position == 0 || tiedKeyCounts[position] < keyCount) {
                 partitions[peerGroupCount] = partitionCount - 1;
                 peerStarts[peerGroupCount++] = position;
             }

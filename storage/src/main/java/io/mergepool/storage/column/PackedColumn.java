@@ -148,15 +148,36 @@ public final class PackedColumn implements ColumnPage {
     }
 
     private long[] gatherValues(int[] rowIndexes, int count, long[] values) {
-        for (int index = 0; index < count; index++) {
-            values[index] = min + getLane(rowIndexes[index]);
+        // The compiler would load the fields again for every row.
+        byte[] data = lanes;
+        int width = laneBytes;
+        long mask = laneMask;
+        long base = min;
+        if (width == 1) {
+            for (int index = 0; index < count; index++) {
+                values[index] = base + data[rowIndexes[index]];
+            }
+        } else {
+            for (int index = 0; index < count; index++) {
+                values[index] = base + (Bytes.getLong(data, rowIndexes[index] * width) & mask);
+            }
         }
         return values;
     }
 
     private int[] gatherCodes(int[] rowIndexes, int count, int[] codes) {
-        for (int index = 0; index < count; index++) {
-            codes[index] = (int) (min + getLane(rowIndexes[index]));
+        byte[] data = lanes;
+        int width = laneBytes;
+        int mask = (int) laneMask;
+        int base = (int) min;
+        if (width == 1) {
+            for (int index = 0; index < count; index++) {
+                codes[index] = base + data[rowIndexes[index]];
+            }
+        } else {
+            for (int index = 0; index < count; index++) {
+                codes[index] = base + (Bytes.getInt(data, rowIndexes[index] * width) & mask);
+            }
         }
         return codes;
     }
@@ -228,12 +249,16 @@ public final class PackedColumn implements ColumnPage {
 
     /** Tests only the rows of {@code candidates}. */
     private long matchWideLanes(int firstRow, long candidates, long lowLane, long highLane) {
-        long biasedWidth = highLane - lowLane + Long.MIN_VALUE;
-        long bias = Long.MIN_VALUE - lowLane;
-        long matches = 0;
+        byte[] data = lanes;
+        int width = laneBytes;
+        long mask = laneMask;
+        long range = highLane - lowLane;
+        long matches = candidates;
         for (long remaining = candidates; remaining != 0; remaining &= remaining - 1) {
             int offset = Long.numberOfTrailingZeros(remaining);
-            matches |= (getLane(firstRow + offset) + bias <= biasedWidth ? 1L : 0L) << offset;
+            long distance = (Bytes.getLong(data, (firstRow + offset) * width) & mask) - lowLane;
+            // The borrow of the unsigned subtraction range - distance.
+            matches ^= ((~range & distance) | (~(range ^ distance) & (range - distance))) >>> 63 << offset;
         }
         return matches;
     }
