@@ -196,7 +196,7 @@ final class FaultInjector {
     /** A node keeps these faults until the next ones, so they also meet files that do not exist yet. */
     private void disturbDerivedData(SimulatedNode node) {
         long missingBits = simulator.random.nextLong();
-        long corruptBits = simulator.random.nextLong() & simulator.random.nextLong() & simulator.random.nextLong();
+        long corruptBits = Long.rotateLeft(0xFF, simulator.random.nextInt());
         node.fileCache.setDerivedDataFaults(name -> {
             long bit = isStopped ? 0 : 1L << name.hashCode();
             return (corruptBits & bit) != 0

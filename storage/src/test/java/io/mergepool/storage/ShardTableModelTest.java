@@ -57,7 +57,7 @@ final class ShardTableModelTest {
 
         void runOperation() {
             if (random.nextInt(12) == 0) {
-                long localBits = random.nextBoolean() ? -1 : random.nextLong() & random.nextLong();
+                long localBits = random.nextBoolean() ? -1 : random.longs(2).reduce(-1, (left, right) -> left & right);
                 shard.cache.setLocalIndexes(
                         file -> ((localBits >>> file.getName().hashCode()) & 1) != 0);
             }

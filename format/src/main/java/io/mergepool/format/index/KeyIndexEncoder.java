@@ -70,7 +70,7 @@ public final class KeyIndexEncoder {
      */
     public KeyIndexPage encodePage(
             KeyCodec keyCodec, List<ColumnBuffer> keyColumns, int[] selection, int start, int count, long offset) {
-        if (keyCodec.getFixedLength() < 0) {
+        if (keyCodec.getFixedLength() < 0 || keyColumns.size() > MAX_KEY_WORD_COUNT) {
             keyCodec.encodeSelectedKeys(keyColumns, selection, start, count, normalizedKeys, keyOffsets);
             return encodePage(normalizedKeys.getData(), keyOffsets, count, offset);
         }

@@ -1,5 +1,6 @@
 package io.mergepool.format.index;
 
+import java.util.Collections;
 import static io.mergepool.format.ColumnType.BIGINT;
 import static io.mergepool.format.ColumnType.VARCHAR;
 
@@ -40,6 +41,8 @@ enum KeyShape {
     FEW_WIDE_PREFIXES(
             List.of(BIGINT, BIGINT, BIGINT),
             random -> List.of(random.nextLong(-1, 1), random.nextLong(-2, 2), random.nextLong())),
+    /** More columns than a code has words. */
+    MANY_COLUMNS(Collections.nCopies(20, BIGINT), random -> List.of(random.longs(20, -1, 1).boxed().toArray())),
     /** Keys of very different lengths, with zero bytes, that may differ only near their end. */
     IRREGULAR_TEXT(
             List.of(VARCHAR, BIGINT),

@@ -1,5 +1,7 @@
 package io.mergepool.storage.file;
 
+import io.mergepool.format.vector.ColumnVector;
+import io.mergepool.storage.index.IndexedColumns;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
@@ -60,7 +62,7 @@ public final class BaseFile extends Segment {
         super(FIRST_FILE_LOCATION + ((long) fileNumber << 31), reader.getRowCount());
         this.metadata = metadata;
         this.reader = reader;
-        this.prefetcher = new FilePrefetcher(metadata, reader, cache);
+        this.prefetcher = new FilePrefetcher(this, cache);
         this.cache = cache;
         this.schema = schema;
         this.source = source;
@@ -168,6 +170,13 @@ public final class BaseFile extends Segment {
         int startRow = reader.getPageStartRow(pageIndex);
         return ((LongVector) readWithRetry(() -> reader.readColumn(columnIndex, startRow, getPageRowCount(pageIndex))))
                 .values();
+    }
+
+    /** Returns a new vector with the first {@code count} of {@code ascendingRowIndexes}. */
+    public ColumnVector readRows(int columnIndex, int[] ascendingRowIndexes, int count) {
+        return IndexedColumns.isReadFromIndex(this, columnIndex, count)
+                ? IndexedColumns.readRows(this, columnIndex, ascendingRowIndexes, count)
+                : readWithRetry(() -> reader.readRows(columnIndex, ascendingRowIndexes, count));
     }
 
     /** Returns false if the file has format version 1, or if its stored key index was found to be damaged. */

@@ -1,5 +1,6 @@
 package io.mergepool.storage.file;
 
+import io.mergepool.storage.index.IndexedColumns;
 import io.mergepool.format.parquet.BaseFileReader;
 import io.mergepool.format.parquet.BaseFileReader.ByteRange;
 import io.mergepool.protocol.FileMetadata;
@@ -19,13 +20,15 @@ public final class FilePrefetcher {
     /** Transferring a gap of this size between two ranges costs less than a second request. */
     private static final int MAX_GAP_BYTES = FileCache.REQUEST_COST_BYTES;
 
-    private final FileMetadata metadata;
+    private final BaseFile file;
+private final FileMetadata metadata;
     private final BaseFileReader reader;
     private final FileCache cache;
 
-    FilePrefetcher(FileMetadata metadata, BaseFileReader reader, FileCache cache) {
-        this.metadata = metadata;
-        this.reader = reader;
+    FilePrefetcher(BaseFile file, FileCache cache) {
+this.file = file;
+this.metadata = file.metadata;
+this.reader = file.reader;
         this.cache = cache;
     }
 
@@ -61,11 +64,15 @@ public final class FilePrefetcher {
         }
     }
 
-    /** Announces a read of one page of each of {@code columnIndexes}. */
+/** Announces {@link BaseFile#readRows} for a few rows of one page, in each of {@code columnIndexes}. */
     public void prefetchPage(List<Integer> columnIndexes, int pageIndex) {
         if (!isLocal()) {
-            prefetchPageRange(columnIndexes, pageIndex, pageIndex + 1);
+            prefetchPage(columnIndexes, pageIndex, 1);
         }
+    }
+
+    private void prefetchPage(List<Integer> columnIndexes, int pageIndex, int rowCount) {
+        prefetchPageRange(columnIndexes.stream().filter(columnIndex -> !IndexedColumns.isReadFromIndex(file, columnIndex, rowCount)).toList(), pageIndex, pageIndex + 1);
     }
 
     /** Announces a read of the first {@code count} of {@code ascendingRowIndexes}. */
@@ -74,8 +81,8 @@ public final class FilePrefetcher {
             for (int index = 0, pageEndRow = 0; index < count; index++) {
                 if (ascendingRowIndexes[index] >= pageEndRow) {
                     int pageIndex = reader.findPageOfRow(ascendingRowIndexes[index]);
-                    prefetchPage(columnIndexes, pageIndex);
-                    pageEndRow = reader.getPageStartRow(pageIndex + 1);
+                    prefetchPage(columnIndexes, pageIndex, count);
+pageEndRow = reader.getPageStartRow(pageIndex + 1);
                 }
             }
         }
