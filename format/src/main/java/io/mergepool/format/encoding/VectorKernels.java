@@ -19,11 +19,8 @@ import jdk.incubator.vector.VectorSpecies;
 public final class VectorKernels {
     static final int LANE_COUNT = 8;
     public static final int VECTOR_BYTES = 64;
-    /** How many characters share one result of {@link #joinCodes}. */
-    static final int JOINED_CODE_COUNT = 4;
 
     private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_512;
-    private static final VectorSpecies<Short> SHORTS = ShortVector.SPECIES_512;
     private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_512;
 
     /** By bit width and value: the word that holds the value's first bit, and that bit's index in it. */
@@ -197,70 +194,7 @@ public final class VectorKernels {
         }
     }
 
-    /**
-     * For every four characters of {@code text[start, start + length)}, stores their codes, the first one highest, above
-     * a byte with the total bit count. Returns false if a character has no code.
-     *
-     * @param entries those of a {@link HuffmanCode}
-     * @param length a multiple of {@link #VECTOR_BYTES}
-     */
-    static boolean joinCodes(short[] entries, byte[] text, int start, int length, long[] joinedCodes) {
-        int laneCount = SHORTS.length();
-        ShortVector table0 = ShortVector.fromArray(SHORTS, entries, 0);
-        ShortVector table1 = ShortVector.fromArray(SHORTS, entries, laneCount);
-        ShortVector table2 = ShortVector.fromArray(SHORTS, entries, 2 * laneCount);
-        ShortVector table3 = ShortVector.fromArray(SHORTS, entries, 3 * laneCount);
-        // The sign bit marks an absent entry, and a byte that is not ASCII.
-        ShortVector signs = ShortVector.zero(SHORTS);
-        for (int index = 0; index < length; index += laneCount) {
-            ShortVector symbols = (ShortVector) ByteVector.fromArray(ByteVector.SPECIES_256, text, start + index)
-                    .convertShape(VectorOperators.B2S, SHORTS, 0);
-            ShortVector found = symbols.selectFrom(table0, table1)
-                    .blend(symbols.selectFrom(table2, table3), symbols.compare(VectorOperators.GE, 2 * laneCount));
-            signs = signs.or(symbols).or(found);
-            IntVector pairs = found.reinterpretAsInts();
-            IntVector secondLengths = pairs.lanewise(LSHR, Short.SIZE).and(0xF);
-            LongVector fours = pairs.and(0xFFF0)
-                    .lanewise(LSHL, secondLengths)
-                    .or(pairs.lanewise(LSHR, Short.SIZE).and(0xFFF0))
-                    .lanewise(LSHL, 1)
-                    .or(pairs.and(0xF).add(secondLengths))
-                    .reinterpretAsLongs();
-            // Each half now holds two codes above five bits of length.
-            LongVector secondPairs = fours.lanewise(LSHR, Integer.SIZE);
-            LongVector secondPairLengths = secondPairs.and(0x1F);
-            fours.and(0xFFFFFFE0L)
-                    .lanewise(LSHL, secondPairLengths)
-                    .or(secondPairs.and(0xFFFFFFE0L))
-                    .lanewise(LSHL, 3)
-                    .or(fours.and(0x1F).add(secondPairLengths))
-                    .intoArray(joinedCodes, index / JOINED_CODE_COUNT);
-        }
-        return signs.reduceLanes(VectorOperators.OR) >= 0;
-    }
 
-    /**
-     * Joins each pair of {@code codes[0, count)}, results of {@link #joinCodes}, in the same form. Returns false if a
-     * pair has too many bits for that.
-     */
-    static boolean joinCodePairs(long[] codes, int count, long[] pairs) {
-        LongVector evenLanes = LongVector.fromArray(LONGS, LANE_INDEXES, 0).lanewise(LSHL, 1);
-        LongVector oddLanes = evenLanes.add(1);
-        LongVector maxLengths = LongVector.zero(LONGS);
-        for (int index = 0; index < count; index += 2 * LANE_COUNT) {
-            LongVector low = LongVector.fromArray(LONGS, codes, index);
-            LongVector high = LongVector.fromArray(LONGS, codes, index + LANE_COUNT);
-            LongVector first = evenLanes.selectFrom(low, high);
-            LongVector second = oddLanes.selectFrom(low, high);
-            LongVector firstLengths = first.and(0xFF);
-            LongVector secondLengths = second.and(0xFF);
-            maxLengths = maxLengths.max(firstLengths.add(secondLengths));
-            first.sub(firstLengths)
-                    .lanewise(LSHL, secondLengths)
-                    .add(second)
-                    .add(firstLengths)
-                    .intoArray(pairs, index >>> 1);
-        }
-        return maxLengths.reduceLanes(VectorOperators.MAX) <= Long.SIZE - Byte.SIZE;
-    }
+
+
 }

@@ -1,7 +1,7 @@
 package io.mergepool.format.parquet;
 
 import io.mergepool.format.encoding.ByteOutput;
-import io.mergepool.format.encoding.HuffmanEncoder;
+
 import io.mergepool.format.encoding.VectorSupport;
 import io.mergepool.format.parquet.PageCompressor.Mode;
 
@@ -14,7 +14,7 @@ final class CompressionPolicy {
     private static final int TRIAL_INTERVAL_PAGES = 256;
     private static final int MAX_TRIAL_BYTES = 64 << 10;
     /** Byte strings are divided into frames, of which a point lookup decompresses one. */
-    private static final int MAX_FRAME_BYTES = HuffmanEncoder.MAX_TEXT_BYTES;
+    private static final int MAX_FRAME_BYTES = 64 << 10;
 
     /** Match finding must reduce a page to this fraction of its size without it. */
     private static final double MAX_MATCHING_SIZE_RATIO = 0.55;
@@ -30,7 +30,6 @@ final class CompressionPolicy {
 
     private final PageScratch scratch;
     private final boolean isKey;
-    private HuffmanEncoder textEncoder = new HuffmanEncoder();
     private int pageCount;
     private Mode mode = Mode.STORE;
     private boolean hadStrings;
@@ -78,16 +77,11 @@ final class CompressionPolicy {
         byte[] input = scratch.encodedValues.getData();
         ByteOutput output = scratch.compressedValues;
         int frameStart = output.getSize();
-        if (frameMode != Mode.HUFFMAN
-                || !VectorSupport.IS_ENABLED
-                || !textEncoder.encodeFrame(input, start, end, output)) {
-            scratch.compressor.compress(input, start, end, frameMode, output);
-        }
-        return output.getSize() - frameStart;
+        scratch.compressor.compress(input, start, end, frameMode, output);
+return output.getSize() - frameStart;
     }
 
     private Mode runTrial(int start, int end, boolean canUseHuffman) {
-        textEncoder = new HuffmanEncoder();
         int matchedBytes = writeFrame(start, end, Mode.LEVEL_1);
         int otherBytes = canUseHuffman ? writeFrame(start, end, Mode.HUFFMAN) : end - start;
         if (matchedBytes < otherBytes * (isKey ? MAX_KEY_MATCHING_SIZE_RATIO : MAX_MATCHING_SIZE_RATIO)) {
