@@ -5,9 +5,7 @@ import static jdk.incubator.vector.VectorOperators.LSHR;
 
 import java.util.function.IntBinaryOperator;
 import jdk.incubator.vector.ByteVector;
-import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -193,8 +191,4 @@ public final class VectorKernels {
             position += length;
         }
     }
-
-
-
-
 }

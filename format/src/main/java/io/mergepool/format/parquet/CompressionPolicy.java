@@ -1,8 +1,6 @@
 package io.mergepool.format.parquet;
 
 import io.mergepool.format.encoding.ByteOutput;
-
-import io.mergepool.format.encoding.VectorSupport;
 import io.mergepool.format.parquet.PageCompressor.Mode;
 
 /**
@@ -78,7 +76,7 @@ final class CompressionPolicy {
         ByteOutput output = scratch.compressedValues;
         int frameStart = output.getSize();
         scratch.compressor.compress(input, start, end, frameMode, output);
-return output.getSize() - frameStart;
+        return output.getSize() - frameStart;
     }
 
     private Mode runTrial(int start, int end, boolean canUseHuffman) {

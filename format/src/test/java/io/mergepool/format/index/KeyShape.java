@@ -1,6 +1,5 @@
 package io.mergepool.format.index;
 
-import java.util.Collections;
 import static io.mergepool.format.ColumnType.BIGINT;
 import static io.mergepool.format.ColumnType.VARCHAR;
 
@@ -9,6 +8,7 @@ import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.vector.BytesVector;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.TreeSet;
@@ -42,7 +42,9 @@ enum KeyShape {
             List.of(BIGINT, BIGINT, BIGINT),
             random -> List.of(random.nextLong(-1, 1), random.nextLong(-2, 2), random.nextLong())),
     /** More columns than a code has words. */
-    MANY_COLUMNS(Collections.nCopies(20, BIGINT), random -> List.of(random.longs(20, -1, 1).boxed().toArray())),
+    MANY_COLUMNS(
+            Collections.nCopies(20, BIGINT),
+            random -> List.of(random.longs(20, -1, 1).boxed().toArray())),
     /** Keys of very different lengths, with zero bytes, that may differ only near their end. */
     IRREGULAR_TEXT(
             List.of(VARCHAR, BIGINT),

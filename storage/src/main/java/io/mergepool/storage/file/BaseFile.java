@@ -1,7 +1,5 @@
 package io.mergepool.storage.file;
 
-import io.mergepool.format.vector.ColumnVector;
-import io.mergepool.storage.index.IndexedColumns;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
@@ -9,10 +7,12 @@ import io.mergepool.format.index.KeyIndexPage;
 import io.mergepool.format.parquet.BaseFileReader;
 import io.mergepool.format.parquet.ColumnCursor;
 import io.mergepool.format.vector.BytesVector;
+import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.storage.cache.CachedFile;
 import io.mergepool.storage.cache.FileCache;
+import io.mergepool.storage.index.IndexedColumns;
 import io.mergepool.storage.index.KeyIndexCursor;
 import io.mergepool.storage.scan.ColumnPageCache;
 import io.mergepool.storage.scan.KeyBounds;

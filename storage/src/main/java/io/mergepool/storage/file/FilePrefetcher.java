@@ -1,10 +1,10 @@
 package io.mergepool.storage.file;
 
-import io.mergepool.storage.index.IndexedColumns;
 import io.mergepool.format.parquet.BaseFileReader;
 import io.mergepool.format.parquet.BaseFileReader.ByteRange;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.storage.cache.FileCache;
+import io.mergepool.storage.index.IndexedColumns;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,14 +21,14 @@ public final class FilePrefetcher {
     private static final int MAX_GAP_BYTES = FileCache.REQUEST_COST_BYTES;
 
     private final BaseFile file;
-private final FileMetadata metadata;
+    private final FileMetadata metadata;
     private final BaseFileReader reader;
     private final FileCache cache;
 
     FilePrefetcher(BaseFile file, FileCache cache) {
-this.file = file;
-this.metadata = file.metadata;
-this.reader = file.reader;
+        this.file = file;
+        this.metadata = file.metadata;
+        this.reader = file.reader;
         this.cache = cache;
     }
 
@@ -64,7 +64,7 @@ this.reader = file.reader;
         }
     }
 
-/** Announces {@link BaseFile#readRows} for a few rows of one page, in each of {@code columnIndexes}. */
+    /** Announces {@link BaseFile#readRows} for a few rows of one page, in each of {@code columnIndexes}. */
     public void prefetchPage(List<Integer> columnIndexes, int pageIndex) {
         if (!isLocal()) {
             prefetchPage(columnIndexes, pageIndex, 1);
@@ -72,7 +72,12 @@ this.reader = file.reader;
     }
 
     private void prefetchPage(List<Integer> columnIndexes, int pageIndex, int rowCount) {
-        prefetchPageRange(columnIndexes.stream().filter(columnIndex -> !IndexedColumns.isReadFromIndex(file, columnIndex, rowCount)).toList(), pageIndex, pageIndex + 1);
+        prefetchPageRange(
+                columnIndexes.stream()
+                        .filter(columnIndex -> !IndexedColumns.isReadFromIndex(file, columnIndex, rowCount))
+                        .toList(),
+                pageIndex,
+                pageIndex + 1);
     }
 
     /** Announces a read of the first {@code count} of {@code ascendingRowIndexes}. */
@@ -82,7 +87,7 @@ this.reader = file.reader;
                 if (ascendingRowIndexes[index] >= pageEndRow) {
                     int pageIndex = reader.findPageOfRow(ascendingRowIndexes[index]);
                     prefetchPage(columnIndexes, pageIndex, count);
-pageEndRow = reader.getPageStartRow(pageIndex + 1);
+                    pageEndRow = reader.getPageStartRow(pageIndex + 1);
                 }
             }
         }

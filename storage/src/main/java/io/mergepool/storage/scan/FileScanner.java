@@ -179,6 +179,6 @@ final class FileScanner implements RowSource {
 
     /** Returns a new vector with the first {@code count} of {@code ascendingRowIndexes}. */
     ColumnVector readRows(int columnIndex, int[] ascendingRowIndexes, int count) {
-        return file.readWithRetry(() -> file.reader.readRows(columnIndex, ascendingRowIndexes, count));
+        return file.readRows(columnIndex, ascendingRowIndexes, count);
     }
 }
