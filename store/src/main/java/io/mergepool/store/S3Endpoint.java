@@ -4,6 +4,7 @@ import io.mergepool.common.SlowStart;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -99,20 +100,25 @@ final class S3Endpoint implements AutoCloseable {
     }
 
     /** Aborts the requests that are past their deadlines, and starts a probe if the server is unhealthy or silent. */
-    void checkHealth(boolean hasOtherServers, ThreadFactory threadFactory) {
+    void checkHealth(List<S3Endpoint> allEndpoints, ThreadFactory threadFactory) {
         long nowNanos = System.nanoTime();
         transmissions.values().forEach(transmission -> transmission.checkDeadline(nowNanos));
-        if (!hasOtherServers || nowNanos - lastContactNanos < PROBE_INTERVAL.toNanos()) {
+        if (allEndpoints.size() == 1 || nowNanos - lastContactNanos < PROBE_INTERVAL.toNanos()) {
             return;
         }
         boolean hasSlowRequest = transmissions.values().stream()
                 .anyMatch(transmission -> nowNanos - transmission.getStartNanos() > PROBE_INTERVAL.toNanos());
         if ((hasSlowRequest || health != Health.HEALTHY) && isProbing.compareAndSet(false, true)) {
-            threadFactory.newThread(this::probeServer).start();
+            threadFactory.newThread(() -> probeServer(allEndpoints)).start();
         }
     }
 
-    private void probeServer() {
+    /** Returns false if the server is unresponsive, or has requests and has answered none since {@code startNanos}. */
+    private boolean canTakeOver(long startNanos) {
+        return health != Health.UNRESPONSIVE && (transmissions.isEmpty() || lastContactNanos - startNanos >= 0);
+    }
+
+    private void probeServer(List<S3Endpoint> allEndpoints) {
         long startNanos = System.nanoTime();
         try {
             execute(_ -> client.headBucket(request -> request.bucket(bucket)
@@ -120,10 +126,14 @@ final class S3Endpoint implements AutoCloseable {
         } catch (SdkException error) {
             boolean isTimedOut = System.nanoTime() - startNanos >= PROBE_TIMEOUT.toNanos();
             if (isTimedOut && lastContactNanos - startNanos < 0) {
-                health = Health.UNRESPONSIVE;
-                transmissions
-                        .values()
-                        .forEach(transmission -> transmission.abortRequest("The server does not answer a probe"));
+                // If all servers are silent, they or this process are overloaded, and repeated requests would add to
+                // that.
+                if (allEndpoints.stream().anyMatch(other -> !other.equals(this) && other.canTakeOver(startNanos))) {
+                    health = Health.UNRESPONSIVE;
+                    transmissions
+                            .values()
+                            .forEach(transmission -> transmission.abortRequest("The server does not answer a probe"));
+                }
             } else if (!(error instanceof S3Exception)) {
                 recordContact(Health.REFUSING);
             }

@@ -68,7 +68,7 @@ final class S3Endpoints implements AutoCloseable {
         slowServers = new SlowServerDetector(endpoints.size(), System::nanoTime);
 
         var _ = healthChecker.scheduleWithFixedDelay(
-                () -> endpoints.forEach(endpoint -> endpoint.checkHealth(endpoints.size() > 1, PROBE_THREADS)),
+                () -> endpoints.forEach(endpoint -> endpoint.checkHealth(endpoints, PROBE_THREADS)),
                 HEALTH_CHECK_INTERVAL_MILLIS,
                 HEALTH_CHECK_INTERVAL_MILLIS,
                 TimeUnit.MILLISECONDS);
