@@ -32,7 +32,7 @@ public final class MemoryManager {
     private static final long PROCESS_HEAP_BYTES = 32L << 20;
 
     /** The chunks that Netty keeps while no message is in transit. */
-    private static final long PROCESS_DIRECT_BYTES = 40L << 20;
+    private static final long PROCESS_DIRECT_BYTES = 32L << 20;
 
     record Cache(String name, long maxBytes, LongSupplier getUsedBytes, LongConsumer setLimitBytes) {}
 

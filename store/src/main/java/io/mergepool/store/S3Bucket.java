@@ -89,7 +89,7 @@ final class S3Bucket implements ObjectStore, AutoCloseable {
     private CompletableFuture<Optional<String>> writeObject(
             RequestPool pool, String key, ByteBuffer body, Map<String, String> condition) {
         ByteBuffer content = body.slice();
-        return pool.submit(() -> {
+        return pool.submit(key, () -> {
             Map<String, String> headers = new HashMap<>(condition);
             headers.put(ObjectChecksums.HEADER_NAME, ObjectChecksums.formatHeader(ObjectChecksums.compute(content)));
             Function<S3Endpoint, Optional<String>> request = endpoint -> {
@@ -112,7 +112,7 @@ final class S3Bucket implements ObjectStore, AutoCloseable {
 
     @Override
     public CompletableFuture<Optional<StoredObject>> get(String key) {
-        return generalPool.submit(() -> {
+        return generalPool.submit(key, () -> {
             Optional<StoredObject> object = readObject("get", key, client -> client.getObject(key));
             object.ifPresent(stored -> readBytes.increment(stored.body().length));
             return object;
@@ -154,7 +154,7 @@ final class S3Bucket implements ObjectStore, AutoCloseable {
 
     @Override
     public CompletableFuture<Optional<ObjectAttributes>> getAttributes(String key) {
-        return generalPool.submit(() -> readObject("head", key, client -> client.headObject(key)));
+        return generalPool.submit(key, () -> readObject("head", key, client -> client.headObject(key)));
     }
 
     /** Returns an empty result if {@code key} does not exist. */
@@ -176,7 +176,7 @@ final class S3Bucket implements ObjectStore, AutoCloseable {
 
     @Override
     public CompletableFuture<List<ObjectSummary>> list(String prefix) {
-        return generalPool.submit(() -> {
+        return generalPool.submit(prefix, () -> {
             List<ObjectSummary> summaries = new ArrayList<>();
             ListObjectsV2Request.Builder builder =
                     ListObjectsV2Request.builder().bucket(bucket).prefix(prefix).encodingType(EncodingType.URL);

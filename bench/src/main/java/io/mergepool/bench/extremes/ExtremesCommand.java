@@ -87,7 +87,7 @@ public final class ExtremesCommand implements Callable<Integer> {
     private final Map<Scenario, Multiset<String>> outcomes = new ConcurrentSkipListMap<>();
     private final List<MemorySample> memorySamples = new CopyOnWriteArrayList<>();
 
-    /** The ratios are those of reserved to measured memory. */
+    /** The ratios are those of reserved to measured memory, in the steady samples. */
     record MemoryComparison(
             int sampleCount, double minRatio, double medianRatio, double maxRatio, double accurateSampleFraction) {}
 
@@ -239,8 +239,11 @@ public final class ExtremesCommand implements Callable<Integer> {
     }
 
     private MemoryComparison compareMemory(ToDoubleFunction<MemorySample> computeRatio) {
-        double[] ratios =
-                memorySamples.stream().mapToDouble(computeRatio).sorted().toArray();
+        double[] ratios = memorySamples.stream()
+                .filter(MemorySample::isSteady)
+                .mapToDouble(computeRatio)
+                .sorted()
+                .toArray();
         if (ratios.length == 0) {
             return new MemoryComparison(0, 0, 0, 0, 0);
         }

@@ -21,9 +21,15 @@ import java.util.regex.Pattern;
  * @param reservedBytes by use, as the mean of the values before and after the measurement
  * @param liveHeapBytes the size of the reachable objects
  * @param directBytes the direct memory that is allocated, with the unused parts of Netty's chunks
+ * @param isSteady whether the reserved total changed by less than a tenth during the measurement
  */
 record MemorySample(
-        String time, String nodeName, Map<String, Long> reservedBytes, long liveHeapBytes, long directBytes) {
+        String time,
+        String nodeName,
+        Map<String, Long> reservedBytes,
+        long liveHeapBytes,
+        long directBytes,
+        boolean isSteady) {
     private static final Pattern RESERVED_BYTES =
             Pattern.compile("mergepool_memory_reserved_bytes\\{.*use=\"(\\w+)\"} (\\S+)");
     private static final Pattern DIRECT_BYTES =
@@ -53,7 +59,16 @@ record MemorySample(
                 node.name(),
                 reservedBytes,
                 liveHeapBytes,
-                (parseNumber(DIRECT_BYTES, before) + parseNumber(DIRECT_BYTES, after)) / 2);
+                (parseNumber(DIRECT_BYTES, before) + parseNumber(DIRECT_BYTES, after)) / 2,
+                Math.abs(parseReservedTotal(after) / parseReservedTotal(before) - 1) < 0.1);
+    }
+
+    private static double parseReservedTotal(String metrics) {
+        return RESERVED_BYTES
+                .matcher(metrics)
+                .results()
+                .mapToDouble(match -> Double.parseDouble(match.group(2)))
+                .sum();
     }
 
     private static String fetchMetrics(ProcessStatus node) throws IOException {

@@ -75,11 +75,6 @@ public final class ShardBacklog implements AutoCloseable {
                 .estimateBytes(KeyRanges.sumRows(deltas), DeltaFile.sumExpandedBytes(deltas));
     }
 
-    /** Returns what a write adds toward the byte bound: its rows in the memtable, and their encoding until the flush. */
-    public static long estimateWriteBytes(TableSchema schema, long rowCount, long expandedBytes) {
-        return MemtableSize.createEstimator(schema).estimateRowBytes(rowCount, expandedBytes) + expandedBytes;
-    }
-
     /** Thread-safe. */
     public boolean isLoaded() {
         return isLoaded;
