@@ -1,5 +1,7 @@
 # Calcite plans; our own operators run
 
+This describes 0.1.0. [sql-planner.md](sql-planner.md) says why Calcite was replaced.
+
 ## Problem
 
 Joins, sorts and subqueries need a memory limit, a timeout, and the same answers as the shards give for NaN, string order

@@ -35,3 +35,6 @@ duckdb.sql("COPY orders TO 'clean-duckdb-v2.parquet' (PARQUET_VERSION v2)")
 parquet.write_table(orders.add_column(0, "tags", [[{"a": 1, "b": [2]}, None, None]]), "nested.parquet")
 parquet.write_table(pyarrow.table({"order_id": pyarrow.array([4_000_000_000], pyarrow.uint32())}), "unsigned.parquet")
 parquet.write_table(pyarrow.table({"order_id": pyarrow.array([2**64 - 1], pyarrow.uint64())}), "overflow.parquet")
+for float_type in [pyarrow.float32(), pyarrow.float64()]:
+    numbers = {"order_id": pyarrow.array([2.0**60, 1], float_type), "amount": pyarrow.array([2.0**33, 0.1], float_type)}
+    parquet.write_table(pyarrow.table(numbers), f"large-{float_type}.parquet")

@@ -337,12 +337,11 @@ final class QueryGenerator {
         GeneratedColumn column = pickOne(COLUMNS);
         String value = createReference(scope, column);
         String alias = "a" + aliasCount++;
-        boolean isTemporal = column.family() == Family.DATE || column.family() == Family.TIMESTAMP;
-        // Calcite does not compare a DATE with ANY or ALL of a TIMESTAMP column.
+        
         String subquery = "(SELECT %s.%s %s)"
                 .formatted(
                         alias,
-                        (isTemporal ? column : pickComparable(column)).name(),
+                        pickComparable(column).name(),
                         createSubqueryTail(scope, alias, allowsCorrelation));
         return switch (random.nextInt(5)) {
             case 0 -> pickOne(List.of("EXISTS ", "NOT EXISTS ")) + subquery;

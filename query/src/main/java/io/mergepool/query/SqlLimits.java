@@ -18,7 +18,6 @@ public record SqlLimits(long queryMemoryBytes, Duration queryTimeout, Duration i
     public static final int MAX_MUTATION_BYTES = 16 << 20;
     public static final int MAX_RESULT_COLUMN_COUNT = 4096;
     public static final int MAX_SYNTAX_NODE_COUNT = 200_000;
-    public static final int MAX_EXPRESSION_TOKEN_COUNT = 20_000;
     public static final int MAX_SQL_LENGTH = 4 << 20;
     public static final int MAX_NAME_LENGTH = 128;
     public static final int MAX_PARENTHESIS_DEPTH = 64;

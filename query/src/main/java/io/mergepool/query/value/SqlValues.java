@@ -64,27 +64,7 @@ public final class SqlValues {
         return Integer.compare(left.length(), right.length());
     }
 
-    /** Returns an object that equals another result exactly if the two exact numbers or same-typed values are equal. */
-    public static @Nullable Object toHashKey(@Nullable Object value) {
-        if (value instanceof Double number) {
-            return number + 0.0;
-        }
-        if (value instanceof BigDecimal decimal) {
-            BigDecimal stripped = decimal.stripTrailingZeros();
-            boolean isLong = stripped.scale() <= 0 && stripped.toBigInteger().bitLength() < Long.SIZE;
-            return isLong ? Long.valueOf(stripped.longValue()) : stripped;
-        }
-        return value;
-    }
-
-    /** Returns a key for {@code values} as a whole, in which NULL equals NULL. */
-    public static List<@Nullable Object> toRowKey(@Nullable Object[] values) {
-        @Nullable Object[] key = new Object[values.length];
-        for (int index = 0; index < key.length; index++) {
-            key[index] = toHashKey(values[index]);
-        }
-        return Arrays.asList(key);
-    }
+    
 
     /**
      * Converts a DOUBLE below 2^53 to the shortest decimal that identifies it, so that 0.1 stays 0.1. A larger one is an
@@ -100,9 +80,7 @@ public final class SqlValues {
         };
     }
 
-    public static long toLong(Object value) {
-        return value instanceof Long number ? number : Values.toLong(ColumnType.BIGINT, value);
-    }
+    
 
     public static Instant toInstant(Object value) {
         return value instanceof LocalDate date ? date.atStartOfDay().toInstant(ZoneOffset.UTC) : (Instant) value;
@@ -132,7 +110,7 @@ public final class SqlValues {
         return sizeBytes;
     }
 
-    public static long estimateValueBytes(@Nullable Object value) {
+    private static long estimateValueBytes(@Nullable Object value) {
         return switch (value) {
             case null -> 0;
             case String text -> 48 + 2L * text.length();

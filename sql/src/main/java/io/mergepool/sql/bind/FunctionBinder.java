@@ -1,5 +1,7 @@
 package io.mergepool.sql.bind;
 
+import io.mergepool.protocol.TypeKind;
+import java.util.function.UnaryOperator;
 import static io.mergepool.format.ColumnType.BIGINT;
 import static io.mergepool.format.ColumnType.BOOLEAN;
 import static io.mergepool.format.ColumnType.DOUBLE;
@@ -55,8 +57,8 @@ final class FunctionBinder {
             case "greatest" -> bindChoice(ScalarFunction.GREATEST);
             case "least" -> bindChoice(ScalarFunction.LEAST);
             case "nullif" -> bindNullIf();
-            case "abs" -> bindSameType(ScalarFunction.ABS);
-            case "sign" -> bindSameType(ScalarFunction.SIGN);
+            case "abs" -> bindNumeric(ScalarFunction.ABS, type -> type);
+case "sign" -> bindNumeric(ScalarFunction.SIGN, type -> type.kind() == TypeKind.DECIMAL ? ColumnType.createDecimal(1, 0) : type);
             case "round" -> bindRounding(ScalarFunction.ROUND, 2);
             case "trunc", "truncate" -> bindRounding(ScalarFunction.TRUNCATE, 2);
             case "floor" -> bindRounding(ScalarFunction.FLOOR, 1);
@@ -163,9 +165,9 @@ final class FunctionBinder {
         return Calls.createCall(ScalarFunction.CASE, value.type(), isEqual, new Constant(null, value.type()), value);
     }
 
-    private Expression bindSameType(ScalarFunction function) {
+    private Expression bindNumeric(ScalarFunction function, UnaryOperator<ColumnType> typeRule) {
         Expression number = coercions.requireNumber(getOperands(1).getFirst(), name);
-        return Calls.createCall(function, number.type(), number);
+        return Calls.createCall(function, typeRule.apply(number.type()), number);
     }
 
     private Expression bindRounding(ScalarFunction function, int maxArgumentCount) {

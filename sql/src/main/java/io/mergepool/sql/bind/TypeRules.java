@@ -1,5 +1,6 @@
 package io.mergepool.sql.bind;
 
+import io.mergepool.query.value.SqlValues;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import com.google.common.primitives.Ints;
@@ -104,35 +105,36 @@ final class TypeRules {
             }
             case DIVIDE -> {
                 int integerDigits = leftDigits + rightScale;
-                int reservedDigits = Math.max(
-                        Math.min(integerDigits, QUOTIENT_INTEGER_DIGITS), countKnownQuotientDigits(left, right));
+                int knownDigits = countKnownQuotientDigits(left, right);
+int reservedDigits = Math.max(Math.min(integerDigits, QUOTIENT_INTEGER_DIGITS), knownDigits);
                 yield createDecimal(
                         integerDigits,
                         Math.clamp(
                                 ColumnType.MAX_PRECISION - reservedDigits,
                                 leftScale,
-                                leftScale + QUOTIENT_EXTRA_SCALE));
+                                leftScale + QUOTIENT_EXTRA_SCALE + Math.max(0, -knownDigits)));
             }
             case REMAINDER -> createDecimal(Math.min(leftDigits, rightDigits), largerScale);
             default -> createDecimal(Math.max(leftDigits, rightDigits) + 1, largerScale);
         };
     }
 
-    /** A constant shows its size, and a column its declared one. The precision of a sum or product says little. */
-    private static int countKnownQuotientDigits(Expression dividend, Expression divisor) {
-        if (dividend instanceof Constant constant && constant.value() instanceof BigDecimal value) {
-            return value.precision()
-                    - value.scale()
-                    + (divisor instanceof Constant other && other.value() instanceof BigDecimal number
-                            ? number.scale() - number.precision() + 1
-                            : 0);
-        }
+    /**
+* Returns the integer digits of a quotient, negative for leading zeros. A constant shows its size, and a column its
+* declared one. The precision of a sum or product says little.
+*/
+private static int countKnownQuotientDigits(Expression dividend, Expression divisor) {
+if (dividend instanceof Constant) { return getMagnitude(dividend) - getMagnitude(divisor) + 1; }
         return dividend instanceof ColumnReference && dividend.type().precision() < ColumnType.MAX_PRECISION
                 ? countIntegerDigits(dividend)
                 : 0;
     }
 
-    /** Returns the type of a number rounded to {@code digitCount} digits after the point, with room for a carry. */
+    private static int getMagnitude(Expression number) {
+BigDecimal value = number instanceof Constant constant && constant.value() != null ? SqlValues.toDecimal(constant.value()) : BigDecimal.ONE;
+return value.precision() - value.scale(); }
+
+/** Returns the type of a number rounded to {@code digitCount} digits after the point, with room for a carry. */
     static ColumnType getRoundedType(ColumnType type, long digitCount) {
         return type.kind() == TypeKind.DECIMAL
                 ? createDecimal(Casts.countIntegerDigits(type) + 1, Math.clamp(digitCount, 0, type.scale()))

@@ -68,13 +68,11 @@ final class JoinOrderer {
                 equivalenceClass.membersByInputIndex().values(), largestRowCount);
     }
 
-    /** The columns of a composite foreign key are not independent: together they match one row of the table. */
+    /** The columns of a composite foreign key are not independent: together they match one row or group. */
     private void correctForCompositeKey(int inputIndex, Set<BitSet> correctedClasses) {
         Relation input = inputs.get(inputIndex);
-        if (!((input instanceof Relation.Filter filter ? filter.input() : input) instanceof Relation.Scan scan)) {
-            return;
-        }
-        List<ColumnReference> key = CardinalityEstimator.getKeyColumns(scan);
+        while (input instanceof Relation.Filter || input instanceof Relation.Compute || input instanceof Relation.Shared) { input = input.getInputs().getFirst(); }
+List<ColumnReference> key = switch (input) { case Relation.Scan scan -> CardinalityEstimator.getKeyColumns(scan); case Relation.Aggregate aggregate -> aggregate.groups(); default -> List.of(); };
         BitSet classIndexes = new BitSet();
         BitSet partnerIndexes = new BitSet();
         partnerIndexes.set(0, inputs.size());
@@ -91,7 +89,7 @@ final class JoinOrderer {
         }
         if (key.size() > 1 && classIndexes.cardinality() == key.size() && correctedClasses.add(classIndexes)) {
             selectivities.add(new Selectivity(
-                    createSingleton(inputIndex), partnerIndexes, valueCount / estimator.estimateRows(scan)));
+                    createSingleton(inputIndex), partnerIndexes, valueCount / estimator.estimateRows(input)));
         }
     }
 
