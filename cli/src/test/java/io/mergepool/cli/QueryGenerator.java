@@ -337,12 +337,9 @@ final class QueryGenerator {
         GeneratedColumn column = pickOne(COLUMNS);
         String value = createReference(scope, column);
         String alias = "a" + aliasCount++;
-        
+
         String subquery = "(SELECT %s.%s %s)"
-                .formatted(
-                        alias,
-                        pickComparable(column).name(),
-                        createSubqueryTail(scope, alias, allowsCorrelation));
+                .formatted(alias, pickComparable(column).name(), createSubqueryTail(scope, alias, allowsCorrelation));
         return switch (random.nextInt(5)) {
             case 0 -> pickOne(List.of("EXISTS ", "NOT EXISTS ")) + subquery;
             case 1, 2 -> value + pickOne(List.of(" IN ", " NOT IN ")) + subquery;

@@ -244,8 +244,11 @@ class FileStagerTest {
         assertThat(stageFile(directory.resolve("unsigned.parquet")).getFirst().getFirst())
                 .isEqualTo(4_000_000_000L);
         for (String name : List.of("large-float.parquet", "large-double.parquet")) {
-assertThat(stageFile(directory.resolve(name))).map(row -> row.getFirst() + " " + row.get(3)).containsExactly("1152921504606846976 8589934592.00", "1 0.10"); }
-assertThat(stageFile(directory.resolve("nested.parquet"), "--ignore-extra-columns"))
+            assertThat(stageFile(directory.resolve(name)))
+                    .map(row -> row.getFirst() + " " + row.get(3))
+                    .containsExactly("1152921504606846976 8589934592.00", "1 0.10");
+        }
+        assertThat(stageFile(directory.resolve("nested.parquet"), "--ignore-extra-columns"))
                 .isEqualTo(EXPECTED_ROWS);
         assertThatThrownBy(() -> stageFile(directory.resolve("overflow.parquet")))
                 .hasMessageContaining("row 1, column order_id: '18446744073709551615'");

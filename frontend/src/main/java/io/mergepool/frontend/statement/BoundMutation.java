@@ -21,6 +21,7 @@ import io.mergepool.query.Session;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.evaluator.RowEvaluator;
 import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.Expression.Call;
 import io.mergepool.query.expression.Expression.ColumnReference;
 import io.mergepool.query.expression.Expression.Constant;
 import io.mergepool.query.expression.ExpressionCodec;
@@ -47,7 +48,7 @@ import org.jspecify.annotations.Nullable;
  * that it changes, so applying all of them to each candidate in turn equals running the statements one after another.
  */
 public final class BoundMutation implements RowMutation {
-    /** Bounds the buffers of the scan's filter, which no reservation covers. */
+    /** Bounds the buffers of the scan's filter and of {@link #conditionEvaluator}, which no reservation covers. */
     private static final int MAX_FILTER_NODE_COUNT = 256;
 
     private final Session session;
@@ -61,6 +62,9 @@ public final class BoundMutation implements RowMutation {
 
     private final List<Integer> rangeChangeIndexes = new ArrayList<>();
     private final ScanRequest scanRequest;
+
+    /** Keeps the compiled condition of a single change, whose IN lists may be long. */
+    private final @Nullable RowEvaluator conditionEvaluator;
 
     public BoundMutation(TableSchema schema, MutationMessage message, Session session) {
         this.session = session;
@@ -101,6 +105,19 @@ public final class BoundMutation implements RowMutation {
                         .toBuilder();
         IntStream.range(0, types.size()).forEach(request::addColumnIndexes);
         this.scanRequest = request.build();
+        this.conditionEvaluator =
+                changes.size() == 1 && countCalls(changes.getFirst().condition()) <= MAX_FILTER_NODE_COUNT
+                        ? new RowEvaluator(types, _ -> {})
+                        : null;
+    }
+
+    private static int countCalls(Expression expression) {
+        return expression instanceof Call call
+                ? 1
+                        + call.arguments().stream()
+                                .mapToInt(BoundMutation::countCalls)
+                                .sum()
+                : 0;
     }
 
     /** Keeps the conjuncts that select keys exactly, so that the union with other changes still gives key ranges. */
@@ -166,7 +183,7 @@ public final class BoundMutation implements RowMutation {
     }
 
     @Override
-    public RowBatch computeChanges(RowBatch candidates) {
+    public synchronized RowBatch computeChanges(RowBatch candidates) {
         RowBatchBuilder result = new RowBatchBuilder(types);
         for (int start = 0; start < candidates.rowCount(); start += Batch.MAX_ROW_COUNT) {
             appendChanges(
@@ -189,7 +206,8 @@ public final class BoundMutation implements RowMutation {
                 RowEvaluator evaluator = new RowEvaluator(types, memory::reserveBytes);
                 RowChange change = changes.get(changeIndex);
                 RowBatch rows = gatherRows(candidates, versions, rowIndexes);
-                int[] matches = evaluator.selectRows(change.condition(), rows);
+                int[] matches = Objects.requireNonNullElse(conditionEvaluator, evaluator)
+                        .selectRows(change.condition(), rows);
                 RowBatch changedRows = evaluator.projectRows(
                         listNewValues(change), RowBatches.selectRows(rows, matches, matches.length));
                 for (int index = 0; index < matches.length; index++) {

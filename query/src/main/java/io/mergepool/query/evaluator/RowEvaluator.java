@@ -9,6 +9,7 @@ import io.mergepool.query.vector.ColumnAppender;
 import io.mergepool.query.vector.WideDecimals;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.LongConsumer;
 
@@ -16,6 +17,7 @@ import java.util.function.LongConsumer;
 public final class RowEvaluator {
     private final VectorCompiler compiler;
     private final Batch batch;
+    private final IdentityHashMap<Expression, VectorPredicate> predicates = new IdentityHashMap<>();
     private final LongConsumer reserveBytes;
 
     /** @param reserveBytes is called before buffers and results are allocated, and may throw */
@@ -32,7 +34,8 @@ public final class RowEvaluator {
                 ? selection
                 : Arrays.copyOf(
                         selection,
-                        compiler.compilePredicate(condition)
+                        predicates
+                                .computeIfAbsent(condition, compiler::compilePredicate)
                                 .selectRows(batch.wrapRows(rows), Batch.ALL_ROWS, selection.length, selection));
     }
 

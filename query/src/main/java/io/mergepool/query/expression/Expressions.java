@@ -95,7 +95,7 @@ public final class Expressions {
             }
         }
         return switch (call.function()) {
-            case AND, OR, NOT, CASE, COALESCE, IS_NULL, IS_NOT_DISTINCT, GREATEST, LEAST, IN, COMPARE -> false;
+            case AND, OR, NOT, CASE, COALESCE, IS_NULL, IS_NOT_DISTINCT, GREATEST, LEAST, IN, COMPARE, ROW_KEY -> false;
             case UPPER, LOWER, LENGTH, LEFT, RIGHT, POSITION, STARTS_WITH, ENDS_WITH, LTRIM, RTRIM, EXTRACT -> false;
             case LIKE -> !(arguments.getLast() instanceof Constant escape && "".equals(escape.value()));
             case CAST -> !Casts.isTotal(arguments.getFirst().type(), call.type());

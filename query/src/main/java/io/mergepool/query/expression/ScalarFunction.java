@@ -30,6 +30,8 @@ public enum ScalarFunction {
     IN,
     /** The INT -1, 0 or 1 for two exact numbers whose types no DECIMAL covers. */
     COMPARE,
+    /** A VARCHAR that is equal for two lists of arguments exactly if they are, so that IN can search among rows. */
+    ROW_KEY,
     /** Converts its argument to the result type. */
     CAST,
 

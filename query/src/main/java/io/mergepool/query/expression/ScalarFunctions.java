@@ -87,6 +87,7 @@ public final class ScalarFunctions {
                 function.acceptsOrder(SqlValues.compareValues(first, second));
             case IN -> Arrays.stream(arguments).skip(1).anyMatch(candidate -> isNotDistinct(first, candidate));
             case COMPARE -> (long) Integer.signum(SqlValues.compareValues(first, second));
+            case ROW_KEY -> encodeRow(arguments);
             case CAST -> Casts.castValue(first, type);
             case ADD, SUBTRACT, MULTIPLY, DIVIDE, REMAINDER ->
                 NumericFunctions.computeArithmetic(function, first, second, type);
@@ -136,6 +137,16 @@ public final class ScalarFunctions {
             case CEIL -> RoundingMode.CEILING;
             default -> RoundingMode.HALF_UP;
         };
+    }
+
+    private static String encodeRow(@Nullable Object[] values) {
+        StringBuilder key = new StringBuilder();
+        for (Object value : values) {
+            // Adding 0.0 turns -0.0 into 0.0.
+            String text = String.valueOf(value instanceof Double number ? (Object) (number + 0.0) : value);
+            key.append(text.length()).append(':').append(text);
+        }
+        return key.toString();
     }
 
     private static @Nullable Boolean evaluateConnective(List<@Nullable Object> values, boolean decisiveValue) {

@@ -13,7 +13,6 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.temporal.Temporal;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -64,8 +63,6 @@ public final class SqlValues {
         return Integer.compare(left.length(), right.length());
     }
 
-    
-
     /**
      * Converts a DOUBLE below 2^53 to the shortest decimal that identifies it, so that 0.1 stays 0.1. A larger one is an
      * integer, whose digits are all kept.
@@ -79,8 +76,6 @@ public final class SqlValues {
             default -> throw createInvalidArgument("Expected a finite number, found " + SqlErrors.quoteValue(value));
         };
     }
-
-    
 
     public static Instant toInstant(Object value) {
         return value instanceof LocalDate date ? date.atStartOfDay().toInstant(ZoneOffset.UTC) : (Instant) value;

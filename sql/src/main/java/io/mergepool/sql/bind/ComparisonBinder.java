@@ -3,7 +3,8 @@ package io.mergepool.sql.bind;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.mergepool.format.ColumnType;
 import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.expression.Expression;
@@ -11,29 +12,40 @@ import io.mergepool.query.expression.Expression.ColumnReference;
 import io.mergepool.query.expression.Expression.Constant;
 import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.value.Casts;
-import io.mergepool.query.value.SqlValues;
 import io.mergepool.sql.optimize.Simplifier;
 import io.mergepool.sql.relation.Calls;
 import io.mergepool.sql.relation.Relations;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds comparisons of values, intervals and rows. */
 final class ComparisonBinder {
     private static final String DESCRIPTION = "A comparison";
-    private static final int MAX_FLAT_ROW_COUNT = 64;
+    private static final int MAX_FLAT_ROW_COUNT = 1000;
+    private static final int MAX_HASHED_COLUMN_COUNT = 6;
+    private static final int MAX_RESTRICTION_VALUE_COUNT = 50_000;
 
     private final BindContext context;
 
+    private final Predicate<Expression> isNullable;
+
     ComparisonBinder(BindContext context) {
+        this(context, _ -> true);
+    }
+
+    /** @param isNullable false for an operand that is never NULL, which makes a search among rows smaller */
+    ComparisonBinder(BindContext context, Predicate<Expression> isNullable) {
         this.context = context;
+        this.isNullable = isNullable;
     }
 
     /** @param comparison one of the six comparisons, or IS_NOT_DISTINCT */
@@ -104,13 +116,9 @@ final class ComparisonBinder {
     Expression bindAny(ScalarFunction comparison, Operand operand, List<Operand> candidates) {
         if (comparison == ScalarFunction.EQUAL
                 && operand instanceof Operand.Row row
-                && candidates.size() > MAX_FLAT_ROW_COUNT) {
-            for (int columnIndex = 0; columnIndex < row.elements().size(); columnIndex++) {
-                Expression tree = splitCandidates(row, candidates, columnIndex);
-                if (tree != null) {
-                    return tree;
-                }
-            }
+                && candidates.size() > MAX_FLAT_ROW_COUNT
+                && row.elements().size() <= MAX_HASHED_COLUMN_COUNT) {
+            return bindRowSearch(row.elements(), candidates);
         }
         Operand resolved = operand instanceof Operand.Untyped
                 ? Operand.of(context.coercions
@@ -132,10 +140,7 @@ final class ComparisonBinder {
             }
         }
         if (!listArguments.isEmpty()) {
-            List<Expression> arguments = Relations.concatenateLists(
-                    List.of(context.coercions.resolveOperand(resolved)), List.copyOf(listArguments));
-            disjuncts.addFirst(Calls.createCall(
-                    arguments.size() == 2 ? ScalarFunction.EQUAL : ScalarFunction.IN, ColumnType.BOOLEAN, arguments));
+            disjuncts.addFirst(createIn(context.coercions.resolveOperand(resolved), List.copyOf(listArguments)));
         }
         return Calls.createConnective(ScalarFunction.OR, disjuncts);
     }
@@ -145,6 +150,11 @@ final class ComparisonBinder {
         ColumnType type = operand.findType();
         if (type == null) {
             return null;
+        }
+        if (candidate instanceof Operand.Typed typed
+                && typed.expression() instanceof Constant constant
+                && constant.type().equals(type)) {
+            return constant.value() == null ? null : constant;
         }
         Expression probe = new ColumnReference(Integer.MAX_VALUE, type);
         Expression equality =
@@ -156,36 +166,83 @@ final class ComparisonBinder {
     }
 
     /**
-     * Makes the search in many constant rows logarithmic, by dividing them at a value of one column. The guard of each
-     * half follows from its rows, so the result is the same in three-valued logic. Returns null if that column is
-     * unsuitable.
+     * Searches many constant rows by hash. A NULL on either side makes the result unknown if the other columns match, so
+     * there is one search for each subset of the columns.
      */
-    private @Nullable Expression splitCandidates(Operand.Row row, List<Operand> candidates, int columnIndex) {
-        Operand element = row.elements().get(columnIndex);
-        TreeMap<Constant, List<Operand>> candidatesByValue = new TreeMap<>(
-                (left, right) -> SqlValues.compareValues(requireNonNull(left.value()), requireNonNull(right.value())));
-        List<Operand> others = new ArrayList<>();
+    private Expression bindRowSearch(List<Operand> elements, List<Operand> candidates) {
+        List<Expression> disjuncts = new ArrayList<>();
+        Map<Set<Integer>, List<Map<Integer, Constant>>> rowsByPresentColumns = new LinkedHashMap<>();
         for (Operand candidate : candidates) {
             List<Operand> values = candidate.getElements();
-            Constant value = columnIndex < values.size() ? findListElement(element, values.get(columnIndex)) : null;
-            (value == null ? others : candidatesByValue.computeIfAbsent(value, _ -> new ArrayList<>())).add(candidate);
+            Map<Integer, Constant> row = new TreeMap<>();
+            boolean isHashable = values.size() == elements.size();
+            for (int index = 0; isHashable && index < values.size(); index++) {
+                Constant value = findListElement(elements.get(index), values.get(index));
+                if (value != null) {
+                    row.put(index, value);
+                } else {
+                    isHashable = values.get(index) instanceof Operand.Typed typed && Calls.isNull(typed.expression());
+                }
+            }
+            if (isHashable) {
+                rowsByPresentColumns
+                        .computeIfAbsent(row.keySet(), _ -> new ArrayList<>())
+                        .add(row);
+            } else {
+                disjuncts.add(
+                        bindComparison(ScalarFunction.EQUAL, context.countCopy(new Operand.Row(elements)), candidate));
+            }
         }
-        if (candidatesByValue.size() < 2) {
-            return null;
+        List<Expression> operands =
+                Lists.transform(elements, element -> context.coercions.resolveOperand(context.countCopy(element)));
+        rowsByPresentColumns.forEach((presentColumns, rows) -> {
+            for (Set<Integer> nullColumns :
+                    Sets.powerSet(Sets.filter(presentColumns, index -> isNullable.test(operands.get(index))))) {
+                List<Integer> columns = List.copyOf(Sets.difference(presentColumns, nullColumns));
+                List<Expression> conjuncts = new ArrayList<>();
+                nullColumns.forEach(
+                        index -> conjuncts.add(Calls.createPredicate(ScalarFunction.IS_NULL, operands.get(index))));
+                conjuncts.addAll(searchColumns(operands, rows, columns));
+                conjuncts.add(columns.size() == elements.size() ? Expression.TRUE : Calls.UNKNOWN);
+                disjuncts.add(Calls.createConnective(ScalarFunction.AND, conjuncts));
+            }
+        });
+        return Calls.createConnective(ScalarFunction.OR, disjuncts);
+    }
+
+    /** Besides the search itself, returns the implied conditions on single columns, from which a scan can select keys. */
+    private static List<Expression> searchColumns(
+            List<Expression> operands, List<Map<Integer, Constant>> rows, List<Integer> columns) {
+        List<Expression> conjuncts = new ArrayList<>();
+        for (int column : columns) {
+            List<Expression> values = rows.stream()
+                    .<Expression>map(row -> requireNonNull(row.get(column)))
+                    .distinct()
+                    .toList();
+            if (columns.size() == 1 || values.size() <= MAX_RESTRICTION_VALUE_COUNT) {
+                conjuncts.add(createIn(operands.get(column), values));
+            }
         }
-        Constant pivot = requireNonNull(Iterables.get(candidatesByValue.keySet(), candidatesByValue.size() / 2));
-        BiFunction<ScalarFunction, Map<Constant, List<Operand>>, Expression> bindHalf =
-                (guard, half) -> Calls.createPredicate(
-                        ScalarFunction.AND,
-                        bindComparison(guard, context.countCopy(element), Operand.of(pivot)),
-                        bindAny(
-                                ScalarFunction.EQUAL,
-                                row,
-                                half.values().stream().flatMap(List::stream).toList()));
-        return Calls.createPredicate(
-                ScalarFunction.OR,
-                bindHalf.apply(ScalarFunction.LESS, candidatesByValue.headMap(pivot)),
-                bindHalf.apply(ScalarFunction.GREATER_OR_EQUAL, candidatesByValue.tailMap(pivot)),
-                bindAny(ScalarFunction.EQUAL, row, others));
+        if (columns.size() > 1) {
+            Function<Function<Integer, Expression>, Expression> createKey = values -> Calls.createCall(
+                    ScalarFunction.ROW_KEY,
+                    ColumnType.VARCHAR,
+                    columns.stream().map(values).toList());
+            conjuncts.add(createIn(
+                    createKey.apply(operands::get),
+                    rows.stream()
+                            .map(row -> createKey.apply(column -> requireNonNull(row.get(column))))
+                            .<Expression>map(key -> new Constant(Calls.evaluateConstant(key), key.type()))
+                            .distinct()
+                            .toList()));
+        }
+        return conjuncts;
+    }
+
+    private static Expression createIn(Expression operand, List<Expression> distinctConstants) {
+        return Calls.createCall(
+                distinctConstants.size() == 1 ? ScalarFunction.EQUAL : ScalarFunction.IN,
+                ColumnType.BOOLEAN,
+                Relations.concatenateLists(List.of(operand), distinctConstants));
     }
 }

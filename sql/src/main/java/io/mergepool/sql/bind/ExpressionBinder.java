@@ -112,12 +112,19 @@ final class ExpressionBinder {
     }
 
     private Operand bindInterval(Operand amount, @Nullable TimeField unit) {
-if (unit == null) { return Intervals.parseInterval((String) context.requireConstant(amount, ColumnType.VARCHAR, "1 day", "An INTERVAL without a unit")); }
-Expression count = coercions.resolveOperand(amount, ColumnType.BIGINT, Coercions.Usage.FACTOR);
-// A unit after the amount is the interval's last field, so only seconds keep a fraction.
-if (unit != TimeField.SECOND && !TypeRules.isInteger(count.type())) {
-count = Calls.createCast(new FunctionBinder(context, "trunc", List.of(Operand.of(count))).bindFunction(), ColumnType.BIGINT); }
-return new ArithmeticBinder(context).bindArithmetic(ScalarFunction.MULTIPLY, Intervals.createUnit(unit), Operand.of(count)); }
+        if (unit == null) {
+            return Intervals.parseInterval((String)
+                    context.requireConstant(amount, ColumnType.VARCHAR, "1 day", "An INTERVAL without a unit"));
+        }
+        Expression count = coercions.resolveOperand(amount, ColumnType.BIGINT, Coercions.Usage.FACTOR);
+        // A unit after the amount is the interval's last field, so only seconds keep a fraction.
+        if (unit != TimeField.SECOND && !TypeRules.isInteger(count.type())) {
+            count = Calls.createCast(
+                    new FunctionBinder(context, "trunc", List.of(Operand.of(count))).bindFunction(), ColumnType.BIGINT);
+        }
+        return new ArithmeticBinder(context)
+                .bindArithmetic(ScalarFunction.MULTIPLY, Intervals.createUnit(unit), Operand.of(count));
+    }
 
     private Operand bindOperation(ScalarFunction operator, List<Operand> operands) {
         return switch (operator) {

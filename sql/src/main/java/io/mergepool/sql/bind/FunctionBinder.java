@@ -1,7 +1,5 @@
 package io.mergepool.sql.bind;
 
-import io.mergepool.protocol.TypeKind;
-import java.util.function.UnaryOperator;
 import static io.mergepool.format.ColumnType.BIGINT;
 import static io.mergepool.format.ColumnType.BOOLEAN;
 import static io.mergepool.format.ColumnType.DOUBLE;
@@ -11,6 +9,7 @@ import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 import static io.mergepool.query.value.SqlErrors.createUnsupported;
 
 import io.mergepool.format.ColumnType;
+import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.Constant;
@@ -21,6 +20,7 @@ import io.mergepool.sql.parse.ExpressionSyntax;
 import io.mergepool.sql.relation.Calls;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** Binds one call of a scalar function by its name. Only what is listed here can run. */
 final class FunctionBinder {
@@ -58,7 +58,10 @@ final class FunctionBinder {
             case "least" -> bindChoice(ScalarFunction.LEAST);
             case "nullif" -> bindNullIf();
             case "abs" -> bindNumeric(ScalarFunction.ABS, type -> type);
-case "sign" -> bindNumeric(ScalarFunction.SIGN, type -> type.kind() == TypeKind.DECIMAL ? ColumnType.createDecimal(1, 0) : type);
+            case "sign" ->
+                bindNumeric(
+                        ScalarFunction.SIGN,
+                        type -> type.kind() == TypeKind.DECIMAL ? ColumnType.createDecimal(1, 0) : type);
             case "round" -> bindRounding(ScalarFunction.ROUND, 2);
             case "trunc", "truncate" -> bindRounding(ScalarFunction.TRUNCATE, 2);
             case "floor" -> bindRounding(ScalarFunction.FLOOR, 1);

@@ -37,6 +37,7 @@ final class MutationBinder {
     private final StatementSyntax.Mutation syntax;
     private final TableDefinition table;
     private final List<Integer> columnIndexes;
+    private final BoundTable scan;
     private final ExpressionBinder expressions;
     private boolean hasTimeInCondition;
 
@@ -52,8 +53,8 @@ final class MutationBinder {
             }
         }
         // These are the statement's first columns, so their identifiers equal their indexes in the table.
-        List<Scope.Field> fields = BoundTable.createScan(table, context)
-                .createFields(Objects.requireNonNullElse(syntax.alias(), table.name()));
+        scan = BoundTable.createScan(table, context);
+        List<Scope.Field> fields = scan.createFields(Objects.requireNonNullElse(syntax.alias(), table.name()));
         expressions = new ExpressionBinder(
                 context,
                 new Scope(
@@ -178,7 +179,7 @@ final class MutationBinder {
                                     ? new Constant(null, placeholder.type())
                                     : context.coercions.resolveOperand(candidates.getFirst());
                         case Subqueries.Match match ->
-                            new ComparisonBinder(context)
+                            new ComparisonBinder(context, operand -> Relations.isNullable(operand, scan.relation()))
                                     .bindAny(
                                             match.comparison(),
                                             toOperand(Lists.transform(

@@ -1,6 +1,5 @@
 package io.mergepool.sql.bind;
 
-import io.mergepool.query.value.SqlValues;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import com.google.common.primitives.Ints;
@@ -11,6 +10,7 @@ import io.mergepool.query.expression.Expression.ColumnReference;
 import io.mergepool.query.expression.Expression.Constant;
 import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.value.Casts;
+import io.mergepool.query.value.SqlValues;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
@@ -106,7 +106,7 @@ final class TypeRules {
             case DIVIDE -> {
                 int integerDigits = leftDigits + rightScale;
                 int knownDigits = countKnownQuotientDigits(left, right);
-int reservedDigits = Math.max(Math.min(integerDigits, QUOTIENT_INTEGER_DIGITS), knownDigits);
+                int reservedDigits = Math.max(Math.min(integerDigits, QUOTIENT_INTEGER_DIGITS), knownDigits);
                 yield createDecimal(
                         integerDigits,
                         Math.clamp(
@@ -120,21 +120,26 @@ int reservedDigits = Math.max(Math.min(integerDigits, QUOTIENT_INTEGER_DIGITS), 
     }
 
     /**
-* Returns the integer digits of a quotient, negative for leading zeros. A constant shows its size, and a column its
-* declared one. The precision of a sum or product says little.
-*/
-private static int countKnownQuotientDigits(Expression dividend, Expression divisor) {
-if (dividend instanceof Constant) { return getMagnitude(dividend) - getMagnitude(divisor) + 1; }
+     * Returns the integer digits of a quotient, negative for leading zeros. A constant shows its size, and a column its
+     * declared one. The precision of a sum or product says little.
+     */
+    private static int countKnownQuotientDigits(Expression dividend, Expression divisor) {
+        if (dividend instanceof Constant) {
+            return getMagnitude(dividend) - getMagnitude(divisor) + 1;
+        }
         return dividend instanceof ColumnReference && dividend.type().precision() < ColumnType.MAX_PRECISION
                 ? countIntegerDigits(dividend)
                 : 0;
     }
 
     private static int getMagnitude(Expression number) {
-BigDecimal value = number instanceof Constant constant && constant.value() != null ? SqlValues.toDecimal(constant.value()) : BigDecimal.ONE;
-return value.precision() - value.scale(); }
+        BigDecimal value = number instanceof Constant constant && constant.value() != null
+                ? SqlValues.toDecimal(constant.value())
+                : BigDecimal.ONE;
+        return value.precision() - value.scale();
+    }
 
-/** Returns the type of a number rounded to {@code digitCount} digits after the point, with room for a carry. */
+    /** Returns the type of a number rounded to {@code digitCount} digits after the point, with room for a carry. */
     static ColumnType getRoundedType(ColumnType type, long digitCount) {
         return type.kind() == TypeKind.DECIMAL
                 ? createDecimal(Casts.countIntegerDigits(type) + 1, Math.clamp(digitCount, 0, type.scale()))

@@ -31,8 +31,8 @@ final class CardinalityEstimator {
     private static final double MAX_ROW_COUNT = 1e30;
     private static final double ROWS_PER_GROUP = 10;
 
-/** A key would not be composite unless its first column repeated. */
-private static final double MIN_ROWS_PER_KEY_PREFIX = 4;
+    /** A key would not be composite unless its first column repeated. */
+    private static final double MIN_ROWS_PER_KEY_PREFIX = 4;
 
     private final Function<TableDefinition, TableStatistics> statisticsSource;
     private final Map<Long, TableStatistics> statisticsByTableId = new HashMap<>();
@@ -228,8 +228,11 @@ private static final double MIN_ROWS_PER_KEY_PREFIX = 4;
             return OptionalDouble.of(estimateRows(scan));
         }
         TableStatistics.ValueRange range = findRange(column);
-        double maxValueCount = estimateRows(scan) / (getKeyColumns(scan).getFirst().equals(column) ? MIN_ROWS_PER_KEY_PREFIX : 1);
-return range == null ? OptionalDouble.empty() : OptionalDouble.of(Math.clamp(maxValueCount, 1, getWidth(range)));
+        double maxValueCount =
+                estimateRows(scan) / (getKeyColumns(scan).getFirst().equals(column) ? MIN_ROWS_PER_KEY_PREFIX : 1);
+        return range == null
+                ? OptionalDouble.empty()
+                : OptionalDouble.of(Math.clamp(maxValueCount, 1, getWidth(range)));
     }
 
     private TableStatistics.@Nullable ValueRange findRange(Expression column) {

@@ -31,8 +31,10 @@ final class ComparisonSimplifier {
     /** The operands are simplified and not the constant NULL. */
     static Expression simplifyComparison(ScalarFunction comparison, Expression left, Expression right) {
         // One order of two columns lets a = b and b = a be recognized as the same condition.
-boolean areColumnsReversed = left instanceof ColumnReference first && right instanceof ColumnReference second && first.index() > second.index();
-if (areColumnsReversed || (left instanceof Constant && !(right instanceof Constant))) {
+        boolean areColumnsReversed = left instanceof ColumnReference first
+                && right instanceof ColumnReference second
+                && first.index() > second.index();
+        if (areColumnsReversed || (left instanceof Constant && !(right instanceof Constant))) {
             return simplifyComparison(comparison.commuteComparison(), right, left);
         }
         Expression inverted = left instanceof Call call && right instanceof Constant constant

@@ -71,8 +71,16 @@ final class JoinOrderer {
     /** The columns of a composite foreign key are not independent: together they match one row or group. */
     private void correctForCompositeKey(int inputIndex, Set<BitSet> correctedClasses) {
         Relation input = inputs.get(inputIndex);
-        while (input instanceof Relation.Filter || input instanceof Relation.Compute || input instanceof Relation.Shared) { input = input.getInputs().getFirst(); }
-List<ColumnReference> key = switch (input) { case Relation.Scan scan -> CardinalityEstimator.getKeyColumns(scan); case Relation.Aggregate aggregate -> aggregate.groups(); default -> List.of(); };
+        while (input instanceof Relation.Filter
+                || input instanceof Relation.Compute
+                || input instanceof Relation.Shared) {
+            input = input.getInputs().getFirst();
+        }
+        List<ColumnReference> key = switch (input) {
+            case Relation.Scan scan -> CardinalityEstimator.getKeyColumns(scan);
+            case Relation.Aggregate aggregate -> aggregate.groups();
+            default -> List.of();
+        };
         BitSet classIndexes = new BitSet();
         BitSet partnerIndexes = new BitSet();
         partnerIndexes.set(0, inputs.size());

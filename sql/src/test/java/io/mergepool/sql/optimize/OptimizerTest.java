@@ -1,30 +1,33 @@
 package io.mergepool.sql.optimize;
 
-import io.mergepool.sql.bind.Catalog;
-import java.util.stream.Collectors;
-import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergepool.query.TableDefinition;
 import io.mergepool.query.expression.Expression;
+import io.mergepool.query.plan.PlanNode;
+import io.mergepool.query.plan.TableStatistics;
+import io.mergepool.sql.bind.Catalog;
+import io.mergepool.sql.bind.StatementPlanner;
+import io.mergepool.sql.parse.SqlParser;
+import io.mergepool.sql.parse.StatementSyntax;
+import io.mergepool.sql.plan.PlanFormatter;
+import io.mergepool.sql.plan.StatementPlan;
 import java.time.Instant;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.mergepool.sql.plan.PlanFormatter;
-import io.mergepool.query.plan.PlanNode;
-import io.mergepool.sql.parse.SqlParser;
-import io.mergepool.sql.plan.StatementPlan;
-import io.mergepool.sql.bind.StatementPlanner;
-import io.mergepool.sql.parse.StatementSyntax;
-import io.mergepool.query.TableDefinition;
-import io.mergepool.query.plan.TableStatistics;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The shapes of plans on a star schema. Their results are compared with other databases in the cli module. */
 class OptimizerTest {
     private static final List<TableDefinition> TABLES = List.of(
-            defineTable(6_000_000, "sales (order_id BIGINT, line INT, item_id INT, store_id INT, day DATE, amount DECIMAL(9, 2), PRIMARY KEY (order_id, line))"),
+            defineTable(
+                    6_000_000,
+                    "sales (order_id BIGINT, line INT, item_id INT, store_id INT, day DATE, amount DECIMAL(9, 2), PRIMARY KEY (order_id, line))"),
             defineTable(1_500_000, "orders (order_id BIGINT PRIMARY KEY, buyer_id INT, placed_at TIMESTAMP)"),
             defineTable(800_000, "stock (item_id INT, store_id INT, quantity INT, PRIMARY KEY (item_id, store_id))"),
             defineTable(200_000, "items (item_id INT PRIMARY KEY, brand VARCHAR)"),
@@ -35,7 +38,9 @@ class OptimizerTest {
     private static final Catalog CATALOG = new Catalog() {
         @Override
         public Optional<TableDefinition> findTable(String tableName) {
-            return TABLES.stream().filter(table -> table.name().equals(tableName)).findFirst();
+            return TABLES.stream()
+                    .filter(table -> table.name().equals(tableName))
+                    .findFirst();
         }
 
         @Override
@@ -51,7 +56,8 @@ class OptimizerTest {
 
     /** The table's identifier is its row count. */
     private static TableDefinition defineTable(long rowCount, String definition) {
-        StatementSyntax.CreateTable syntax = (StatementSyntax.CreateTable) SqlParser.parseStatement("CREATE TABLE " + definition).syntax();
+        StatementSyntax.CreateTable syntax = (StatementSyntax.CreateTable)
+                SqlParser.parseStatement("CREATE TABLE " + definition).syntax();
         return new TableDefinition("acme", syntax.tableName(), rowCount, syntax.schema(), 1);
     }
 
@@ -89,17 +95,26 @@ class OptimizerTest {
 
     @Test
     void joinsManyTablesWithoutCrossProduct() {
-        String tables = IntStream.range(0, 64).mapToObj(index -> "buyers b" + (index * 27 % 64)).collect(Collectors.joining(", "));
-        String conditions = IntStream.range(1, 64).mapToObj(index -> "b%d.city_id = b%d.buyer_id".formatted(index - 1, index)).collect(Collectors.joining(" AND "));
-        assertThat(describeShape(planQuery("SELECT 1 FROM " + tables + " WHERE " + conditions))).contains("INNER1").doesNotContain("INNER0");
+        String tables = IntStream.range(0, 64)
+                .mapToObj(index -> "buyers b" + (index * 27 % 64))
+                .collect(Collectors.joining(", "));
+        String conditions = IntStream.range(1, 64)
+                .mapToObj(index -> "b%d.city_id = b%d.buyer_id".formatted(index - 1, index))
+                .collect(Collectors.joining(" AND "));
+        assertThat(describeShape(planQuery("SELECT 1 FROM " + tables + " WHERE " + conditions)))
+                .contains("INNER1")
+                .doesNotContain("INNER0");
     }
 
     private static PlanNode planQuery(String sql) {
-        return ((StatementPlan.Query) StatementPlanner.planStatement(SqlParser.parseStatement(sql), CATALOG, List.<Object[]>of(new Object[0]), Instant.EPOCH)).plan();
+        return ((StatementPlan.Query) StatementPlanner.planStatement(
+                        SqlParser.parseStatement(sql), CATALOG, List.<Object[]>of(new Object[0]), Instant.EPOCH))
+                .plan();
     }
 
     private static String describeShape(PlanNode node) {
-        String inputs = node.getInputs().stream().map(OptimizerTest::describeShape).collect(Collectors.joining(" "));
+        String inputs =
+                node.getInputs().stream().map(OptimizerTest::describeShape).collect(Collectors.joining(" "));
         return switch (node) {
             case PlanNode.Scan scan -> scan.table().name() + (scan.filter().equals(Expression.TRUE) ? "" : "*");
             case PlanNode.Join join -> join.kind().name() + join.keys().size() + "(" + inputs + ")";
