@@ -20,7 +20,7 @@ RUN_SCRIPT = ROOT / "simulation/run"
 def apply_edits(edits: list[list[str]], output_directory: Path) -> None:
     for class_name, old_text, new_text in edits:
         copy = output_directory / f"{class_name}.java"
-        (original,) = [path for module in ("shard", "store") for path in ROOT.glob(f"{module}/src/main/**/{copy.name}")]
+        (original,) = ROOT.glob(f"*/src/main/**/{copy.name}")
         pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", old_text)))
         source, match_count = re.subn(pattern, new_text, (copy if copy.exists() else original).read_text())
         if match_count == 0:

@@ -6,6 +6,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.EncodedFile;
 import io.mergepool.format.TableSchema;
+import io.mergepool.format.key.DroppedPartitions;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.parquet.BaseFileLayout;
 import io.mergepool.format.parquet.PageScratch;
@@ -58,6 +59,7 @@ public final class Merger {
     private final TableSchema schema;
     private final BaseFileLayout layout;
     private final KeyCodec keyCodec;
+    private final @Nullable DroppedPartitions droppedPartitions;
     private final ColumnDictionaries dictionaries;
     private final NavigableSet<byte[]> splitKeys = new TreeSet<>(Arrays::compareUnsigned);
     private final long targetFileBytes;
@@ -92,6 +94,7 @@ public final class Merger {
         this.layout = BaseFileLayout.create(schema);
         this.dictionaries = new ColumnDictionaries(layout.columns().size());
         this.keyCodec = new KeyCodec(schema);
+        this.droppedPartitions = DroppedPartitions.fromFiles(schema, specification.getInputsList());
         this.targetFileBytes =
                 specification.getTargetFileBytes() > 0 ? specification.getTargetFileBytes() : DEFAULT_TARGET_FILE_BYTES;
         this.totalRowCount = specification.getInputsList().stream()
@@ -303,7 +306,7 @@ public final class Merger {
     }
 
     /**
-     * Moves the rows of {@code selection[start, end)} that are not droppable tombstones to {@code targetStart}, at most
+     * Moves the rows of {@code selection[start, end)} that are not droppable tombstones or in dropped partitions to {@code targetStart}, at most
      * start, and returns their number.
      */
     private int dropTombstones(Window window, int[] selection, int start, int end, int targetStart) {
@@ -316,7 +319,9 @@ public final class Merger {
             selection[targetEnd] = rowIndex;
             targetEnd += 1 - (int) (deletedFlags[rowIndex] & ((sequences[rowIndex] - belowSequence) >>> 63));
         }
-        return targetEnd - targetStart;
+        return droppedPartitions == null
+                ? targetEnd - targetStart
+                : window.removeDroppedRows(droppedPartitions, selection, targetStart, targetEnd);
     }
 
     private boolean reportProgress(long rowCount) {

@@ -3,6 +3,7 @@ package io.mergepool.merge;
 import com.google.common.collect.Lists;
 import io.mergepool.format.encoding.BytesDictionary;
 import io.mergepool.format.encoding.Prefetcher;
+import io.mergepool.format.key.DroppedPartitions;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.parquet.BaseFileLayout;
 import io.mergepool.format.vector.ColumnBuffer;
@@ -99,6 +100,21 @@ final class Window {
                     .getRow(rowIndex, layout.getType(columnIndex).isBytes()));
         }
         return keyCodec.encodeKey(key, 0);
+    }
+
+    /** Moves the rows of {@code selection[start, end)} that {@code dropped} lacks to {@code start}, and returns their number. */
+    int removeDroppedRows(DroppedPartitions dropped, int[] selection, int start, int end) {
+        ColumnBuffer column = keyColumns.get(dropped.getKeyIndex());
+        boolean isBytes = layout.getType(layout.keyColumnIndexes().get(dropped.getKeyIndex()))
+                .isBytes();
+        int count = 0;
+        for (int index = start; index < end; index++) {
+            int rowIndex = selection[index];
+            if (!dropped.containsRow(column.getRow(rowIndex, isBytes), 0, getSequences()[rowIndex])) {
+                selection[start + count++] = rowIndex;
+            }
+        }
+        return count;
     }
 
     /**

@@ -9,6 +9,7 @@ import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.NodeStatus;
+import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RenewAttemptRequest;
 import io.mergepool.protocol.RenewAttemptResponse;
 import io.mergepool.protocol.ReportAttemptRequest;
@@ -110,6 +111,12 @@ public interface ShardHost {
      * {@code mutation} is invalid for a row.
      */
     CompletableFuture<Void> checkMutation(ShardId shard, @Nullable RowMutation mutation);
+
+    /**
+     * Deletes the acknowledged rows in {@code range} by a change of the manifest alone, even at the backlog bound. The shard is
+     * released and opened again, so its reads wait and its jobs start anew.
+     */
+    CompletableFuture<Void> dropPartitions(ShardId shard, PartitionRange range, RequestId requestId);
 
     /** Returns the highest batch number of {@code producerId} that the shard has applied, or -1 if there is none. */
     CompletableFuture<Long> findLastBatchNumber(ShardId shard, String producerId);

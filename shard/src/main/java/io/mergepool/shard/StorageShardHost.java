@@ -11,6 +11,7 @@ import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.NodeStatus;
+import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.ProducerState;
 import io.mergepool.protocol.RenewAttemptRequest;
 import io.mergepool.protocol.RenewAttemptResponse;
@@ -308,6 +309,12 @@ public final class StorageShardHost implements ShardHost {
                 () -> shards.getServingShard(shard)
                         .getMutationSequencer()
                         .checkMutation(mutation, () -> acquireSnapshot(shard)));
+    }
+
+    @Override
+    public CompletableFuture<Void> dropPartitions(ShardId shard, PartitionRange range, RequestId requestId) {
+        return callAfterAcknowledgedWrites(
+                shard, () -> shards.dropPartitions(shard, range, LedgerStates.createRequest(requestId)));
     }
 
     @Override

@@ -7,9 +7,11 @@ import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.protocol.LogSlot;
 import io.mergepool.protocol.Manifest;
+import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StreamRecord;
 import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.compaction.KeyRanges;
 import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.simulation.InvariantViolation.Invariant;
 import io.mergepool.storage.ShardTable;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Follows every change to the bucket and checks the invariants of manifests, installs and deletions. */
 final class BucketChecker implements SimulatedBucket.Listener {
@@ -30,6 +33,8 @@ final class BucketChecker implements SimulatedBucket.Listener {
         Manifest manifest = Manifest.getDefaultInstance();
         /** The copy that never compacts: a replay of every delta file that entered the manifest. */
         final Map<Long, TestTable.Row> rows = new TreeMap<>();
+        /** The ids that each drop deletes when the ledger first has its request, by request hash. */
+        final Map<Long, Predicate<Long>> expectedDrops = new TreeMap<>();
     }
 
     private final SimulatedCluster cluster;
@@ -51,6 +56,13 @@ final class BucketChecker implements SimulatedBucket.Listener {
     Manifest getManifest(ShardId shard) {
         ShardHistory history = historiesByKey.get(BucketLayout.getManifestKey(shard));
         return history == null ? Manifest.getDefaultInstance() : history.manifest;
+    }
+
+    void expectPartitionDrop(ShardId shard, RequestId requestId, Predicate<Long> isDroppedId) {
+        historiesByKey
+                .computeIfAbsent(BucketLayout.getManifestKey(shard), _ -> new ShardHistory())
+                .expectedDrops
+                .put(LedgerStates.createRequest(requestId).getRequestHash(), isDroppedId);
     }
 
     boolean isRevoked(String nodeId) {
@@ -77,7 +89,30 @@ final class BucketChecker implements SimulatedBucket.Listener {
         }
     }
 
+    /** Applies the drops that {@code manifest} records. Their swap may remove files or mark them, and adds none. */
+    private void checkPartitionDrops(ShardHistory history, Manifest manifest) {
+        for (long requestHash : manifest.getLedger().getRequests().getKeysList()) {
+            Predicate<Long> isDroppedId = history.expectedDrops.remove(requestHash);
+            if (isDroppedId != null) {
+                history.rows.keySet().removeIf(isDroppedId);
+                Set<String> removedNames = KeyRanges.getNames(history.manifest.getFilesList());
+                removedNames.removeAll(KeyRanges.getNames(manifest.getFilesList()));
+                liveNames.removeAll(removedNames);
+                retiredNames.addAll(removedNames);
+                history.manifest = history.manifest.toBuilder()
+                        .clearFiles()
+                        .addAllFiles(manifest.getFilesList().stream()
+                                .filter(file -> liveNames.contains(file.getName()))
+                                .toList())
+                        .build();
+                checkFiles(history, FileMetadata.getDefaultInstance());
+                checkFiles(history, manifest.getVisibility());
+            }
+        }
+    }
+
     private void checkManifest(ShardHistory history, Manifest manifest) {
+        checkPartitionDrops(history, manifest);
         List<FileMetadata> removed = new ArrayList<>(history.manifest.getFilesList());
         removed.removeAll(manifest.getFilesList());
         List<FileMetadata> added = new ArrayList<>(manifest.getFilesList());

@@ -5,7 +5,10 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.key.PartitionRanges;
+import io.mergepool.format.vector.Values;
 import io.mergepool.protocol.DirectAppend;
+import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.shard.ShardHost;
 import io.mergepool.shard.ledger.LedgerStates;
@@ -23,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** One producer on one shard. It sends a request at a time and repeats it, with the same id, until it is answered. */
@@ -87,6 +91,9 @@ final class SimulatedClient {
         double choice = simulator.random.nextDouble();
         if (choice < 0.08 && !answeredRequests.isEmpty()) {
             sendRequest(simulator.drawElement(answeredRequests), _ -> {});
+        } else if (choice < 0.12
+                && cluster.table.schema().partitionColumnIndex().isPresent()) {
+            sendPartitionDrop(requestId);
         } else if (choice < 0.7) {
             sendBatch(requestId);
         } else if (choice < 0.8) {
@@ -101,7 +108,9 @@ final class SimulatedClient {
         int idWindow = simulator.drawBoolean(0.5) ? 3 : ID_COUNT / writerCount;
         int firstIndex = simulator.random.nextInt(ID_COUNT / writerCount - idWindow + 1);
         List<Map.Entry<Long, Optional<TestTable.Row>>> changes = Stream.generate(() -> Map.entry(
-                        (long) (firstIndex + simulator.random.nextInt(idWindow)) * writerCount + writerIndex,
+                        simulator.drawBoolean(0.2)
+                                ? simulator.drawElement(listOwnPartitionIds())
+                                : (long) (firstIndex + simulator.random.nextInt(idWindow)) * writerCount + writerIndex,
                         Optional.of(new TestTable.Row(simulator.random.nextInt(1_000_000), 0))
                                 .filter(_ -> simulator.drawBoolean(0.7))))
                 .limit(simulator.random.nextInt(1, 6))
@@ -154,6 +163,31 @@ final class SimulatedClient {
         var _ = node.host.awaitAcknowledgedWrites(List.of(reference.id)).thenRun(() -> {
             simulator.recordEvent("read after direct append", node.process.getName());
             requireAcknowledgedWrites.run();
+        });
+    }
+
+    /** Returns this writer's ids in a partition in which no other writer has any. */
+    private List<Long> listOwnPartitionIds() {
+        long firstId = ID_COUNT + (long) TestTable.IDS_PER_DAY * writerIndex;
+        return LongStream.range(firstId, firstId + TestTable.IDS_PER_DAY)
+                .filter(id -> id % reference.getWriterCount() == writerIndex)
+                .boxed()
+                .toList();
+    }
+
+    private void sendPartitionDrop(RequestId requestId) {
+        List<Long> ids = listOwnPartitionIds();
+        PartitionRange range = new PartitionRanges(cluster.table.schema())
+                .selectValue(Values.createScalar(ids.getFirst() / TestTable.IDS_PER_DAY));
+        reference.beginWrite(
+                writerIndex,
+                ids.stream()
+                        .map(id -> Map.entry(id, Optional.<TestTable.Row>empty()))
+                        .toList());
+        cluster.bucketChecker.expectPartitionDrop(reference.id, requestId, ids::contains);
+        sendRequest(host -> host.dropPartitions(reference.id, range, requestId), _ -> {
+            simulator.recordEvent("partition dropped", "");
+            reference.confirmWrite(writerIndex);
         });
     }
 

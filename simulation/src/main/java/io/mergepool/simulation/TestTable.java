@@ -38,7 +38,7 @@ record TestTable(TableSchema schema) {
     private static final int ID_INDEX = 1;
     private static final int VALUE_INDEX = 3;
     private static final int COUNTER_INDEX = 4;
-    private static final int IDS_PER_DAY = 16;
+    static final int IDS_PER_DAY = 16;
 
     static TestTable createTable(Layout layout) {
         List<Column> columns = List.of(

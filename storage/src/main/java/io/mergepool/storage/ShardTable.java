@@ -9,6 +9,7 @@ import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.DeltaFile;
 import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.key.DroppedPartitions;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.protocol.FileKind;
@@ -27,6 +28,7 @@ import io.mergepool.storage.memtable.Memtable;
 import io.mergepool.storage.scan.PageLoader;
 import io.mergepool.storage.visibility.ChangeLogEntry;
 import io.mergepool.storage.visibility.HiddenRowLog;
+import io.mergepool.storage.visibility.PartitionVisibility;
 import io.mergepool.storage.visibility.RowReference;
 import io.mergepool.storage.visibility.Segment;
 import io.mergepool.storage.visibility.SequenceRanges;
@@ -132,13 +134,16 @@ public final class ShardTable implements AutoCloseable {
 
     /** Passes on batches of rows, each with its first sequence. */
     private void readDeltaFiles(List<FileMetadata> files, ObjLongConsumer<RowBatch> consumer) {
+        DroppedPartitions dropped = DroppedPartitions.fromFiles(schema, files);
         cache.readFiles(SequenceRanges.sortDeltaFiles(files), data -> {
             List<EncodedBatch> fileBlocks = DeltaFile.readBlocks(data, data.length);
             long sequence = DeltaFile.getFirstSequence(data);
             // A block is often one small write, and larger batches cost less per row.
             for (List<EncodedBatch> blocks : BatchCodec.groupBySize(fileBlocks, EncodedBatch::estimateLogicalBytes)) {
                 RowBatch rows = EncodedBatch.decodeAll(blocks);
-                consumer.accept(rows, sequence);
+                consumer.accept(
+                        dropped == null ? rows : PartitionVisibility.markDroppedRows(schema, dropped, rows, sequence),
+                        sequence);
                 sequence += rows.rowCount();
             }
         });

@@ -108,7 +108,14 @@ public final class MergePlanner {
             addRunJobs(policy.selectRunMerges(captureState()));
             Set<String> unindexedNames = shard.getTable().getUnindexedFileNames();
             if (!unindexedNames.isEmpty()) {
-                addRunJobs(policy.selectIndexingMerges(captureState(), unindexedNames));
+                addRunJobs(policy.selectRewrites(captureState(), MergePolicy.Trigger.MISSING_INDEX, unindexedNames));
+            }
+            Set<String> partlyDroppedNames = KeyRanges.getNames(shard.getManifest().getFilesList().stream()
+                    .filter(file -> file.getDroppedPartitionsCount() > 0)
+                    .toList());
+            if (!partlyDroppedNames.isEmpty()) {
+                addRunJobs(policy.selectRewrites(
+                        captureState(), MergePolicy.Trigger.DROPPED_PARTITION, partlyDroppedNames));
             }
         }
     }

@@ -28,7 +28,8 @@ final class MergePolicy {
         SIZE_TIER,
         RUN_COUNT,
         IDLE,
-        MISSING_INDEX
+        MISSING_INDEX,
+        DROPPED_PARTITION
     }
 
     /**
@@ -165,17 +166,16 @@ final class MergePolicy {
         return plans;
     }
 
-    /** Returns merges of the free files of each range, and of the spanning runs, that include one of {@code unindexedNames}. */
-    List<Plan> selectIndexingMerges(ShardState state, Set<String> unindexedNames) {
+    /** Returns merges of the free files of each range, and of the spanning runs, that include one of {@code names}. */
+    List<Plan> selectRewrites(ShardState state, Trigger trigger, Set<String> names) {
 
-        Predicate<List<FileMetadata>> isIndexed =
-                files -> Collections.disjoint(KeyRanges.getNames(files), unindexedNames);
+        Predicate<List<FileMetadata>> isUnaffected = files -> Collections.disjoint(KeyRanges.getNames(files), names);
         return Stream.concat(
                         Stream.of(KeyRanges.selectSpanningFiles(state.files())),
-                        KeyRanges.findRanges(state.files(), configuration.rangeBytes(), isIndexed).stream())
+                        KeyRanges.findRanges(state.files(), configuration.rangeBytes(), isUnaffected).stream())
                 .map(state::selectFreeFiles)
-                .filter(isIndexed.negate())
-                .map(files -> new Plan(Trigger.MISSING_INDEX, files))
+                .filter(isUnaffected.negate())
+                .map(files -> new Plan(trigger, files))
                 .toList();
     }
 
@@ -395,6 +395,7 @@ final class MergePolicy {
     private boolean isSingleSplitRun(List<FileMetadata> files) {
         return files.stream()
                 .allMatch(file -> file.getRunId() == files.getFirst().getRunId()
+                        && file.getDroppedPartitionsCount() == 0
                         && (!isPartitioned || file.getIsSinglePartition()));
     }
 

@@ -8,6 +8,7 @@ import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
+import io.mergepool.shard.compaction.KeyRanges;
 import io.mergepool.shard.compaction.ShardJobs;
 import io.mergepool.shard.compaction.VisibilityCheckpointer;
 import io.mergepool.shard.gc.ShardCollector;
@@ -25,6 +26,7 @@ import io.mergepool.storage.memtable.Memtable;
 import io.mergepool.storage.memtable.MemtableSize;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +61,7 @@ public final class OwnedShard {
     private volatile boolean hasStoppedServing;
     private volatile int streamIndex;
     private boolean isReleasing;
+    private UnaryOperator<Manifest> finalEdit = UnaryOperator.identity();
 
     OwnedShard(HostContext context, ShardSet shardSet, StoredManifest claimed, ShardTable table, ShardBacklog backlog) {
         this.context = context;
@@ -302,22 +305,46 @@ public final class OwnedShard {
         return release;
     }
 
+    /**
+     * Releases the shard once its admitted writes have come back from the log, and applies {@code edit} in the last swap. The edit
+     * is omitted if another release starts first.
+     */
+    CompletableFuture<Void> releaseWithEdit(UnaryOperator<Manifest> edit) {
+        hasStoppedServing = true;
+        context.handleResult(
+                writer.completeAfterWrites(edit),
+                confirmedEdit -> {
+                    if (!isReleasing) {
+                        finalEdit = confirmedEdit;
+                    }
+                    var _ = releaseShard();
+                },
+                _ -> {
+                    var _ = releaseShard();
+                });
+        return release;
+    }
+
     /** Starts a release that flushes nothing. */
     void prepareDrop() {
         var _ = releaseShard();
         flusher.cancelFlushes();
+        context.environment
+                .fileCache()
+                .discardFiles(KeyRanges.getNames(getManifest().getFilesList()));
     }
 
     private void closeTable() {
         context.handleResult(
                 context.continueOnLoop(CompletableFuture.runAsync(table::close, serialExecutor))
                         .thenCompose(_ -> shardSet.listAsDraining(id, table)),
-                _ -> manifestWriter.editManifest(manifest -> StoredManifest.removeOwner(manifest, false), () -> {
-                    LOGGER.info("Released {}", StoredManifest.describeShard(getManifest()));
-                    shardSet.removeShard(id);
-                    backlog.close();
-                    release.complete(null);
-                }));
+                _ -> manifestWriter.editManifest(
+                        manifest -> StoredManifest.removeOwner(finalEdit.apply(manifest), false), () -> {
+                            LOGGER.info("Released {}", StoredManifest.describeShard(getManifest()));
+                            shardSet.removeShard(id);
+                            backlog.close();
+                            release.complete(null);
+                        }));
     }
 
     /** Ends the term without any write, because the node has been fenced. */

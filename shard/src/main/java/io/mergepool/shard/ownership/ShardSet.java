@@ -5,6 +5,8 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.NodeStatus;
+import io.mergepool.protocol.PartitionRange;
+import io.mergepool.protocol.ProducerState;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.compaction.JobDirectory;
@@ -212,6 +214,26 @@ public final class ShardSet {
                         .thenCompose(_ -> releaseIfOwned(id))
                         .thenCompose(_ -> claims.dropShard(id))
                         .thenRun(() -> unreadableShards.removeShard(id)));
+    }
+
+    /** See {@link io.mergepool.shard.ShardHost#dropPartitions}. */
+    public CompletableFuture<Void> dropPartitions(ShardId id, PartitionRange range, ProducerState request) {
+        Supplier<PartitionDrop> drop = () -> new PartitionDrop(context, getServingShard(id), range, request);
+        return runTransition(
+                id,
+                () -> drop.get()
+                        .checkApplied()
+                        .thenCompose(wasApplied -> wasApplied
+                                ? CompletableFuture.completedFuture(true)
+                                : drop.get()
+                                        .dropAndRelease()
+                                        .thenCompose(_ -> claimAndOpenShard(id))
+                                        .thenCompose(_ -> drop.get().checkApplied()))
+                        .thenAccept(isApplied -> {
+                            if (!isApplied) {
+                                throw context.createNotOwnerError(id);
+                            }
+                        }));
     }
 
     /** Releases every shard and admits no other. */

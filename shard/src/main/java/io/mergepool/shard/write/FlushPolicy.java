@@ -77,6 +77,7 @@ public final class FlushPolicy {
         for (FileMetadata file : newestFirst) {
             long fileBytes = DeltaFile.getExpandedBytes(file);
             if (file.getMaxSequence() != lastSequence
+                    || file.getDroppedPartitionsCount() > 0
                     || totalBytes + fileBytes > ShardFlusher.TARGET_DELTA_BYTES
                     || (!isEager && fileBytes > 2 * totalBytes)) {
                 break;

@@ -160,7 +160,7 @@ class MergePolicyTest {
                 createBaseFile(2, "n", "p", 10).build());
         MergePolicy.ShardState state =
                 new MergePolicy.ShardState(files, Set.of(), _ -> 0, _ -> 0, 0, _ -> false, false, false, false, 0, 0);
-        assertThat(policy.selectIndexingMerges(state, Set.of("1m")))
+        assertThat(policy.selectRewrites(state, MergePolicy.Trigger.MISSING_INDEX, Set.of("1m")))
                 .containsExactly(new MergePolicy.Plan(MergePolicy.Trigger.MISSING_INDEX, files.subList(1, 3)));
     }
 

@@ -17,7 +17,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * Finds the rows that were dead when a shard was opened, and that its stored bitmaps do not show as dead: tombstones, and
+ * Finds the rows that were dead when a shard was opened, and that its stored bitmaps do not show as dead: tombstones,
+ * rows of dropped partitions, and
  * rows whose key has a higher sequence elsewhere. Thread-safe.
  */
 public final class VisibilityRecovery {
@@ -34,6 +35,7 @@ public final class VisibilityRecovery {
     List<BaseFile> listStaleFiles() {
         return fileSet.files.stream()
                 .filter(file -> hasVisibleTombstones(file)
+                        || file.metadata.getDroppedPartitionsCount() > 0
                         || !findNewerFiles(file, file.getKeyBounds(0, file.reader.getPageCount()))
                                 .isEmpty())
                 .toList();
@@ -61,6 +63,7 @@ public final class VisibilityRecovery {
         List<BaseFile> newerFiles = findNewerFiles(file, bounds);
         newerFiles.forEach(other -> other.prefetchKeyPage(Math.max(0, other.reader.findPageOfKey(bounds.start()))));
         PageJoin join = new PageJoin(file, pageIndex);
+        join.deadRows.or(PartitionVisibility.findDroppedRows(file, pageIndex));
         if (hasVisibleTombstones(file)) {
             long[] flags = file.readLongPage(file.reader.getDeletedColumnIndex(), pageIndex);
             IntStream.range(0, flags.length).filter(index -> flags[index] != 0).forEach(join.deadRows::set);

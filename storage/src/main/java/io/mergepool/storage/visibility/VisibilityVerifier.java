@@ -4,6 +4,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.index.KeyBloomFilter;
+import io.mergepool.format.key.DroppedPartitions;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.file.BaseFile;
@@ -121,6 +122,7 @@ public final class VisibilityVerifier {
         private int runPage = -1;
         private int rowInPage;
         private int prefetchedEndPage;
+        private @Nullable DroppedPartitions dropped;
         private BytesVector keys = new BytesVector(new byte[0], new int[1], null, null);
         private long[] sequences = new long[0];
         private long[] deletedFlags = new long[0];
@@ -151,6 +153,7 @@ public final class VisibilityVerifier {
             }
             int startRow = file.reader.getPageStartRow(pageIndex);
             int rowCount = file.getPageRowCount(pageIndex);
+            dropped = DroppedPartitions.fromFiles(file.schema, List.of(file.metadata));
             keys = file.readWithRetry(() -> file.reader.readKeys(startRow, rowCount));
             sequences = file.readLongPage(file.reader.getSequenceColumnIndex(), pageIndex);
             deletedFlags = file.readLongPage(file.reader.getDeletedColumnIndex(), pageIndex);
@@ -177,7 +180,7 @@ public final class VisibilityVerifier {
             return new Version(
                     run.getFile(runPage).metadata.getName(),
                     sequences[rowInPage],
-                    deletedFlags[rowInPage] != 0,
+                    deletedFlags[rowInPage] != 0 || (dropped != null && dropped.containsKey(keyData, keyStart, keyEnd)),
                     (visibleBits[rowInPage >>> 6] & (1L << rowInPage)) != 0);
         }
     }

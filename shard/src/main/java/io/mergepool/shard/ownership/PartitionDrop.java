@@ -1,0 +1,84 @@
+package io.mergepool.shard.ownership;
+
+import io.mergepool.format.key.PartitionRanges;
+import io.mergepool.format.key.PartitionRanges.Overlap;
+import io.mergepool.protocol.FileMetadata;
+import io.mergepool.protocol.Manifest;
+import io.mergepool.protocol.PartitionRange;
+import io.mergepool.protocol.PartitionTombstone;
+import io.mergepool.protocol.ProducerState;
+import io.mergepool.shard.HostContext;
+import io.mergepool.shard.ledger.LedgerStates;
+import io.mergepool.shard.ledger.RequestLookup;
+import io.mergepool.storage.ShardSnapshot;
+import io.mergepool.storage.visibility.PartitionVisibility;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Deletes partitions, or all rows, of one shard in the manifest swap that releases it. By then every row is in a file, no
+ * statement that read the rows is in flight, and all jobs are fenced, so nothing can bring a row back.
+ */
+final class PartitionDrop {
+    private final HostContext context;
+    private final OwnedShard shard;
+    private final PartitionRange range;
+    private final RequestLookup lookup;
+    private final boolean isTruncation;
+
+    PartitionDrop(HostContext context, OwnedShard shard, PartitionRange range, ProducerState request) {
+        this.context = context;
+        this.shard = shard;
+        this.range = range;
+        this.lookup = new RequestLookup(request);
+        this.isTruncation = range.equals(PartitionRange.getDefaultInstance());
+    }
+
+    /** Completes on the event loop with whether the shard's ledger has the request. */
+    CompletableFuture<Boolean> checkApplied() {
+        CompletableFuture<Void> read = shard.getLedger().readRuns(lookup);
+        return read == null
+                ? CompletableFuture.completedFuture(shard.getLedger().findOutcome(lookup) != null)
+                : context.continueOnLoop(read).thenCompose(_ -> checkApplied());
+    }
+
+    /** Completes when the shard is released. Only the next owner's ledger tells whether the drop is applied. */
+    CompletableFuture<Void> dropAndRelease() {
+        return context.continueOnLoop(context.computeInBackground(this::computeOverlaps))
+                .thenCompose(overlaps -> shard.releaseWithEdit(manifest -> removeRows(manifest, overlaps)));
+    }
+
+    private Map<String, Overlap> computeOverlaps() {
+        if (isTruncation || !shard.isLoaded()) {
+            return Map.of();
+        }
+        try (ShardSnapshot snapshot = shard.acquireSnapshot()) {
+            return PartitionVisibility.computeFileOverlaps(snapshot, range);
+        }
+    }
+
+    private Manifest removeRows(Manifest manifest, Map<String, Overlap> overlaps) {
+        PartitionTombstone tombstone = PartitionTombstone.newBuilder()
+                .setPartitions(range)
+                .setMaxSequence(manifest.getFlushedSequence())
+                .build();
+        Manifest.Builder result = manifest.toBuilder().clearFiles();
+        for (FileMetadata file : manifest.getFilesList()) {
+            Overlap overlap = isTruncation ? Overlap.ALL : overlaps.getOrDefault(file.getName(), Overlap.SOME);
+            boolean isCovered = file.getDroppedPartitionsList().stream()
+                    .anyMatch(earlier -> PartitionRanges.containsRange(earlier.getPartitions(), range));
+            if (overlap != Overlap.ALL) {
+                result.addFiles(
+                        overlap == Overlap.NONE || isCovered
+                                ? file
+                                : file.toBuilder()
+                                        .addDroppedPartitions(tombstone)
+                                        .build());
+            }
+        }
+        return LedgerStates.setLedger(
+                result.build(),
+                LedgerStates.addRequests(LedgerStates.fromManifest(manifest), List.of(lookup.getRequest())));
+    }
+}

@@ -1,0 +1,84 @@
+package io.mergepool.storage.visibility;
+
+import io.mergepool.format.TableSchema;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.key.DroppedPartitions;
+import io.mergepool.format.key.PartitionRanges;
+import io.mergepool.format.key.PartitionRanges.Overlap;
+import io.mergepool.format.parquet.ColumnStatistics;
+import io.mergepool.format.vector.BytesVector;
+import io.mergepool.format.vector.ColumnVector;
+import io.mergepool.format.vector.LongVector;
+import io.mergepool.protocol.PartitionRange;
+import io.mergepool.storage.ShardSnapshot;
+import io.mergepool.storage.file.BaseFile;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** Finds the rows and files of partitions. Statistics decide most pages without a read. Methods may block. */
+public final class PartitionVisibility {
+    private PartitionVisibility() {}
+
+    /** Returns the rows of delta files with those of {@code dropped} partitions turned into tombstones. */
+    public static RowBatch markDroppedRows(
+            TableSchema schema, DroppedPartitions dropped, RowBatch rows, long firstSequence) {
+        ColumnVector column = rows.columns().get(schema.partitionColumnIndex().orElseThrow());
+        boolean[] tombstones = new boolean[rows.rowCount()];
+        for (int rowIndex = 0; rowIndex < tombstones.length; rowIndex++) {
+            tombstones[rowIndex] =
+                    rows.isTombstone(rowIndex) || dropped.containsRow(column, rowIndex, firstSequence + rowIndex);
+        }
+        return new RowBatch(rows.rowCount(), rows.columns(), tombstones);
+    }
+
+    /** Returns the rows of one page, relative to its start, that the file's partition tombstones delete. */
+    static BitSet findDroppedRows(BaseFile file, int pageIndex) {
+        BitSet rows = new BitSet();
+        DroppedPartitions dropped = DroppedPartitions.fromFiles(file.schema, List.of(file.metadata));
+        if (dropped != null) {
+            int columnIndex = file.schema.partitionColumnIndex().orElseThrow();
+            ColumnStatistics statistics =
+                    file.readWithRetry(() -> file.reader.getPageStatistics(columnIndex, pageIndex));
+            Overlap overlap = dropped.computeOverlap(statistics.min(), statistics.max());
+            if (overlap == Overlap.SOME) {
+                IntStream.range(0, file.getPageRowCount(pageIndex))
+                        .filter(readPage(file, pageIndex, dropped))
+                        .forEach(rows::set);
+            } else if (overlap == Overlap.ALL) {
+                rows.set(0, file.getPageRowCount(pageIndex));
+            }
+        }
+        return rows;
+    }
+
+    private static IntPredicate readPage(BaseFile file, int pageIndex, DroppedPartitions dropped) {
+        int columnIndex = file.schema.partitionColumnIndex().orElseThrow();
+        if (file.schema.columns().get(columnIndex).type().isBytes()) {
+            BytesVector keys = file.readWithRetry(() ->
+                    file.reader.readKeys(file.reader.getPageStartRow(pageIndex), file.getPageRowCount(pageIndex)));
+            return rowIndex -> dropped.containsKey(keys.data(), keys.getStart(rowIndex), keys.getEnd(rowIndex));
+        }
+        LongVector values = new LongVector(file.readLongPage(columnIndex, pageIndex), null);
+        return rowIndex -> dropped.containsRow(values, rowIndex, file.metadata.getMaxSequence());
+    }
+
+    /** Returns, by name, how each base file of {@code snapshot} overlaps {@code range}. */
+    public static Map<String, Overlap> computeFileOverlaps(ShardSnapshot snapshot, PartitionRange range) {
+        PartitionRanges ranges = new PartitionRanges(snapshot.schema);
+        int columnIndex = snapshot.schema.partitionColumnIndex().orElseThrow();
+        Map<String, Overlap> overlaps = new HashMap<>();
+        for (BaseFile file : snapshot.fileSet.files) {
+            IntStream.range(0, file.reader.getRowGroupCount())
+                    .mapToObj(groupIndex ->
+                            file.readWithRetry(() -> file.reader.getRowGroupStatistics(columnIndex, groupIndex)))
+                    .map(statistics -> ranges.computeOverlap(range, statistics.min(), statistics.max()))
+                    .reduce((left, right) -> left == right ? left : Overlap.SOME)
+                    .ifPresent(overlap -> overlaps.put(file.metadata.getName(), overlap));
+        }
+        return overlaps;
+    }
+}
