@@ -9,8 +9,7 @@ import java.lang.foreign.ValueLayout;
  * and TLB misses overlap. For one thread.
  */
 public final class MemoryPrefetch {
-    /** Processors fetch cache lines in pairs. */
-    private static final int STRIDE_BYTES = 128;
+    private static final int CACHE_LINE_BYTES = 64;
 
     /** The processor's own prefetcher continues a longer range. */
     private static final int MAX_RANGE_BYTES = 1024;
@@ -20,15 +19,15 @@ public final class MemoryPrefetch {
     private int count;
 
     void addRange(MemorySegment cacheMapping, long offset, int length) {
-        if (count + MAX_RANGE_BYTES / STRIDE_BYTES >= offsets.length) {
+        if (count + MAX_RANGE_BYTES / CACHE_LINE_BYTES >= offsets.length) {
             loadRanges();
         }
         mapping = cacheMapping;
         long lastOffset = offset + Math.min(length, MAX_RANGE_BYTES) - 1;
-        for (long next = offset; next < lastOffset; next += STRIDE_BYTES) {
+        for (long next = offset & -CACHE_LINE_BYTES; next <= lastOffset; next += CACHE_LINE_BYTES) {
             offsets[count++] = next;
         }
-        offsets[count++] = lastOffset;
+        
     }
 
     /** Loads the ranges that were added since the last call. */

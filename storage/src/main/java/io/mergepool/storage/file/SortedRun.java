@@ -1,5 +1,6 @@
 package io.mergepool.storage.file;
 
+import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.index.KeyIndexPage;
 import io.mergepool.format.key.Keys;
 import io.mergepool.storage.index.KeyDirectory;
@@ -92,8 +93,19 @@ public final class SortedRun {
 
     /** Returns the page of the run that could hold the key {@code key[start, end)}, or -1. */
     public int findPage(byte[] key, int start, int end) {
-        int boundaryCount = pageDirectory.countKeysUpTo(key, start, end);
-        return boundaryCount > pageFiles.length ? -1 : boundaryCount - 1;
+        return toRunPage(pageDirectory.countKeysUpTo(key, start, end));
+    }
+
+    /** Sets runPages to the results of {@link #findPage} for the first {@code count} of keyIndexes. */
+    public void findPages(BytesVector keys, int[] keyIndexes, int count, int[] runPages) {
+        pageDirectory.countKeysUpTo(keys.data(), keys.offsets(), keyIndexes, count, runPages);
+        for (int index = 0; index < count; index++) {
+            runPages[index] = toRunPage(runPages[index]);
+        }
+    }
+
+    private int toRunPage(int boundaryCount) {
+return boundaryCount > pageFiles.length ? -1 : boundaryCount - 1;
     }
 
     public int getPageCount() {

@@ -37,25 +37,46 @@ public final class KeyDirectory {
         return keys[index];
     }
 
-    /** Returns how many keys are less than or equal to {@code key[start, end)}. */
+/** Returns how many keys are less than or equal to {@code key[start, end)}. */
     public int countKeysUpTo(byte[] key, int start, int end) {
-        int prefixOrder = Keys.compare(key, start, Math.min(end, start + prefix.length), prefix, 0, prefix.length);
-        if (prefixOrder != 0) {
-            return prefixOrder < 0 ? 0 : keys.length;
+        int[] counts = new int[1];
+        countKeysUpTo(key, new int[] {start, end}, new int[1], 1, counts);
+        return counts[0];
+    }
+
+    /**
+     * Sets {@code counts[i]} to the number of keys up to the one of {@code data} and {@code offsets} that has the index
+     * {@code keyIndexes[i]}. The binary searches advance together, so that their cache misses overlap.
+     */
+    public void countKeysUpTo(byte[] data, int[] offsets, int[] keyIndexes, int searchCount, int[] counts) {
+        long[] searchWords = new long[2 * searchCount];
+        for (int index = 0; index < searchCount; index++) {
+            int start = offsets[keyIndexes[index]] + prefix.length;
+            int end = offsets[keyIndexes[index] + 1];
+            searchWords[2 * index] = readWord(data, start, end);
+            searchWords[2 * index + 1] = readWord(data, start + WORD_BYTES, end);
+            counts[index] = 0;
         }
-        long highWord = readWord(key, start + prefix.length, end);
-        long lowWord = readWord(key, start + prefix.length + WORD_BYTES, end);
-        // The number of keys whose words are not above these is in [count, count + length).
-        int count = 0;
+        // The number of keys whose words are not above those of a search is in [count, count + length).
         for (int length = keys.length + 1; length > 1; length -= length / 2) {
-            int position = 2 * (count + length / 2 - 1);
-            long difference = highWord - words[position] + ((lowWord - words[position + 1]) >> 63);
-            count += (length / 2) & ~(int) (difference >> 63);
+            int step = length / 2;
+            for (int index = 0; index < searchCount; index++) {
+                int position = 2 * (counts[index] + step - 1);
+                long difference = searchWords[2 * index] - words[position] + ((searchWords[2 * index + 1] - words[position + 1]) >> 63);
+                counts[index] += step & ~(int) (difference >> 63);
+            }
         }
-        if (count == 0 || ((words[2 * count - 2] ^ highWord) | (words[2 * count - 1] ^ lowWord)) != 0) {
-            return count;
+        for (int index = 0; index < searchCount; index++) {
+            int start = offsets[keyIndexes[index]];
+            int end = offsets[keyIndexes[index] + 1];
+            int count = counts[index];
+            int prefixOrder = Keys.compare(data, start, Math.min(end, start + prefix.length), prefix, 0, prefix.length);
+            if (prefixOrder != 0) {
+                counts[index] = prefixOrder < 0 ? 0 : keys.length;
+            } else if (count > 0 && words[2 * count - 2] == searchWords[2 * index] && words[2 * count - 1] == searchWords[2 * index + 1]) {
+                int keyIndex = Arrays.binarySearch(keys, 0, count, Arrays.copyOfRange(data, start, end), Arrays::compareUnsigned);
+                counts[index] = keyIndex < 0 ? -keyIndex - 1 : keyIndex + 1;
+            }
         }
-        int index = Arrays.binarySearch(keys, 0, count, Arrays.copyOfRange(key, start, end), Arrays::compareUnsigned);
-        return index < 0 ? -index - 1 : index + 1;
     }
 }

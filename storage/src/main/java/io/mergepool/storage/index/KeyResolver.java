@@ -43,6 +43,7 @@ public final class KeyResolver {
     // By position in the group of keys that is being searched.
     private final int[] keyIndexes = new int[GROUP_SIZE];
     private final int[] runPages = new int[GROUP_SIZE];
+private final int[] rowIndexes = new int[GROUP_SIZE];
 
     private KeyResolver(BytesVector keys, int keyCount, IntPredicate isSelected, boolean mayBlock) {
         this.keys = keys;
@@ -96,11 +97,13 @@ public final class KeyResolver {
 
     /** Makes those of {@code remainingKeys[start, end)} that have a page to search the group, and returns its size. */
     private int findPages(SortedRun run, int start, int end) {
+        System.arraycopy(remainingKeys, start, keyIndexes, 0, end - start);
+        run.findPages(keys, keyIndexes, end - start, runPages);
         int count = 0;
-        for (int index = start; index < end; index++) {
-            int keyIndex = remainingKeys[index];
-            int runPage = run.findPage(keys.data(), getKeyStart(keyIndex), getKeyStart(keyIndex + 1));
-            if (runPage < 0) {
+        for (int position = 0; position < end - start; position++) {
+            int keyIndex = keyIndexes[position];
+            int runPage = runPages[position];
+if (runPage < 0) {
                 continue;
             }
             BaseFile file = run.getFile(runPage);
@@ -165,10 +168,12 @@ public final class KeyResolver {
             int keyIndex = keyIndexes[position];
             BaseFile file = run.getFile(runPages[position]);
             int pageIndex = run.getPageIndex(runPages[position]);
-            int rowIndex =
-                    cursor.findRow(file, pageIndex, keys.data(), getKeyStart(keyIndex), getKeyStart(keyIndex + 1));
-            if (rowIndex >= 0 && file.isVisible(rowIndex)) {
-                result.rows[keyIndex] = new RowReference(file, rowIndex);
+            rowIndexes[position] = cursor.findRow(file, pageIndex, keys.data(), getKeyStart(keyIndex), getKeyStart(keyIndex + 1));
+        }
+        for (int position = 0; position < count; position++) {
+            BaseFile file = run.getFile(runPages[position]);
+            if (rowIndexes[position] >= 0 && file.isVisible(rowIndexes[position])) {
+                result.rows[keyIndexes[position]] = new RowReference(file, rowIndexes[position]);
             }
         }
     }
