@@ -27,7 +27,6 @@ public final class MemoryPrefetch {
         for (long next = offset & -CACHE_LINE_BYTES; next <= lastOffset; next += CACHE_LINE_BYTES) {
             offsets[count++] = next;
         }
-        
     }
 
     /** Loads the ranges that were added since the last call. */

@@ -1,8 +1,8 @@
 package io.mergepool.storage.file;
 
-import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.index.KeyIndexPage;
 import io.mergepool.format.key.Keys;
+import io.mergepool.format.vector.BytesVector;
 import io.mergepool.storage.index.KeyDirectory;
 import io.mergepool.storage.scan.KeyBounds;
 import java.util.ArrayList;
@@ -105,7 +105,7 @@ public final class SortedRun {
     }
 
     private int toRunPage(int boundaryCount) {
-return boundaryCount > pageFiles.length ? -1 : boundaryCount - 1;
+        return boundaryCount > pageFiles.length ? -1 : boundaryCount - 1;
     }
 
     public int getPageCount() {

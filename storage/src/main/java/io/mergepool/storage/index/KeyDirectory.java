@@ -37,7 +37,7 @@ public final class KeyDirectory {
         return keys[index];
     }
 
-/** Returns how many keys are less than or equal to {@code key[start, end)}. */
+    /** Returns how many keys are less than or equal to {@code key[start, end)}. */
     public int countKeysUpTo(byte[] key, int start, int end) {
         int[] counts = new int[1];
         countKeysUpTo(key, new int[] {start, end}, new int[1], 1, counts);
@@ -62,7 +62,9 @@ public final class KeyDirectory {
             int step = length / 2;
             for (int index = 0; index < searchCount; index++) {
                 int position = 2 * (counts[index] + step - 1);
-                long difference = searchWords[2 * index] - words[position] + ((searchWords[2 * index + 1] - words[position + 1]) >> 63);
+                long difference = searchWords[2 * index]
+                        - words[position]
+                        + ((searchWords[2 * index + 1] - words[position + 1]) >> 63);
                 counts[index] += step & ~(int) (difference >> 63);
             }
         }
@@ -73,8 +75,11 @@ public final class KeyDirectory {
             int prefixOrder = Keys.compare(data, start, Math.min(end, start + prefix.length), prefix, 0, prefix.length);
             if (prefixOrder != 0) {
                 counts[index] = prefixOrder < 0 ? 0 : keys.length;
-            } else if (count > 0 && words[2 * count - 2] == searchWords[2 * index] && words[2 * count - 1] == searchWords[2 * index + 1]) {
-                int keyIndex = Arrays.binarySearch(keys, 0, count, Arrays.copyOfRange(data, start, end), Arrays::compareUnsigned);
+            } else if (count > 0
+                    && words[2 * count - 2] == searchWords[2 * index]
+                    && words[2 * count - 1] == searchWords[2 * index + 1]) {
+                int keyIndex = Arrays.binarySearch(
+                        keys, 0, count, Arrays.copyOfRange(data, start, end), Arrays::compareUnsigned);
                 counts[index] = keyIndex < 0 ? -keyIndex - 1 : keyIndex + 1;
             }
         }

@@ -43,7 +43,7 @@ public final class KeyResolver {
     // By position in the group of keys that is being searched.
     private final int[] keyIndexes = new int[GROUP_SIZE];
     private final int[] runPages = new int[GROUP_SIZE];
-private final int[] rowIndexes = new int[GROUP_SIZE];
+    private final int[] rowIndexes = new int[GROUP_SIZE];
 
     private KeyResolver(BytesVector keys, int keyCount, IntPredicate isSelected, boolean mayBlock) {
         this.keys = keys;
@@ -103,7 +103,7 @@ private final int[] rowIndexes = new int[GROUP_SIZE];
         for (int position = 0; position < end - start; position++) {
             int keyIndex = keyIndexes[position];
             int runPage = runPages[position];
-if (runPage < 0) {
+            if (runPage < 0) {
                 continue;
             }
             BaseFile file = run.getFile(runPage);
@@ -168,7 +168,8 @@ if (runPage < 0) {
             int keyIndex = keyIndexes[position];
             BaseFile file = run.getFile(runPages[position]);
             int pageIndex = run.getPageIndex(runPages[position]);
-            rowIndexes[position] = cursor.findRow(file, pageIndex, keys.data(), getKeyStart(keyIndex), getKeyStart(keyIndex + 1));
+            rowIndexes[position] =
+                    cursor.findRow(file, pageIndex, keys.data(), getKeyStart(keyIndex), getKeyStart(keyIndex + 1));
         }
         for (int position = 0; position < count; position++) {
             BaseFile file = run.getFile(runPages[position]);
