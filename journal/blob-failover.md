@@ -53,8 +53,18 @@ host it had starved flushes until writes were refused. The follower delay is los
 ## Capacity
 
 At 375 MB/s the servers wrote about 730 MB/s to their one shared disk: two copies, since these objects end before the third is
-due. At 540 MB/s, about the load of 2M rows/s, WAL PUTs kept a p99 of 91 and 119 ms, but files queued for 4 and 23 s with only
+due. At 540 MB/s, about the load of 2M rows/s, WAL PUTs kept a p99 of 91 to 148 ms, but files queued for 4 to 23 s with only
 2.0 to 2.3 cores busy. The disk is the likely limit; that was not isolated.
 
-In one of those two runs a request failed after 10 s of retries, the last aborted by a probe. A client now aborts a silent
+In one of those three runs a request failed after 10 s of retries, the last aborted by a probe. A client now aborts a silent
 server's requests only if another server can take them. The tables above precede that change.
+
+## With storage nodes
+
+Three nodes took 200,000 rows/s, with all roles on one 8-core machine, through four pauses and two kills of 10 s in 240 s. Two
+seeds ran on two machines, before the last change above. No write was refused and no answer was wrong.
+
+| Run | Longest write in a fault | p99 of writes, lookups and range scans over all 240 s | Limits of 250, 50 and 100 ms |
+|---|---|---|---|
+| 1 | 0.71 s | 179, 28 and 46 ms | Held |
+| 2 | 0.66 s | 281, 75 and 104 ms | Missed. Its later minutes were slow between the faults too |
