@@ -21,11 +21,13 @@ enum Scenario {
     MANY_TABLES(Scenario::createManyTables),
     REPEATED_STRINGS(Scenario::writeRepeatedStrings),
     LARGE_VALUES(Scenario::writeLargeValues),
+    LONG_KEYS(Scenario::writeLongKeys),
     LARGE_BATCHES(Scenario::writeLargeBatches),
     PAUSED_COMPACTION(Scenario::fillBacklog),
     UNFINISHED_INGESTS(Scenario::leaveIngestsUnfinished),
     OPEN_DICTIONARIES(Scenario::leaveDictionariesOpen),
     UNREAD_SELECTS(Scenario::leaveSelectsUnread),
+    IDLE_QUERIES(Scenario::leaveManyQueriesIdle),
     HALF_READ_SORTS(Scenario::leaveSortsHalfRead),
     LARGE_STATEMENTS(Scenario::sendLargeStatements),
     LARGE_GROUPS(Scenario::groupByKey),
@@ -96,6 +98,18 @@ enum Scenario {
         });
     }
 
+    private static void writeLongKeys(ScenarioContext context) throws InterruptedException {
+        int valueBytes = context.drawSize(200, 16 << 10);
+        int rowCount = (4 << 20) / valueBytes;
+        Table table = context.createTable(2, context.drawShardCount(4), "c0, c1");
+        context.repeatStep(2, number -> {
+            context.ingestRows(table, number % 50 * rowCount, rowCount, valueBytes, true);
+            if (number % 20 == 19) {
+                readResult(context, "SELECT * FROM " + table.name() + " ORDER BY c0, c1");
+            }
+        });
+    }
+
     private static void writeLargeBatches(ScenarioContext context) throws InterruptedException {
         int writerCount = context.drawSize(8, 32);
         int valueBytes = context.drawSize(8, 1000);
@@ -158,6 +172,12 @@ enum Scenario {
                 context.openQuery("SELECT * FROM " + table.name());
             }
         });
+    }
+
+    private static void leaveManyQueriesIdle(ScenarioContext context) throws InterruptedException {
+        Table table = context.createTable(1, context.drawShardCount(4));
+        context.loadRows(table, 2_000_000, context.drawSize(1, 100));
+        context.repeatStep(16, _ -> context.openQuery("SELECT * FROM " + table.name()));
     }
 
     private static void leaveSortsHalfRead(ScenarioContext context) throws InterruptedException {

@@ -44,7 +44,7 @@ final class ScenarioContext implements AutoCloseable {
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(10);
     private static final AtomicInteger LAST_TABLE_NUMBER = new AtomicInteger();
 
-    /** A table with the BIGINT key k and the VARCHAR columns c0, c1 and so on. */
+    /** A table with the BIGINT column k and the VARCHAR columns c0, c1 and so on. */
     record Table(String name, int textColumnCount) {}
 
     final MergepoolClient client;
@@ -136,13 +136,17 @@ final class ScenarioContext implements AutoCloseable {
 
     /** Throws INVALID_ARGUMENT if the tenant is at a limit. */
     Table createTable(int textColumnCount, int shardCount) {
+        return createTable(textColumnCount, shardCount, "k");
+    }
+
+    Table createTable(int textColumnCount, int shardCount, String keyColumns) {
         Table table = new Table("t" + LAST_TABLE_NUMBER.incrementAndGet(), textColumnCount);
         tables.add(table);
         String columns = IntStream.range(0, textColumnCount)
                 .mapToObj(index -> ", c" + index + " VARCHAR")
                 .collect(Collectors.joining());
-        tableClient.execute("CREATE TABLE IF NOT EXISTS %s (k BIGINT PRIMARY KEY%s) WITH (shard_count = %d)"
-                .formatted(table.name, columns, shardCount));
+        tableClient.execute("CREATE TABLE IF NOT EXISTS %s (k BIGINT%s, PRIMARY KEY (%s)) WITH (shard_count = %d)"
+                .formatted(table.name, columns, keyColumns, shardCount));
         return table;
     }
 
