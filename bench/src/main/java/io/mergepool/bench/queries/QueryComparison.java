@@ -76,7 +76,7 @@ final class QueryComparison {
         if (!(actual instanceof Number left && expected instanceof Number right)) {
             return Objects.equals(actual, expected);
         }
-        return left instanceof Double || right instanceof Double
+        return (left instanceof Double || right instanceof Double)
                 ? Math.abs(left.doubleValue() - right.doubleValue())
                         <= RELATIVE_TOLERANCE * Math.abs(right.doubleValue())
                 : new BigDecimal(left.toString()).compareTo(new BigDecimal(right.toString())) == 0;

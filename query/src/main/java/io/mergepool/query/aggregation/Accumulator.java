@@ -13,7 +13,7 @@ import java.util.function.LongConsumer;
  * nodes. One thread at a time changes it.
  */
 public abstract class Accumulator {
-    /** @param argumentType is ignored for a count */
+    /** Returns an accumulator without groups. A count ignores {@code argumentType}. */
     public static Accumulator create(AggregateCall call, ColumnType argumentType, LongConsumer reserveBytes) {
         return switch (call.kind()) {
             case COUNT -> new CountAccumulator(reserveBytes);

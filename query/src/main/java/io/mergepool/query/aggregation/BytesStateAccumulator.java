@@ -57,7 +57,8 @@ abstract class BytesStateAccumulator extends Accumulator {
     @Override
     public final void mergeGroup(Accumulator source, int sourceGroup, int group) {
         BytesStateAccumulator other = (BytesStateAccumulator) source;
-        if (other.states[sourceGroup] instanceof byte[] state) {
+        byte[] state = other.states[sourceGroup];
+        if (state != null) {
             mergeState(state, 0, other.lengths[sourceGroup], group);
         }
     }

@@ -70,10 +70,9 @@ final class PercentileAccumulator extends BytesStateAccumulator {
     public ColumnVector computeResults(int start, int count) {
         RowBatchBuilder results = new RowBatchBuilder(List.of(call.type()), count);
         for (int group = start; group < start + count; group++) {
+            byte[] state = states[group];
             results.appendValues(
-                    Collections.singletonList(
-                            states[group] instanceof byte[] state ? computePercentile(state, lengths[group]) : null),
-                    false);
+                    Collections.singletonList(state != null ? computePercentile(state, lengths[group]) : null), false);
         }
         return results.build().columns().getFirst();
     }

@@ -174,8 +174,9 @@ public final class SummarizedScan {
             block = nextBlock;
             SummaryCache.Summary summary = cache.findSummary(createId(nextBlock));
             stored = summary;
+            int[] changedRows = summary == null ? null : summary.version().listChangedRows(nextBlock);
             if (summary != null
-                    && summary.version().listChangedRows(nextBlock) instanceof int[] changedRows
+                    && changedRows != null
                     && changedRows.length <= nextBlock.getRowCount() / MIN_ROWS_PER_HIDDEN_ROW) {
                 phase = Phase.CHANGED_ROWS;
                 visibleRowCount = summary.version().visibleRowCount()

@@ -68,10 +68,10 @@ final class LongFunctionKernel extends CallKernel {
     ColumnVector tryComputeVector(ColumnVector[] arguments, int count) {
         LongVector input = WideDecimals.narrowVector(arguments[0], count, inputBuffers);
         boolean isExact = Casts.isExactNumeric(sourceType);
-        if (input != null
-                && call.function() == ScalarFunction.CAST
-                && isExact
-                && tryCastNumbers(input, count) instanceof LongVector result) {
+        LongVector result = input != null && call.function() == ScalarFunction.CAST && isExact
+                ? tryCastNumbers(input, count)
+                : null;
+        if (result != null) {
             return result;
         }
         if (isExact

@@ -7,7 +7,6 @@ import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.vector.Selections;
 import io.mergepool.storage.column.PackedColumn;
 import io.mergepool.storage.column.ValueOrder;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Matches the values whose {@link ValueOrder sort key} is in [low, high] or, if {@code isNegated}, outside it. The range
@@ -26,11 +25,8 @@ public record RangeTest(long low, long high, boolean isNegated, boolean isDouble
         };
     }
 
-    /** Returns the test for both this range and {@code other}, or null if either is negated. */
-    public @Nullable RangeTest intersectWith(RangeTest other) {
-        if (isNegated || other.isNegated) {
-            return null;
-        }
+    /** Returns the test for both this range and {@code other}, neither of which may be negated. */
+    public RangeTest intersectWith(RangeTest other) {
         return low > other.high || other.low > high
                 ? NO_VALUE
                 : new RangeTest(Math.max(low, other.low), Math.min(high, other.high), false, isDouble);

@@ -41,7 +41,8 @@ public final class ValueTests {
         }
         List<Object> operands = new ArrayList<>();
         for (Expression argument : call.arguments().subList(1, call.arguments().size())) {
-            if (!(argument instanceof Expression.Constant constant) || !(constant.value() instanceof Object operand)) {
+            Object operand = argument instanceof Expression.Constant constant ? constant.value() : null;
+            if (operand == null) {
                 return null;
             }
             operands.add(operand);

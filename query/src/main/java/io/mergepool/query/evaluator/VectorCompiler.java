@@ -57,7 +57,8 @@ public final class VectorCompiler {
         if (tested != null) {
             return new TestKernel(compileExpression(tested.value()), tested.test(), createBuffers());
         }
-        if (usesDictionaries && findOnlyTextColumn(call) instanceof Expression.ColumnReference column) {
+        Expression.ColumnReference column = usesDictionaries ? findOnlyTextColumn(call) : null;
+        if (column != null) {
             Expression ofEntry =
                     Expressions.replaceColumns(call, _ -> new Expression.ColumnReference(0, column.type()));
             return new DictionaryKernel(

@@ -279,7 +279,8 @@ public final class Exchanges {
 
             @Override
             public @Nullable Batch readBatch() {
-                if (inbox.pollRows(Inbox.ANY_SENDER) instanceof RowBatch rows) {
+                RowBatch rows = inbox.pollRows(Inbox.ANY_SENDER);
+                if (rows != null) {
                     return output.wrapRows(rows);
                 }
                 Batch batch = hasLocalRows ? localRows.readBatch() : null;

@@ -93,7 +93,8 @@ public final class MergeOperator implements Operator {
             sizeBytes += cursor.averageRowBytes;
             (cursor.rowIndex < cursor.batch.rowCount() ? cursors : emptyCursors).add(cursor);
         }
-        return rows.buildBatch(output.getTypes().size()) instanceof RowBatch batch ? output.wrapRows(batch) : null;
+        RowBatch batch = rows.buildBatch(output.getTypes().size());
+        return batch != null ? output.wrapRows(batch) : null;
     }
 
     private void refillCursor(Cursor cursor) {
@@ -101,7 +102,10 @@ public final class MergeOperator implements Operator {
         if (isLocal ? localRows.isFinished() : inbox.isExhausted(cursor.nodeIndex)) {
             listener.handleExhaustion(cursor.nodeIndex, cursor.totalRowCount);
             emptyCursors.remove();
-        } else if ((isLocal ? localRows.pollRows() : inbox.pollRows(cursor.nodeIndex)) instanceof RowBatch batch) {
+            return;
+        }
+        RowBatch batch = isLocal ? localRows.pollRows() : inbox.pollRows(cursor.nodeIndex);
+        if (batch != null) {
             cursor.batch = batch;
             cursor.columns = batch.columns()::get;
             cursor.rowIndex = 0;

@@ -16,7 +16,8 @@ final class Waiters {
     void wakeAll() {
         // Only those present now: a woken worker may be added again at once.
         for (int count = wakeUps.size(); count > 0; count--) {
-            if (wakeUps.poll() instanceof CompletableFuture<Void> wakeUp) {
+            CompletableFuture<Void> wakeUp = wakeUps.poll();
+            if (wakeUp != null) {
                 wakeUp.complete(null);
             }
         }

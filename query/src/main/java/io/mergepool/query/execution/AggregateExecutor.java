@@ -100,10 +100,8 @@ final class AggregateExecutor {
                 column -> column < keyPositions.size() ? node.groupIndexes().get(column) : -1);
         // The state of a percentile is as large as its input, so it is neither kept nor sent.
         boolean hasLargeStates = node.aggregates().stream().anyMatch(Accumulator::keepsEveryValue);
-        if (filters.isEmpty()
-                && distinctCalls.isEmpty()
-                && !hasLargeStates
-                && PlanExecutor.findScan(node.input()) instanceof PlanNode.Scan scan) {
+        PlanNode.Scan scan = PlanExecutor.findScan(node.input());
+        if (scan != null && filters.isEmpty() && distinctCalls.isEmpty() && !hasLargeStates) {
             TableScan tableScan = executor.createScan(scan, List.of(), true);
             new SummarizedScan(total, plainInput, executor.fragment.caches.summaries(), computeSignature(tableScan))
                     .aggregateRows(tableScan, (source, worker) -> addRowOperators(node.input(), source, worker), tasks);

@@ -1,6 +1,5 @@
 package io.mergepool.query.execution;
 
-import com.google.common.collect.Iterables;
 import io.mergepool.format.ColumnType;
 import io.mergepool.protocol.ColumnMessage;
 import io.mergepool.protocol.PlanMessage;
@@ -31,7 +30,7 @@ final class PlanDecoder {
         for (PlanMessage.Node node : message.getNodesList()) {
             inputs.push(decodeNode(node, inputs, getTable));
         }
-        return Iterables.getOnlyElement(inputs);
+        return inputs.element();
     }
 
     private static PlanNode decodeNode(

@@ -117,10 +117,8 @@ final class PlanEncoder {
                 .setStart(encodeBound(call.start()))
                 .setEnd(encodeBound(call.end()))
                 .setType(encodeType(call.type()));
-        return (call.aggregate() instanceof AggregateCall aggregate
-                        ? message.setAggregate(encodeAggregate(aggregate))
-                        : message)
-                .build();
+        AggregateCall aggregate = call.aggregate();
+        return (aggregate != null ? message.setAggregate(encodeAggregate(aggregate)) : message).build();
     }
 
     private static PlanMessage.FrameBound.Builder encodeBound(WindowCall.FrameBound bound) {

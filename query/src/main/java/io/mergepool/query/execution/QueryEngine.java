@@ -81,12 +81,11 @@ public final class QueryEngine implements AutoCloseable {
      *
      * @throws MergepoolException NOT_OWNER or UNAVAILABLE if the query may be run again
      */
-    @SuppressWarnings("ReferenceEquality")
     public BatchIterator executeQuery(PlanNode plan, QueryOptions options) {
         try {
             return coordinateQuery(plan, options, PlanFragment.newBuilder().setSplitsRowLimit(true));
         } catch (MergepoolException error) {
-            if (error != SortExecutor.SHARE_EXCEEDED) {
+            if (!(error.getCause() instanceof SortExecutor.ShareExceededException)) {
                 throw error;
             }
             return coordinateQuery(plan, options, PlanFragment.newBuilder());
@@ -185,9 +184,10 @@ public final class QueryEngine implements AutoCloseable {
 
     /** Takes a message that arrived on {@code link}. Does not block. */
     public void receiveMessage(QueryMessage message, QueryLink link) {
+        Registration registration = registrationsByQueryId.get(message.getQueryId());
         if (message.hasFragment()) {
             startFragment(message.getQueryId(), message.getFragment(), link);
-        } else if (registrationsByQueryId.get(message.getQueryId()) instanceof Registration registration) {
+        } else if (registration != null) {
             registration.fragment.receiveMessage(message);
         }
     }
@@ -215,10 +215,11 @@ public final class QueryEngine implements AutoCloseable {
                         : cluster.getLink(message.getNodes(index), true));
         fragment.mailboxes.getLink(Mailboxes.COORDINATOR);
         // The task group passes a failure on to the coordinator.
-        var _ = CompletableFuture.supplyAsync(
+        var _ = CompletableFuture.runAsync(
                 () -> fragment.tasks.callInside(() -> {
                     fragment.runPlan(PlanDecoder.decodePlan(message.getPlan(), cluster::getTable), cluster);
-                    return fragment.exchanges.getSendCompletion().thenRun(fragment.tasks::finishGroup);
+                    var _ = fragment.exchanges.getSendCompletion().thenRun(fragment.tasks::finishGroup);
+                    return fragment;
                 }),
                 planExecutor);
     }

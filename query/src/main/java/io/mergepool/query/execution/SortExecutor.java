@@ -29,9 +29,10 @@ final class SortExecutor {
     /** A node's share of a row limit is exceeded in about one of 10,000 scans. */
     private static final int STANDARD_DEVIATION_COUNT = 4;
 
-    /** Thrown before the first row of a result: a node had more than its share of a split row limit. */
-    static final MergepoolException SHARE_EXCEEDED =
-            new MergepoolException(ErrorCode.UNAVAILABLE, "A node has more than its share of the row limit");
+    /** Causes a failure before the first row of a result: a node had more than its share of a split row limit. */
+    static final class ShareExceededException extends Exception {
+        private static final long serialVersionUID = 1;
+    }
 
     private final PlanExecutor executor;
     private final Exchanges exchanges;
@@ -44,7 +45,8 @@ final class SortExecutor {
     }
 
     Relation executeSort() {
-        if (PlanExecutor.findScan(node.input()) instanceof PlanNode.Scan scan) {
+        PlanNode.Scan scan = PlanExecutor.findScan(node.input());
+        if (scan != null) {
             TableScan tableScan = executor.createScan(scan, List.of(), false);
             if (tableScan.plan().request().getKeysCount() == 0 && isKeyOrder(scan)) {
                 return scanInKeyOrder(tableScan);
@@ -140,7 +142,10 @@ final class SortExecutor {
                 computeShare(Math.ceilDiv(table.shardCount(), exchanges.getNodeCount() - 1), table),
                 (nodeIndex, rowCount) -> {
                     if (rowCount >= computeShare(executor.fragment.countShards(nodeIndex, table), table)) {
-                        throw SHARE_EXCEEDED;
+                        throw new MergepoolException(
+                                ErrorCode.UNAVAILABLE,
+                                "A node has more than its share of the row limit",
+                                new ShareExceededException());
                     }
                 });
         return exchanges.isCoordinator()

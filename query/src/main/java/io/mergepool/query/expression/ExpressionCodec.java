@@ -1,6 +1,5 @@
 package io.mergepool.query.expression;
 
-import com.google.common.collect.Iterables;
 import io.mergepool.format.ColumnType;
 import io.mergepool.protocol.ExpressionMessage;
 import io.mergepool.query.expression.Expression.Call;
@@ -53,6 +52,6 @@ public final class ExpressionCodec {
             arguments.clear();
             stack.add(expression);
         }
-        return Iterables.getOnlyElement(stack);
+        return stack.getLast();
     }
 }

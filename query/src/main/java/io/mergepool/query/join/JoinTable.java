@@ -83,8 +83,8 @@ final class JoinTable {
                 selection[index] = start + index;
             }
             for (int keyIndex = 0; keyIndex < keyIndexes.size(); keyIndex++) {
-                if (!matchesNulls.get(keyIndex)
-                        && rows.columns().get(keyIndexes.get(keyIndex)).nulls() instanceof boolean[] nulls) {
+                boolean[] nulls = rows.columns().get(keyIndexes.get(keyIndex)).nulls();
+                if (nulls != null && !matchesNulls.get(keyIndex)) {
                     count = removeNullRows(nulls, selection, count);
                 }
             }
@@ -123,7 +123,8 @@ final class JoinTable {
                 long offset = values[index] - minKey;
                 slots[index] = lastSlot + (((int) offset - lastSlot) & -Selections.isBelow(offset, lastSlot));
             }
-            if (keys.nulls() instanceof boolean[] nulls) {
+            boolean[] nulls = keys.nulls();
+            if (nulls != null) {
                 for (int index = 0; index < count; index++) {
                     slots[index] = nulls[index] ? lastSlot : slots[index];
                 }

@@ -37,16 +37,16 @@ public record MaterializedRows(List<ColumnType> types, List<RowBatch> batches, M
     }
 
     private ColumnVector copyColumn(ColumnType type, ColumnVector column, int count) {
-        boolean[] nulls = column.nulls() instanceof boolean[] flags ? Arrays.copyOf(flags, count) : null;
+        boolean[] flags = column.nulls();
+        boolean[] nulls = flags != null ? Arrays.copyOf(flags, count) : null;
         if (column instanceof LongVector longs) {
             memory.reserveBytes((Long.BYTES + (nulls == null ? 0L : 1L)) * count);
             return new LongVector(Arrays.copyOf(longs.values(), count), nulls);
         }
         BytesVector strings = (BytesVector) column;
         long dictionaryBytes = strings.data().length + (long) Integer.BYTES * strings.offsets().length;
-        if (strings.codes() instanceof int[] codes
-                && strings.offsets().length <= count / 2
-                && dictionaryBytes <= 32L * count) {
+        int[] codes = strings.codes();
+        if (codes != null && strings.offsets().length <= count / 2 && dictionaryBytes <= 32L * count) {
             memory.reserveBytes(dictionaryBytes + (Integer.BYTES + 1L) * count);
             return new BytesVector(strings.data(), strings.offsets(), Arrays.copyOf(codes, count), nulls);
         }

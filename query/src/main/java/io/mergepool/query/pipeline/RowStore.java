@@ -103,7 +103,8 @@ public record RowStore(List<ColumnType> types, List<ColumnVector> columns, int r
             RowBatch batch = batches.next();
             int count = batch.rowCount();
             ColumnVector column = batch.columns().get(columnIndex);
-            if (nulls != null && column.nulls() instanceof boolean[] flags) {
+            boolean[] flags = column.nulls();
+            if (nulls != null && flags != null) {
                 System.arraycopy(flags, 0, nulls, position, count);
             }
             if (values != null) {

@@ -46,7 +46,8 @@ public final class StreamingOperators {
         return (computedText.isEmpty() ? input : new TextSlicer(input, computedText, worker)).mapBatches(batch -> {
             output.setRowCount(batch.getRowCount());
             for (int index = 0; index < kernels.length; index++) {
-                if (kernels[index] instanceof VectorExpression kernel) {
+                VectorExpression kernel = kernels[index];
+                if (kernel != null) {
                     output.setVector(index, kernel.evaluateRows(batch, Batch.ALL_ROWS, batch.getRowCount()));
                 }
             }

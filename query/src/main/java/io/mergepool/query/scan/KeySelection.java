@@ -193,7 +193,8 @@ final class KeySelection {
             }
             default -> {
                 for (Expression operand : arguments.subList(1, arguments.size())) {
-                    if (((Expression.Constant) operand).value() instanceof Object value) {
+                    Object value = ((Expression.Constant) operand).value();
+                    if (value != null) {
                         result.add(createBox(arguments.getFirst(), call.function(), value));
                     }
                 }

@@ -109,8 +109,9 @@ final class ScanFilter implements PageFilter {
             if (existing.columnIndex == columnIndex
                     && existing.test instanceof RangeTest first
                     && test instanceof RangeTest second
-                    && first.intersectWith(second) instanceof RangeTest intersection) {
-                existing.test = intersection;
+                    && !first.isNegated()
+                    && !second.isNegated()) {
+                existing.test = first.intersectWith(second);
                 return;
             }
         }
@@ -149,8 +150,8 @@ final class ScanFilter implements PageFilter {
     public void filterBits(IntFunction<ColumnPage> columns, long[] rowBits) {
         for (Iterator<ColumnTest> remaining = undecidedTests.iterator(); remaining.hasNext() && hasRow(rowBits); ) {
             ColumnTest test = remaining.next();
-            if (columns.apply(test.columnIndex).findPackedColumn() instanceof PackedColumn packed
-                    && test.test.tryFilterBits(packed, rowBits)) {
+            PackedColumn packed = columns.apply(test.columnIndex).findPackedColumn();
+            if (packed != null && test.test.tryFilterBits(packed, rowBits)) {
                 remaining.remove();
             }
         }

@@ -104,7 +104,10 @@ public record TableScan(
         return Pipeline.createSource(types, 1, plan.conjuncts().isEmpty() ? rowLimit : Long.MAX_VALUE, worker -> {
             BatchIterator batches = Scans.scanInKeyOrder(snapshots, createContext(request, worker));
             Batch batch = worker.createBatch(types);
-            return () -> batches.readBatch() instanceof RowBatch rows ? batch.wrapRows(rows) : null;
+            return () -> {
+                RowBatch rows = batches.readBatch();
+                return rows == null ? null : batch.wrapRows(rows);
+            };
         });
     }
 }

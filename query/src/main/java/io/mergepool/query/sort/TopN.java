@@ -95,7 +95,8 @@ public final class TopN {
         }
 
         private @Nullable ValueTest findTest() {
-            if (bound instanceof ScalarValue current && !current.equals(testedBound)) {
+            ScalarValue current = bound;
+            if (current != null && !current.equals(testedBound)) {
                 testedBound = current;
                 test = ValueTests.createComparison(
                         firstKey.isDescending() ? ScalarFunction.GREATER_OR_EQUAL : ScalarFunction.LESS_OR_EQUAL,
@@ -114,21 +115,22 @@ public final class TopN {
 
         @Override
         public int selectRows(ColumnVector values, int[] rows, int count, int[] target) {
-            return findTest() instanceof ValueTest current && (values.nulls() == null || !firstKey.isNullFirst())
+            ValueTest current = findTest();
+            return current != null && (values.nulls() == null || !firstKey.isNullFirst())
                     ? current.selectRows(values, rows, count, target)
                     : Selections.selectByFlags(null, false, rows, count, target);
         }
 
         @Override
         public boolean tryFilterBits(PackedColumn column, long[] rowBits) {
-            return !(findTest() instanceof ValueTest current) || current.tryFilterBits(column, rowBits);
+            ValueTest current = findTest();
+            return current == null || current.tryFilterBits(column, rowBits);
         }
 
         @Override
         public ValueTest.Coverage evaluateStatistics(ColumnStatistics statistics, int rowCount) {
-            return findTest() instanceof ValueTest current
-                    ? current.evaluateStatistics(statistics, rowCount)
-                    : Coverage.ALL;
+            ValueTest current = findTest();
+            return current != null ? current.evaluateStatistics(statistics, rowCount) : Coverage.ALL;
         }
     }
 

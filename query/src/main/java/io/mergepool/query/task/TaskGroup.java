@@ -9,10 +9,8 @@ import io.mergepool.memory.MemoryReservation;
 import io.mergepool.query.vector.Batch;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +31,8 @@ public final class TaskGroup {
     public static final int MAX_INLINE_ROW_COUNT = 8192;
 
     private static final int MIN_ROWS_PER_WORKER = 2 * MAX_INLINE_ROW_COUNT;
+
+    @SuppressWarnings("StaticAssignmentOfThrowable") // Every query ends, and only its leftover tasks see this error.
     private static final MergepoolException ENDED =
             new MergepoolException(ErrorCode.UNAVAILABLE, "The query has ended");
 
@@ -47,7 +47,7 @@ public final class TaskGroup {
     private final LongConsumer cpuListener;
     private final AtomicLong cpuNanos = new AtomicLong();
     private final CompletableFuture<Optional<MergepoolException>> outcome = new CompletableFuture<>();
-    private final Set<CompletableFuture<?>> awaitedFutures = new HashSet<>();
+    private final List<CompletableFuture<?>> awaitedFutures = new ArrayList<>();
     private final List<Runnable> closeActions = new ArrayList<>();
     private int enteredCount;
     private volatile @Nullable MergepoolException failure;
@@ -175,6 +175,7 @@ public final class TaskGroup {
     }
 
     /** Makes the end of the group fail {@code future}. */
+    @SuppressWarnings("UndefinedEquals") // Futures are compared by identity.
     private void watchFuture(CompletableFuture<?> future) {
         MergepoolException error;
         synchronized (this) {
@@ -226,7 +227,8 @@ public final class TaskGroup {
     /** Separates the steps of a worker on the calling thread, and blocks while that is suspended. */
     public void resumeWorker(Worker worker) {
         checkActive();
-        if (worker.takeWakeUp() instanceof CompletableFuture<Void> wakeUp) {
+        CompletableFuture<Void> wakeUp = worker.takeWakeUp();
+        if (wakeUp != null) {
             awaitFuture(wakeUp);
         }
     }
@@ -307,7 +309,8 @@ public final class TaskGroup {
                         completionListener.run();
                         return false;
                     }
-                    if (worker.takeWakeUp() instanceof CompletableFuture<Void> wakeUp) {
+                    CompletableFuture<Void> wakeUp = worker.takeWakeUp();
+                    if (wakeUp != null) {
                         watchFuture(wakeUp);
                         var _ = wakeUp.thenRun(() -> scheduler.scheduleTask(queue, this));
                         return false;

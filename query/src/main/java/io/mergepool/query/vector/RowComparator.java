@@ -44,7 +44,7 @@ public record RowComparator(List<ColumnType> types, List<SortKey> keys) {
             ColumnVector rightColumn = right.apply(key.columnIndex());
             int order = compareValues(types.get(key.columnIndex()), leftColumn, leftRow, rightColumn, rightRow);
             if (order != 0) {
-                boolean isReversed = leftColumn.isNull(leftRow) || rightColumn.isNull(rightRow)
+                boolean isReversed = (leftColumn.isNull(leftRow) || rightColumn.isNull(rightRow))
                         ? key.isNullFirst()
                         : key.isDescending();
                 return isReversed ? -order : order;

@@ -76,7 +76,7 @@ public final class RowPartitioner {
         int partitionCount = buffers.length;
         Arrays.fill(nextPositions, 0);
         for (int index = 0; index < count; index++) {
-            int partition = (int) ((hashes[index] >>> 32) * partitionCount >>> 32);
+            int partition = (int) (((hashes[index] >>> 32) * partitionCount) >>> 32);
             partitions[index] = partition;
             nextPositions[partition + 1]++;
         }

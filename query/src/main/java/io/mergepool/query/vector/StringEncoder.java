@@ -60,7 +60,7 @@ public final class StringEncoder {
                     translation[entries[index]] = code;
                 }
             }
-            target[index] = code - 1;
+            target[index] = code - 1L;
         }
     }
 

@@ -21,7 +21,8 @@ public interface ColumnPage {
 
     /** Passes on the minimum and the maximum of a packed page. */
     default void readBounds(LongConsumer consumer) {
-        if (findPackedColumn() instanceof PackedColumn packed) {
+        PackedColumn packed = findPackedColumn();
+        if (packed != null) {
             consumer.accept(packed.min);
             consumer.accept(packed.max);
         }

@@ -243,7 +243,8 @@ public final class BaseFile extends Segment {
 
     /** Frees the file's cached data. No read may follow. */
     public void close() {
-        if (pageCache instanceof ColumnPageCache pages) {
+        ColumnPageCache pages = pageCache;
+        if (pages != null) {
             pages.removePages(this);
         }
         cache.removeFile(metadata);

@@ -36,7 +36,8 @@ public final class PageLoader {
         for (BaseFile output : outputFiles) {
             PageLoader loader = new PageLoader(output, _ -> decodeBuffers);
             for (BaseFile input : inputFiles) {
-                if (input.pageCache instanceof ColumnPageCache cache && input.overlapsFile(output)) {
+                ColumnPageCache cache = input.pageCache;
+                if (cache != null && input.overlapsFile(output)) {
                     loader.preloadPages(input, cache);
                 }
             }
@@ -60,12 +61,14 @@ public final class PageLoader {
 
     @Nullable
     ColumnPage findCachedPage(int columnIndex, int pageIndex) {
-        return file.pageCache instanceof ColumnPageCache cache ? cache.findPage(file, columnIndex, pageIndex) : null;
+        ColumnPageCache cache = file.pageCache;
+        return cache != null ? cache.findPage(file, columnIndex, pageIndex) : null;
     }
 
     /** Returns a page. Without a {@code cache} to add it to, it may be valid only until the next use of the decode buffers. */
     ColumnPage getPage(int columnIndex, int pageIndex, @Nullable ColumnPageCache cache) {
-        if (findCachedPage(columnIndex, pageIndex) instanceof ColumnPage cachedPage) {
+        ColumnPage cachedPage = findCachedPage(columnIndex, pageIndex);
+        if (cachedPage != null) {
             return cachedPage;
         }
         if (pageIndex >= prefetchedEndPages[columnIndex]) {
