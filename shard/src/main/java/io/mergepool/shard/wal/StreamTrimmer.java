@@ -13,7 +13,7 @@ final class StreamTrimmer {
     private static final double MANIFEST_CHECK_INTERVAL = 10;
     private static final double TRIM_INTERVAL = 10;
 
-    private static final long TRIM_INTERVAL_BYTES = 64L << 20;
+    private static final long TRIM_INTERVAL_BYTES = 32L << 20;
 
     private final LeaderTerm term;
     private final Map<ShardId, StreamShard> shards;
