@@ -141,7 +141,6 @@ public final class BatchRouter {
                     .addAllPieces(pieces)
                     .build();
             return host.appendDirectly(streamIndex, append)
-                    .orTimeout(Futures.REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                     .handle((response, error) ->
                             error == null ? handleResponse(pieces, response) : handleLeaderFailure(pieces))
                     .thenCompose(result -> result);

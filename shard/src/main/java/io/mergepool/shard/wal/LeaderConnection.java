@@ -7,11 +7,13 @@ import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.StreamRecord;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 
 /**
  * A node's connection to whichever node leads one stream. It notices a silent leader, finds the successor, and may become
@@ -20,7 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class LeaderConnection {
     private record Target(StreamRecord record, Set<Call> calls) {}
 
-    private record Call(long number, CompletableFuture<LogResponse> result) {}
+    private record Call(long number, long startNanos, CompletableFuture<LogResponse> result) {}
 
     private static final int TICKS_BEFORE_READING_RECORD = 3;
     /** A refused connection needs no timeout, but one failure may be a single broken stream. */
@@ -29,6 +31,7 @@ final class LeaderConnection {
     private static final int MAX_TIMEOUT_DOUBLING_COUNT = 4;
 
     private static final int TICKS_TO_FORGET_CLAIMS = 200;
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
 
     private final HostContext context;
     private final StreamLeaders localLeaders;
@@ -59,7 +62,7 @@ final class LeaderConnection {
     CompletableFuture<LogResponse> callLeader(LogRequest.Builder operation) {
         LogRequest request = operation.setStreamIndex(streamIndex).build();
         Target current = target;
-        Call call = new Call(lastCallNumber.incrementAndGet(), new CompletableFuture<>());
+        Call call = new Call(lastCallNumber.incrementAndGet(), context.loop.getNanoTime(), new CompletableFuture<>());
         current.calls().add(call);
         String leaderId = current.record().getLeaderId();
         CompletableFuture<LogResponse> response;
@@ -98,6 +101,7 @@ final class LeaderConnection {
         if (++ticksSinceClaim == TICKS_TO_FORGET_CLAIMS) {
             recentClaimCount = 0;
         }
+        failCalls(target, call -> context.hasElapsed(call.startNanos(), CALL_TIMEOUT));
         boolean isSilent = !hasResponse && (hasFailure || !target.calls().isEmpty());
         hasResponse = false;
         hasFailure = false;
@@ -150,23 +154,23 @@ final class LeaderConnection {
         }
         silentTickCount = 0;
         target = createTarget(record);
-        failCalls(previous);
+        failCalls(previous, _ -> true);
     }
 
     /** Call it after the host has terminated. */
     void failCalls() {
-        failCalls(target);
+        failCalls(target, _ -> true);
     }
 
-    private void failCalls(Target previous) {
-        MergepoolException error = createLeaderChangeError();
-        previous.calls().stream()
+    private void failCalls(Target leader, Predicate<Call> filter) {
+        leader.calls().stream()
+                .filter(filter)
                 .sorted(Comparator.comparingLong(Call::number))
-                .forEach(call -> call.result().completeExceptionally(error));
+                .forEach(call -> call.result().completeExceptionally(createLeaderChangeError()));
     }
 
     private MergepoolException createLeaderChangeError() {
         return new MergepoolException(
-                ErrorCode.UNAVAILABLE, "The leader of log stream " + streamIndex + " is changing");
+                ErrorCode.UNAVAILABLE, "The leader of log stream " + streamIndex + " is changing or does not respond");
     }
 }

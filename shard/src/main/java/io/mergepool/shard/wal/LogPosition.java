@@ -7,5 +7,7 @@ package io.mergepool.shard.wal;
  * @param byteOffset the stream's size when the delivery arrived, from an origin local to this node
  */
 public record LogPosition(long firstSlot, long endSlot, long byteOffset, long arrivalNanos) {
-public LogPosition withEndSlot(long newEndSlot) { return new LogPosition(firstSlot, newEndSlot, byteOffset, arrivalNanos); }
+    public LogPosition withEndSlot(long newEndSlot) {
+        return new LogPosition(firstSlot, newEndSlot, byteOffset, arrivalNanos);
+    }
 }

@@ -65,7 +65,7 @@ final class SlotUploader {
                 sendPut(key, body, result, resolution);
             }
         });
-        EventLoop.Timer timeout = loop.schedule(hedgeDelay.multipliedBy(8), () -> {
+        EventLoop.Timer timeout = loop.schedule(hedgeDelay.multipliedBy(4), () -> {
             var _ = resolution.get();
         });
         return result.whenComplete((_, _) -> {

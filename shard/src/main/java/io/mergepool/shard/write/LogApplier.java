@@ -21,9 +21,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -47,9 +45,10 @@ public final class LogApplier implements ShardLog.Subscriber {
         long firstSequence;
 
         /** Of the deliveries that are published together, the first has the commit of all. */
-@Nullable Commit commit;
+        @Nullable
+        Commit commit;
 
-volatile boolean isPublished;
+        volatile boolean isPublished;
 
         Delivery(LogPosition position, List<LogEntry> entries) {
             this.position = position;
@@ -64,8 +63,8 @@ volatile boolean isPublished;
     private static final Duration LEDGER_RETRY_DELAY = Duration.ofSeconds(1);
     /** A shard that is further behind gives no credit. Its writers then wait for it, which keeps its reads fast. */
     private static final Duration MAX_PUBLICATION_LAG = Duration.ofMillis(500);
-/** Smaller pieces, as a table with many shards has, are encoded again as one block. Each block costs a merge time. */
-private static final int MIN_BLOCK_ROW_COUNT = 32;
+    /** Smaller pieces, as a table with many shards has, are encoded again as one block. Each block costs a merge time. */
+    private static final int MIN_BLOCK_ROW_COUNT = 32;
 
     private final HostContext context;
     private final OwnedShard shard;
@@ -215,64 +214,81 @@ private static final int MIN_BLOCK_ROW_COUNT = 32;
 
     /** Runs on the serial executor. Whatever has queued meanwhile is published together, which costs less per row. */
     private void publishDeliveries() {
-List<Delivery> deliveries = new ArrayList<>();
-for (Delivery delivery = unpublishedDeliveries.poll(); delivery != null; delivery = unpublishedDeliveries.poll()) { deliveries.add(delivery); }
-if (deliveries.stream().anyMatch(delivery -> !delivery.newEntries.isEmpty())) { deliveries.getFirst().commit = publishEntries(deliveries); }
-for (Delivery delivery : deliveries) {
-// Set first, so that whoever waits for the publication finds the commit.
-delivery.isPublished = true;
-if (tableError == null) {
-delivery.ownWrites.forEach(write -> write.completion().complete(new RequestOutcome(write.rowCount(), ByteString.EMPTY)));
-delivery.publication.complete(null);
-} else { delivery.publication.completeExceptionally(context.createNotOwnerError(shard.getId())); }
-}
-}
+        List<Delivery> deliveries = new ArrayList<>();
+        for (Delivery delivery = unpublishedDeliveries.poll();
+                delivery != null;
+                delivery = unpublishedDeliveries.poll()) {
+            deliveries.add(delivery);
+        }
+        if (deliveries.stream().anyMatch(delivery -> !delivery.newEntries.isEmpty())) {
+            deliveries.getFirst().commit = publishEntries(deliveries);
+        }
+        for (Delivery delivery : deliveries) {
+            // Set first, so that whoever waits for the publication finds the commit.
+            delivery.isPublished = true;
+            if (tableError == null) {
+                delivery.ownWrites.forEach(
+                        write -> write.completion().complete(new RequestOutcome(write.rowCount(), ByteString.EMPTY)));
+                delivery.publication.complete(null);
+            } else {
+                delivery.publication.completeExceptionally(context.createNotOwnerError(shard.getId()));
+            }
+        }
+    }
 
-private Commit publishEntries(List<Delivery> deliveries) {
-long rowCount = 0;
-long expandedBytes = 0;
-long fixedBytesPerRow = (long) Long.BYTES * shard.getSchema().columns().size();
-List<Batch> batches = new ArrayList<>();
-List<ProducerState> requests = new ArrayList<>();
-for (Delivery delivery : deliveries) {
-for (LogEntry entry : delivery.newEntries) {
-rowCount += entry.getRowCount();
-expandedBytes += entry.getExpandedBytes();
-if (entry.getRowCount() > 0) { batches.add(new Batch(entry.getRows().toByteArray(), entry.getExpandedBytes() + entry.getRowCount() * fixedBytesPerRow)); }
-if (entry.hasProducer()) { requests.add(entry.getProducer()); }
-}
-}
-Delivery first = deliveries.getFirst();
-LogPosition position = first.position.withEndSlot(deliveries.getLast().position.endSlot());
-return new Commit(position, publishBatches(batches, first.firstSequence), rowCount, expandedBytes, requests);
-}
+    private Commit publishEntries(List<Delivery> deliveries) {
+        long rowCount = 0;
+        long expandedBytes = 0;
+        long fixedBytesPerRow = (long) Long.BYTES * shard.getSchema().columns().size();
+        List<Batch> batches = new ArrayList<>();
+        List<ProducerState> requests = new ArrayList<>();
+        for (Delivery delivery : deliveries) {
+            for (LogEntry entry : delivery.newEntries) {
+                rowCount += entry.getRowCount();
+                expandedBytes += entry.getExpandedBytes();
+                if (entry.getRowCount() > 0) {
+                    batches.add(new Batch(
+                            entry.getRows().toByteArray(),
+                            entry.getExpandedBytes() + entry.getRowCount() * fixedBytesPerRow));
+                }
+                if (entry.hasProducer()) {
+                    requests.add(entry.getProducer());
+                }
+            }
+        }
+        Delivery first = deliveries.getFirst();
+        LogPosition position =
+                first.position.withEndSlot(deliveries.getLast().position.endSlot());
+        return new Commit(position, publishBatches(batches, first.firstSequence), rowCount, expandedBytes, requests);
+    }
 
-/** Returns the blocks to flush, also if the rows could not be published. */
-private List<byte[]> publishBatches(List<Batch> batches, long firstSequence) {
-if (tableError == null && shard.isLoaded()) {
-try {
-List<byte[]> blocks = new ArrayList<>();
-long sequence = firstSequence;
-for (List<Batch> group : BatchCodec.groupBySize(batches, Batch::decodedBytes)) {
-List<byte[]> pieces = Lists.transform(group, Batch::encodedRows);
-RowBatch rows = BatchCodec.decodeAll(pieces);
-shard.getTable().publish(shard.getTable().prepare(rows), sequence);
-sequence += rows.rowCount();
-boolean hasSmallPieces = pieces.size() > 1 && rows.rowCount() / pieces.size() < MIN_BLOCK_ROW_COUNT;
-blocks.addAll(hasSmallPieces ? List.of(BatchCodec.encode(rows)) : pieces);
-}
-return blocks;
-} catch (RuntimeException error) {
-tableError = error;
-shard.handleTableError(error);
-}
-}
-return batches.stream().map(Batch::encodedRows).toList();
-}
+    /** Returns the blocks to flush, also if the rows could not be published. */
+    private List<byte[]> publishBatches(List<Batch> batches, long firstSequence) {
+        if (tableError == null && shard.isLoaded()) {
+            try {
+                List<byte[]> blocks = new ArrayList<>();
+                long sequence = firstSequence;
+                for (List<Batch> group : BatchCodec.groupBySize(batches, Batch::decodedBytes)) {
+                    List<byte[]> pieces = Lists.transform(group, Batch::encodedRows);
+                    RowBatch rows = BatchCodec.decodeAll(pieces);
+                    shard.getTable().publish(shard.getTable().prepare(rows), sequence);
+                    sequence += rows.rowCount();
+                    boolean hasSmallPieces = pieces.size() > 1 && rows.rowCount() / pieces.size() < MIN_BLOCK_ROW_COUNT;
+                    blocks.addAll(hasSmallPieces ? List.of(BatchCodec.encode(rows)) : pieces);
+                }
+                return blocks;
+            } catch (RuntimeException error) {
+                tableError = error;
+                shard.handleTableError(error);
+            }
+        }
+        return batches.stream().map(Batch::encodedRows).toList();
+    }
 
-/** Passes the published deliveries to the flusher. */
+    /** Passes the published deliveries to the flusher. */
     private void collectCommits() {
-        while (!uncollectedDeliveries.isEmpty() && uncollectedDeliveries.getFirst().isPublished) { if (uncollectedDeliveries.removeFirst().commit instanceof Commit commit) {
+        while (!uncollectedDeliveries.isEmpty() && uncollectedDeliveries.getFirst().isPublished) {
+            if (uncollectedDeliveries.removeFirst().commit instanceof Commit commit) {
                 shard.getFlusher().addCommit(commit);
             }
         }
