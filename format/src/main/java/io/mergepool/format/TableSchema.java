@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** A table's user columns, primary key and partition column. Names are unique without regard to case. */
 public record TableSchema(List<Column> columns, List<Integer> keyColumnIndexes, OptionalInt partitionColumnIndex) {
@@ -49,6 +50,14 @@ public record TableSchema(List<Column> columns, List<Integer> keyColumnIndexes, 
         if (!isValid) {
             throw new MergepoolException(ErrorCode.INVALID_ARGUMENT, message);
         }
+    }
+
+    /** Returns the indexes of the columns that are not dropped. */
+    public List<Integer> listVisibleIndexes() {
+        return IntStream.range(0, columns.size())
+                .filter(index -> columns.get(index).isVisible())
+                .boxed()
+                .toList();
     }
 
     public List<ColumnType> getColumnTypes() {

@@ -12,6 +12,7 @@ import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ScanRequest;
+import io.mergepool.protocol.TableAlteration;
 import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.Warehouse;
@@ -80,6 +81,11 @@ final class InMemoryWarehouse implements Warehouse {
             throw new MergepoolException(ErrorCode.ALREADY_EXISTS, "Table " + tableName + " already exists");
         }
         rowsByTableId.put(table.tableId(), new TreeMap<>(Arrays::compareUnsigned));
+    }
+
+    @Override
+    public void alterTable(long tableId, TableAlteration alteration) {
+        throw new UnsupportedOperationException();
     }
 
     @Override

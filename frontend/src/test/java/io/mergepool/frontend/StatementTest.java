@@ -87,7 +87,7 @@ class StatementTest {
     @ParameterizedTest
     @CsvSource(delimiterString = "=>", quoteCharacter = '~', textBlock = """
             ; => The statement is empty
-            SELEC 1 => expected SELECT, WITH, VALUES, INSERT, UPDATE, DELETE, CREATE TABLE, DROP TABLE, EXPLAIN, SHOW TABLES or DESCRIBE, found 'SELEC'
+            SELEC 1 => expected SELECT, WITH, VALUES, INSERT, UPDATE, DELETE, CREATE TABLE, ALTER TABLE, DROP TABLE, EXPLAIN, SHOW TABLES or DESCRIBE, found 'SELEC'
             SELECT k FROM t WHERE => Syntax error
             SELECT 'a => expected a closing '
             SELECT 1; DROP TABLE t => line 1, column 11: expected one statement per request

@@ -114,7 +114,9 @@ final class DeltaReader {
         long firstSequence = DeltaFile.getFirstSequence(data);
         Deque<Block> fileBlocks = new ArrayDeque<>();
         long rowCount = 0;
-        for (EncodedBatch batch : batches) {
+        for (EncodedBatch storedBatch : batches) {
+            EncodedBatch batch = storedBatch.appendNullColumns(
+                    columnTypes.size(), index -> columnTypes.get(index).isBytes());
             if (!batch.hasColumnTypes(columnTypes)) {
                 throw new MergepoolException(
                         ErrorCode.CORRUPT_DATA, "Its columns do not have the types " + columnTypes);

@@ -10,6 +10,7 @@ import io.mergepool.common.ListenerOptions;
 import io.mergepool.common.MergepoolException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -71,6 +72,31 @@ class RetriesTest {
             assertThat(client.executeWithId("p", 1, sql)).isEqualTo(changedCount);
             assertTotals(rowCount, sum);
         }
+    }
+
+    @Test
+    void recognizesRepeatsAcrossAlterations() {
+        List<String> statements = List.of(
+                "ALTER TABLE t DROP body",
+                "ALTER TABLE t ADD body INT",
+                "UPDATE t SET body = n + 1",
+                "ALTER TABLE t RENAME at TO old_at",
+                "ALTER TABLE t RENAME body TO at",
+                "ALTER TABLE t RENAME TO u",
+                "ALTER TABLE u RENAME TO t");
+        ingestKeys(first, 100, 1000, 2000);
+        first.execute("DELETE FROM t WHERE k >= 1000");
+        for (int index = 0; index < statements.size(); index++) {
+            (index % 2 == 0 ? first : second).executeWithId("p", index, statements.get(index));
+        }
+        group.drainNode("b");
+
+        statements.reversed().forEach(sql -> first.executeWithId("p", statements.indexOf(sql), sql));
+        ingestKeys(first, 100, 1000, 2000);
+
+        assertTotals(100, 100);
+        assertThat(second.queryRows("SELECT * FROM t WHERE k = 0 AND at = 2"))
+                .containsExactly(Arrays.asList(0L, 1, null, 2));
     }
 
     @Test

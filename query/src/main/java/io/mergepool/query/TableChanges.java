@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.RequestId;
+import io.mergepool.protocol.TableAlteration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -22,6 +23,9 @@ public interface TableChanges {
      * @param tableId random and positive
      */
     void createTable(String tenantName, String tableName, long tableId, TableSchema schema, OptionalInt shardCount);
+
+    /** Returns once every node uses the altered table. Throws NOT_FOUND if it is dropped, and ALREADY_EXISTS for a name in use. */
+    void alterTable(long tableId, TableAlteration alteration);
 
     /** Does nothing if there is no such table. */
     void dropTable(long tableId);

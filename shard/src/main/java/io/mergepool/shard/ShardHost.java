@@ -82,6 +82,15 @@ public interface ShardHost {
     /** Flushes a shard and clears its owner. Does nothing if this node does not own it. */
     CompletableFuture<Void> releaseShard(ShardId shard);
 
+    /** Returns the schema of a shard that this node serves, or throws NOT_OWNER. */
+    TableSchema getSchema(ShardId shard);
+
+    /**
+     * Adds the columns of {@code schema} that the shard lacks, which are NULL in its rows and in narrower batches. The shard is
+     * released and opened again, so its reads wait and its jobs start anew. No wider batch may be written before this completes.
+     */
+    CompletableFuture<Void> extendSchema(ShardId shard, TableSchema schema);
+
     /**
      * Marks the manifest dropped; its files are deleted later. Idempotent. Fails with NOT_OWNER while another live node
      * owns the shard.

@@ -232,6 +232,16 @@ public final class StorageShardHost implements ShardHost {
     }
 
     @Override
+    public TableSchema getSchema(ShardId shard) {
+        return shards.getServingShard(shard).getSchema();
+    }
+
+    @Override
+    public CompletableFuture<Void> extendSchema(ShardId shard, TableSchema schema) {
+        return callAsync(() -> shards.extendSchema(shard, schema));
+    }
+
+    @Override
     public CompletableFuture<Void> dropShard(ShardId shard) {
         return callAsync(() -> shards.dropShard(shard));
     }
@@ -297,6 +307,11 @@ public final class StorageShardHost implements ShardHost {
         ProducerState request = requestId == null ? null : LedgerStates.createRequest(requestId);
         return submitTask(result -> {
             OwnedShard owned = shards.getServingShard(shard);
+            if (mutation.getScanRequest().getColumnIndexesCount()
+                    != owned.getSchema().columns().size()) {
+                // The shard has gained a column, which the mutation would clear. The caller builds it again.
+                throw context.createNotOwnerError(shard);
+            }
             owned.runWhileClosed(
                     result, () -> owned.getMutationSequencer().submitMutation(mutation, isChecked, request, result));
         });

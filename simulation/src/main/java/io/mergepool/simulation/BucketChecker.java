@@ -1,6 +1,7 @@
 package io.mergepool.simulation;
 
 import com.google.common.collect.Maps;
+import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.DeltaFile;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
@@ -179,7 +180,10 @@ final class BucketChecker implements SimulatedBucket.Listener {
     private void checkFiles(ShardHistory history, FileMetadata visibility) {
         Manifest manifest = history.manifest;
         try (ShardTable table = ShardTable.open(
-                cluster.table.schema(), manifest.getFilesList(), visibility, new BucketFileCache(bucket, _ -> {}))) {
+                TableSchema.fromMessage(manifest.getSchema()),
+                manifest.getFilesList(),
+                visibility,
+                new BucketFileCache(bucket, _ -> {}))) {
             Map<Long, TestTable.Row> rows = TestTable.readRows(simulator, table.acquireSnapshot());
             simulator.checkInvariant(
                     rows.equals(history.rows),

@@ -3,11 +3,13 @@ package io.mergepool.simulation;
 import com.google.common.base.Throwables;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.key.PartitionRanges;
 import io.mergepool.format.vector.Values;
 import io.mergepool.protocol.DirectAppend;
+import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.shard.ShardHost;
@@ -26,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -45,6 +48,12 @@ final class SimulatedClient {
     private final long maxIdleMillis;
     private final SimulatedProcess process;
     private final List<Function<ShardHost, CompletableFuture<Void>>> answeredRequests = new ArrayList<>();
+    /** Has the columns that this client has added itself, so that batches of all widths mix. */
+    private TestTable batchTable;
+
+    /** The table as of the last failed request, like a catalog that is read again only then. */
+    private TestTable mutationTable;
+
     private long batchNumber;
     private int streamIndex;
     private long requestCount;
@@ -55,6 +64,8 @@ final class SimulatedClient {
         this.cluster = cluster;
         this.simulator = cluster.simulator;
         this.reference = reference;
+        this.batchTable = cluster.table;
+        this.mutationTable = cluster.table;
         this.writerIndex = writerIndex;
         this.maxIdleMillis = maxIdleMillis;
         this.process = new SimulatedProcess(simulator, "client");
@@ -94,6 +105,8 @@ final class SimulatedClient {
         } else if (choice < 0.12
                 && cluster.table.schema().partitionColumnIndex().isPresent()) {
             sendPartitionDrop(requestId);
+        } else if (0.68 <= choice && choice < 0.7) {
+            sendAddedColumn();
         } else if (choice < 0.7) {
             sendBatch(requestId);
         } else if (choice < 0.8) {
@@ -111,11 +124,14 @@ final class SimulatedClient {
                         simulator.drawBoolean(0.2)
                                 ? simulator.drawElement(listOwnPartitionIds())
                                 : (long) (firstIndex + simulator.random.nextInt(idWindow)) * writerCount + writerIndex,
-                        Optional.of(new TestTable.Row(simulator.random.nextInt(1_000_000), 0))
+                        Optional.of(new TestTable.Row(
+                                        (long) batchTable.countAddedColumns() * TestTable.VALUES_PER_WIDTH
+                                                + simulator.random.nextInt(TestTable.VALUES_PER_WIDTH),
+                                        0))
                                 .filter(_ -> simulator.drawBoolean(0.7))))
                 .limit(simulator.random.nextInt(1, 6))
                 .toList();
-        RowBatch rows = cluster.table.createBatch(changes);
+        RowBatch rows = batchTable.createBatch(changes);
         reference.beginWrite(writerIndex, changes);
         sendRows(BatchCodec.encode(rows), requestId);
     }
@@ -191,6 +207,20 @@ final class SimulatedClient {
         });
     }
 
+    /** The manifest of a dropped shard has no schema. */
+    private TestTable readTable() {
+        Manifest manifest = cluster.bucketChecker.getManifest(reference.id);
+        return manifest.getIsDropped() ? cluster.table : new TestTable(TableSchema.fromMessage(manifest.getSchema()));
+    }
+
+    private void sendAddedColumn() {
+        TestTable extended = readTable().addColumn();
+        sendRequest(host -> host.extendSchema(reference.id, extended.schema()), _ -> {
+            simulator.recordEvent("column added", "");
+            batchTable = extended;
+        });
+    }
+
     private void sendDelete(RequestId requestId) {
         long firstId = simulator.random.nextInt(ID_COUNT);
         Predicate<Long> idFilter =
@@ -202,8 +232,8 @@ final class SimulatedClient {
                 ids.stream()
                         .map(id -> Map.entry(id, Optional.<TestTable.Row>empty()))
                         .toList());
-        RowMutation mutation = cluster.table.createMutation(idFilter, _ -> Optional.empty());
-        sendRequest(host -> host.mutate(reference.id, mutation, false, requestId), outcome -> {
+        Supplier<RowMutation> mutation = () -> mutationTable.createMutation(idFilter, _ -> Optional.empty());
+        sendRequest(host -> host.mutate(reference.id, mutation.get(), false, requestId), outcome -> {
             long changedRowCount = outcome.changedRowCount();
             simulator.checkInvariant(
                     changedRowCount == ids.size(),
@@ -217,11 +247,12 @@ final class SimulatedClient {
     private void sendIncrement(RequestId requestId) {
         int divisor = simulator.drawBoolean(0.3) ? 1 : 8;
         int remainder = simulator.random.nextInt(divisor);
-        RowMutation mutation = cluster.table.createMutation(
+        Supplier<RowMutation> mutation = () -> mutationTable.createMutation(
                 id -> id == ReferenceShard.COUNTER_ID || id % divisor == remainder,
                 row -> Optional.of(new TestTable.Row(row.value(), row.counter() + 1)));
         reference.beginIncrement();
-        sendRequest(host -> host.mutate(reference.id, mutation, false, requestId), _ -> reference.confirmIncrement());
+        sendRequest(
+                host -> host.mutate(reference.id, mutation.get(), false, requestId), _ -> reference.confirmIncrement());
     }
 
     private <T> void sendRequest(Function<ShardHost, CompletableFuture<T>> request, Consumer<T> answerHandler) {
@@ -252,6 +283,7 @@ final class SimulatedClient {
                         process.execute(this::scheduleRequest);
                         return;
                     }
+                    mutationTable = readTable();
                     boolean isRetriable = error instanceof MergepoolException exception
                             && RETRIABLE_CODES.contains(exception.getCode());
                     simulator.checkInvariant(

@@ -1,27 +1,33 @@
 package io.mergepool.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
+import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.simulation.InvariantViolation.Invariant;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.scan.RowMutation;
 import io.mergepool.storage.scan.Scans;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** The table of a simulation. A row is identified by its id alone; its day is derived from the id. */
+/** The table of a simulation. A row is identified by its id alone; its day is derived from the id. The millions of its value are the number of added columns in which it is not NULL. */
 record TestTable(TableSchema schema) {
     /** The columns that writes change. */
     record Row(long value, long counter) {}
@@ -32,8 +38,10 @@ record TestTable(TableSchema schema) {
         STRING_KEY
     }
 
-    static final ScanRequest FULL_SCAN =
-            ScanRequest.newBuilder().addAllColumnIndexes(List.of(0, 1, 2, 3, 4)).build();
+    static final int VALUES_PER_WIDTH = 1_000_000;
+
+    private static final int FIRST_ADDED_INDEX = 5;
+    private static final int MAX_ADDED_COLUMN_COUNT = 8;
 
     private static final int ID_INDEX = 1;
     private static final int VALUE_INDEX = 3;
@@ -55,15 +63,45 @@ record TestTable(TableSchema schema) {
                 });
     }
 
+    int countAddedColumns() {
+        return schema.columns().size() - FIRST_ADDED_INDEX;
+    }
+
+    /** Returns the table with one more column, up to a limit. Added columns are alternately text and integers. */
+    TestTable addColumn() {
+        List<Column> columns = new ArrayList<>(schema.columns());
+        if (countAddedColumns() < MAX_ADDED_COLUMN_COUNT) {
+            columns.add(new Column(
+                    "added" + columns.size(), columns.size() % 2 == 0 ? ColumnType.BIGINT : ColumnType.VARCHAR, true));
+        }
+        return new TestTable(new TableSchema(columns, schema.keyColumnIndexes(), schema.partitionColumnIndex()));
+    }
+
+    private @Nullable Object getAddedValue(long value, int columnIndex) {
+        if (columnIndex - FIRST_ADDED_INDEX >= value / VALUES_PER_WIDTH) {
+            return null;
+        }
+        return schema.columns().get(columnIndex).type().isBytes() ? (Object) ("#" + value) : value;
+    }
+
+    private ScanRequest createFullScan() {
+        return ScanRequest.newBuilder()
+                .addAllColumnIndexes(schema.listVisibleIndexes())
+                .build();
+    }
+
     /** @param changes an empty value deletes its id */
     RowBatch createBatch(List<Map.Entry<Long, Optional<Row>>> changes) {
         RowBatchBuilder batch = new RowBatchBuilder(schema.getColumnTypes());
         for (Map.Entry<Long, Optional<Row>> change : changes) {
             long id = change.getKey();
             Row row = change.getValue().orElse(new Row(0, 0));
-            batch.appendValues(
-                    List.of(id / IDS_PER_DAY, id, Long.reverse(id) + "#", row.value(), row.counter()),
-                    change.getValue().isEmpty());
+            List<@Nullable Object> values =
+                    new ArrayList<>(List.of(id / IDS_PER_DAY, id, Long.reverse(id) + "#", row.value(), row.counter()));
+            while (values.size() < schema.columns().size()) {
+                values.add(getAddedValue(row.value(), values.size()));
+            }
+            batch.appendValues(values, change.getValue().isEmpty());
         }
         return batch.build();
     }
@@ -91,8 +129,10 @@ record TestTable(TableSchema schema) {
     /** Scans and closes {@code snapshot}. */
     static Map<Long, Row> readRows(Simulator simulator, ShardSnapshot snapshot) {
         Map<Long, Row> rows = new TreeMap<>();
-        try (BatchIterator batches = Scans.scan(List.of(snapshot), FULL_SCAN)) {
+        TestTable table = new TestTable(snapshot.schema);
+        try (BatchIterator batches = Scans.scan(List.of(snapshot), table.createFullScan())) {
             for (RowBatch batch = batches.readBatch(); batch != null; batch = batches.readBatch()) {
+                table.checkAddedColumns(simulator, batch);
                 for (Map.Entry<Long, Optional<Row>> row : listChanges(batch)) {
                     simulator.checkInvariant(
                             rows.put(row.getKey(), row.getValue().orElseThrow()) == null,
@@ -104,12 +144,23 @@ record TestTable(TableSchema schema) {
         return rows;
     }
 
+    private void checkAddedColumns(Simulator simulator, RowBatch batch) {
+        for (List<@Nullable Object> row : RowBatches.toObjects(batch, schema.getColumnTypes())) {
+            long value = (Long) requireNonNull(row.get(VALUE_INDEX));
+            simulator.checkInvariant(
+                    IntStream.range(FIRST_ADDED_INDEX, row.size())
+                            .allMatch(index -> Objects.equals(row.get(index), getAddedValue(value, index))),
+                    Invariant.ANSWERS_EQUAL_REFERENCE,
+                    () -> "row " + row + " has a wrong value in an added column");
+        }
+    }
+
     /** Returns a statement that replaces each row whose id matches with the result of {@code change}. */
     RowMutation createMutation(Predicate<Long> idFilter, Function<Row, Optional<Row>> change) {
         return new RowMutation() {
             @Override
             public ScanRequest getScanRequest() {
-                return FULL_SCAN;
+                return createFullScan();
             }
 
             /** The value makes the shard evaluate two rows at a time, so that a part can end within a batch. */

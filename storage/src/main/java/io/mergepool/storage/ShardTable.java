@@ -9,6 +9,7 @@ import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.DeltaFile;
 import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.key.DroppedPartitions;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.vector.BytesVector;
@@ -196,7 +197,14 @@ public final class ShardTable implements AutoCloseable {
                 firstSequence,
                 lastSequence);
         @Nullable RowReference[] supersededRows = batch.fileRows.rows();
-        Memtable memoryRows = current.memoryRows().appendRows(batch.rows, batch.keys, firstSequence);
+        Memtable memoryRows = current.memoryRows()
+                .appendRows(
+                        RowBatches.appendNullColumns(
+                                batch.rows,
+                                schema.columns().size(),
+                                index -> schema.columns().get(index).type().isBytes()),
+                        batch.keys,
+                        firstSequence);
         // A write from this sequence on has superseded the file row, even if that is not hidden yet.
         long minNewerSequence = Math.min(firstSequence, current.fileSet().maxSequence + 1);
         long[] hiddenLocations = batch.indexRows(memoryRows, firstSequence);

@@ -104,7 +104,7 @@ public final class BatchCodec {
         return groups;
     }
 
-    /** Decodes one or more batches that have the same column types into one. */
+    /** See {@link EncodedBatch#decodeAll}. */
     public static RowBatch decodeAll(List<byte[]> encodedBatches) {
         List<EncodedBatch> batches = new ArrayList<>(encodedBatches.size());
         for (byte[] data : encodedBatches) {

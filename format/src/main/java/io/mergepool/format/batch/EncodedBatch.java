@@ -15,8 +15,11 @@ import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The bytes of a {@link BatchCodec} batch, decoded one column at a time. Malformed bytes fail with CORRUPT_DATA. */
@@ -184,12 +187,29 @@ public final class EncodedBatch {
         return decodeAll(List.of(this));
     }
 
-    /** Decodes one or more batches with the same column types into one. Only a single batch keeps its dictionaries. */
+    /** See {@link RowBatches#appendNullColumns}. */
+    public EncodedBatch appendNullColumns(int columnCount, IntPredicate isBytes) {
+        if (columns.size() >= columnCount) {
+            return this;
+        }
+        byte[] encoded = BatchCodec.encode(RowBatches.appendNullColumns(decode(), columnCount, isBytes));
+        return new EncodedBatch(encoded, 0, encoded.length);
+    }
+
+    /** Decodes one or more batches of a table into one, with NULLs where a batch lacks the last columns. Only a single batch keeps its dictionaries. */
     public static RowBatch decodeAll(List<EncodedBatch> batches) {
+        List<EncodedColumn> widest =
+                Collections.max(batches, Comparator.comparingInt(batch -> batch.columns.size())).columns;
+        List<EncodedBatch> extended = new ArrayList<>(batches);
+        extended.replaceAll(
+                batch -> batch.appendNullColumns(widest.size(), index -> widest.get(index).strings != null));
+        return decodeUniform(extended);
+    }
+
+    private static RowBatch decodeUniform(List<EncodedBatch> batches) {
         List<EncodedColumn> firstColumns = batches.getFirst().columns;
         int rowCount = 0;
         for (EncodedBatch batch : batches) {
-            checkFormat(batch.columns.size() == firstColumns.size(), "column count", batch.columns.size());
             rowCount = Math.addExact(rowCount, batch.rowCount);
         }
         List<ColumnVector> vectors = new ArrayList<>(firstColumns.size());

@@ -9,6 +9,7 @@ import io.mergepool.format.vector.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Operations on whole batches. A result may share arrays with its arguments. */
@@ -71,6 +72,26 @@ public final class RowBatches {
     }
 
     /** Returns rows {@code [start, start + count)}. */
+    private static ColumnVector createNullColumn(boolean isBytes, int rowCount) {
+        boolean[] nulls = new boolean[rowCount];
+        Arrays.fill(nulls, true);
+        return isBytes
+                ? new BytesVector(new byte[0], new int[rowCount + 1], null, nulls)
+                : new LongVector(new long[rowCount], nulls);
+    }
+
+    /** Returns {@code batch}, which may precede an ADD COLUMN, with NULLs up to {@code columnCount} columns. */
+    public static RowBatch appendNullColumns(RowBatch batch, int columnCount, IntPredicate isBytes) {
+        if (batch.columns().size() >= columnCount) {
+            return batch;
+        }
+        List<ColumnVector> columns = new ArrayList<>(batch.columns());
+        while (columns.size() < columnCount) {
+            columns.add(createNullColumn(isBytes.test(columns.size()), batch.rowCount()));
+        }
+        return new RowBatch(batch.rowCount(), columns, batch.tombstones());
+    }
+
     public static RowBatch sliceRows(RowBatch batch, int start, int count) {
         if (start == 0) {
             return new RowBatch(count, batch.columns(), batch.tombstones());

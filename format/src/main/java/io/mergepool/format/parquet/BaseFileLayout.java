@@ -6,6 +6,7 @@ import io.mergepool.format.TableSchema;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.protocol.TypeKind;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.DateType;
@@ -71,6 +72,18 @@ public record BaseFileLayout(List<Column> columns, List<Integer> keyColumnIndexe
             fingerprint = 31 * fingerprint + (type.kind().getNumber() << 16 | type.precision() << 8 | type.scale());
         }
         return fingerprint;
+    }
+
+    /** Returns how many of the table's columns were added after a file with {@code fingerprint} was written, or -1 if it is of another table. */
+    int countAddedColumns(int fingerprint) {
+        List<Column> earlierColumns = new ArrayList<>(columns);
+        for (int count = sequenceColumnIndex; count > Collections.max(keyColumnIndexes); count--) {
+            if (new BaseFileLayout(earlierColumns, keyColumnIndexes, count).computeFingerprint() == fingerprint) {
+                return sequenceColumnIndex - count;
+            }
+            earlierColumns.remove(count - 1);
+        }
+        return -1;
     }
 
     static boolean isInt32(ColumnType type) {

@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
+import org.apache.parquet.format.Encoding;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -207,8 +208,14 @@ public final class BaseFileReader {
         return keyCodec.encodeKeyColumns(keyColumns, rowCount);
     }
 
-    /** Returns a page with its header, which may be in {@code buffer}. */
+    /** Returns a page with its header, which may be in {@code buffer}. That of a column that the file lacks has only NULLs. */
     ByteInput readPage(int columnIndex, int pageIndex, ByteOutput buffer) {
+        if (index.isAbsent(columnIndex)) {
+            int rowCount = index.countRows(pageIndex, pageIndex + 1);
+            buffer.setSize(0);
+            new PageHeader(false, rowCount, rowCount, Encoding.PLAIN, 0, 0, 0, false).write(buffer);
+            return new ByteInput(buffer.getData(), 0, buffer.getSize());
+        }
         return readSection(index.pages[columnIndex][pageIndex], buffer);
     }
 

@@ -50,6 +50,11 @@ final class FileIndex {
     final long metadataOffset;
     final int footerOffsetInTail;
 
+    /** The columns of the layout in [firstAbsentColumn, endAbsentColumn) were added later. Their sections are empty. */
+    private final int firstAbsentColumn;
+
+    private final int endAbsentColumn;
+
     static byte[] encode(
             BaseFileLayout layout, List<RowGroup> rowGroups, long keyIndexOffset, List<KeyIndexPage> keyIndexPages) {
         ByteOutput output = new ByteOutput(1024);
@@ -122,7 +127,10 @@ final class FileIndex {
         checkFormat(
                 version == FIRST_FORMAT_VERSION || version == FORMAT_VERSION,
                 "its format version is " + version + ", expected at most " + FORMAT_VERSION);
-        checkFormat(input.readInt() == layout.computeFingerprint(), "its columns are not those of the table");
+        int absentCount = layout.countAddedColumns(input.readInt());
+        checkFormat(absentCount >= 0, "its columns are not those of the table");
+        endAbsentColumn = layout.sequenceColumnIndex();
+        firstAbsentColumn = endAbsentColumn - absentCount;
         int groupCount = input.readCount(metadataLength);
         int pageCount = input.readCount(metadataLength);
         int columnCount = layout.columns().size();
@@ -145,6 +153,11 @@ final class FileIndex {
                 firstKeys.appendBytes(tail, input.consume(input.readVarint()), input.getPosition());
             }
             for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
+                if (isAbsent(columnIndex)) {
+                    dictionaries[columnIndex][groupIndex] = new Section(offset, 0, 0);
+                    Arrays.fill(pages[columnIndex], firstPage, endPage, new Section(offset, 0, 0));
+                    continue;
+                }
                 dictionaries[columnIndex][groupIndex] = readSection(offset, input);
                 offset += dictionaries[columnIndex][groupIndex].length();
                 for (int pageIndex = firstPage; pageIndex < endPage; pageIndex++) {
@@ -166,6 +179,19 @@ final class FileIndex {
                     new KeyIndexPage(offset, length, rowCount, input.readCount(length), input.readCount(length));
             offset += length;
         }
+    }
+
+    boolean isAbsent(int columnIndex) {
+        return firstAbsentColumn <= columnIndex && columnIndex < endAbsentColumn;
+    }
+
+    /** Returns the index in the Parquet metadata of a column that is not absent. */
+    int getStoredIndex(int columnIndex) {
+        return columnIndex < endAbsentColumn ? columnIndex : columnIndex - (endAbsentColumn - firstAbsentColumn);
+    }
+
+    int countRows(int firstPage, int endPage) {
+        return pageStartRows[endPage] - pageStartRows[firstPage];
     }
 
     private static Section readSection(long offset, ByteInput input) {

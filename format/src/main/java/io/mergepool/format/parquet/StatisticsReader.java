@@ -29,6 +29,12 @@ final class StatisticsReader {
     }
 
     ColumnStatistics getRowGroupStatistics(int columnIndex, int groupIndex) {
+        if (index.isAbsent(columnIndex)) {
+            return new ColumnStatistics(
+                    index.countRows(index.rowGroupFirstPages[groupIndex], index.rowGroupFirstPages[groupIndex + 1]),
+                    null,
+                    null);
+        }
         Statistics statistics = getChunk(columnIndex, groupIndex).meta_data.statistics;
         ColumnType type = layout.getType(columnIndex);
         return statistics.isSetMin_value()
@@ -40,6 +46,9 @@ final class StatisticsReader {
     }
 
     ColumnStatistics getPageStatistics(int columnIndex, int pageIndex) {
+        if (index.isAbsent(columnIndex)) {
+            return new ColumnStatistics(index.countRows(pageIndex, pageIndex + 1), null, null);
+        }
         ColumnStatistics[] statistics = pageStatistics.get(columnIndex);
         if (statistics == null) {
             statistics = readPageStatistics(columnIndex);
@@ -73,7 +82,7 @@ final class StatisticsReader {
     }
 
     private org.apache.parquet.format.ColumnChunk getChunk(int columnIndex, int groupIndex) {
-        return footer.get().row_groups.get(groupIndex).columns.get(columnIndex);
+        return footer.get().row_groups.get(groupIndex).columns.get(index.getStoredIndex(columnIndex));
     }
 
     private FileMetaData readFooter() {

@@ -2,6 +2,7 @@ package io.mergepool.frontend.flight;
 
 import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
+import io.mergepool.format.Column;
 import io.mergepool.frontend.arrow.ArrowSchemas;
 import io.mergepool.query.Session;
 import io.mergepool.query.TableDefinition;
@@ -103,7 +104,9 @@ final class MetadataQueries {
                                 SCHEMA,
                                 table.name(),
                                 TABLE_TYPE,
-                                ArrowSchemas.createSchema(table.schema().columns())
+                                ArrowSchemas.createSchema(table.schema().columns().stream()
+                                                .filter(Column::isVisible)
+                                                .toList())
                                         .serializeAsMessage())
                         : List.of(CATALOG, SCHEMA, table.name(), TABLE_TYPE))
                 .toList();

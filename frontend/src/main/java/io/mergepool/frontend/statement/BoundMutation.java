@@ -39,7 +39,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +63,7 @@ public final class BoundMutation implements RowMutation {
     private final ListMultimap<ByteString, Integer> changeIndexesByKey = ArrayListMultimap.create();
 
     private final List<Integer> rangeChangeIndexes = new ArrayList<>();
+    private final Set<Integer> assignedColumnIndexes = new TreeSet<>();
     private final ScanRequest scanRequest;
 
     /** Keeps the compiled condition of a single change, whose IN lists may be long. */
@@ -89,6 +92,7 @@ public final class BoundMutation implements RowMutation {
             changes.add(new RowChange(
                     keys.isEmpty() ? condition : Expressions.combineConjuncts(scan.conjuncts()), assignments));
             conditions.add(condition);
+            assignedColumnIndexes.addAll(assignments.keySet());
         }
         ScanRequest.Builder request = rangeChangeIndexes.isEmpty()
                 ? ScanRequest.newBuilder().addAllKeys(listKeys())
@@ -192,7 +196,9 @@ public final class BoundMutation implements RowMutation {
                     result);
         }
         RowBatch rows = result.build();
-        RowValidator.checkRows(schema, rows, rowIndex -> "UPDATE");
+        // Another column may be one whose NOT NULL ended with a DROP COLUMN that this node has yet to see.
+        assignedColumnIndexes.forEach(
+                columnIndex -> RowValidator.checkColumn(schema, columnIndex, rows, _ -> "UPDATE"));
         return rows;
     }
 

@@ -3,6 +3,7 @@ package io.mergepool.frontend.statement;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.encoding.Bytes;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnVector;
@@ -34,7 +35,14 @@ public final class Fingerprints {
     /** The result depends on the values and their order, and not on dictionaries or on the content of NULL positions. */
     static RequestId identifyRows(RequestId requestId, RowBatch rows) {
         long hash = addWord(SEED, rows.rowCount());
-        for (ColumnVector column : rows.columns()) {
+        // A repeat after ADD COLUMN has further columns, which are NULL.
+        int columnCount = rows.columns().size();
+        while (columnCount > 0
+                && RowBatches.countFlags(rows.columns().get(columnCount - 1).nulls(), rows.rowCount())
+                        == rows.rowCount()) {
+            columnCount--;
+        }
+        for (ColumnVector column : rows.columns().subList(0, columnCount)) {
             hash = switch (column) {
                 case LongVector longs -> hashLongs(longs, rows.rowCount(), hash);
                 case BytesVector bytes -> hashBytes(bytes, rows.rowCount(), hash);

@@ -5,6 +5,7 @@ import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.Volatility;
+import io.mergepool.sql.parse.StatementSyntax;
 import java.util.OptionalInt;
 import java.util.function.Supplier;
 
@@ -27,6 +28,8 @@ public sealed interface PlannedUpdate {
 
     record CreateTable(String tableName, TableSchema schema, OptionalInt shardCount, boolean ignoresExisting)
             implements PlannedUpdate {}
+
+    record AlterTable(StatementSyntax.AlterTable statement) implements PlannedUpdate {}
 
     record DropTable(String tableName, boolean ignoresMissing) implements PlannedUpdate {}
 }

@@ -31,6 +31,11 @@ record RecordApplier(
                 createTable(record);
                 yield 0;
             }
+            case ALTERATION -> {
+                session.warehouse().alterTable(record.getTableId(), record.getAlteration());
+                decision.completeAlteration(record);
+                yield 0;
+            }
             case DROPS_TABLE -> {
                 session.warehouse().dropTable(record.getTableId());
                 yield 0;

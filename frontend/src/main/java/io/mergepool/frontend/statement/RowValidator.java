@@ -17,30 +17,34 @@ public final class RowValidator {
     /** @param describeRow returns the name of the row at an index, for an error message */
     public static void checkRows(TableSchema schema, RowBatch rows, IntFunction<String> describeRow) {
         for (int columnIndex = 0; columnIndex < schema.columns().size(); columnIndex++) {
-            Column column = schema.columns().get(columnIndex);
-            ColumnVector vector = rows.columns().get(columnIndex);
-            if (!column.isNullable() && vector.nulls() != null) {
-                boolean isKey = schema.keyColumnIndexes().contains(columnIndex);
-                for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
-                    if (vector.isNull(rowIndex) && (isKey || !rows.isTombstone(rowIndex))) {
-                        throw createInvalidArgument("%s: %s %s cannot be NULL or absent"
-                                .formatted(
-                                        describeRow.apply(rowIndex),
-                                        isKey ? "key column" : "NOT NULL column",
-                                        column.name()));
-                    }
+            checkColumn(schema, columnIndex, rows, describeRow);
+        }
+    }
+
+    static void checkColumn(TableSchema schema, int columnIndex, RowBatch rows, IntFunction<String> describeRow) {
+        Column column = schema.columns().get(columnIndex);
+        ColumnVector vector = rows.columns().get(columnIndex);
+        if (!column.isNullable() && vector.nulls() != null) {
+            boolean isKey = schema.keyColumnIndexes().contains(columnIndex);
+            for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
+                if (vector.isNull(rowIndex) && (isKey || !rows.isTombstone(rowIndex))) {
+                    throw createInvalidArgument("%s: %s %s cannot be NULL or absent"
+                            .formatted(
+                                    describeRow.apply(rowIndex),
+                                    isKey ? "key column" : "NOT NULL column",
+                                    column.name()));
                 }
             }
-            int maxSizeBytes = schema.keyColumnIndexes().contains(columnIndex)
-                    ? SqlLimits.MAX_KEY_VALUE_BYTES
-                    : SqlLimits.MAX_VALUE_BYTES;
-            if (vector instanceof BytesVector bytes && bytes.data().length > maxSizeBytes) {
-                for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
-                    int sizeBytes = bytes.getEnd(rowIndex) - bytes.getStart(rowIndex);
-                    if (sizeBytes > maxSizeBytes && !bytes.isNull(rowIndex)) {
-                        throw createInvalidArgument("%s: the value of column %s has %d bytes; the limit is %d"
-                                .formatted(describeRow.apply(rowIndex), column.name(), sizeBytes, maxSizeBytes));
-                    }
+        }
+        int maxSizeBytes = schema.keyColumnIndexes().contains(columnIndex)
+                ? SqlLimits.MAX_KEY_VALUE_BYTES
+                : SqlLimits.MAX_VALUE_BYTES;
+        if (vector instanceof BytesVector bytes && bytes.data().length > maxSizeBytes) {
+            for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
+                int sizeBytes = bytes.getEnd(rowIndex) - bytes.getStart(rowIndex);
+                if (sizeBytes > maxSizeBytes && !bytes.isNull(rowIndex)) {
+                    throw createInvalidArgument("%s: the value of column %s has %d bytes; the limit is %d"
+                            .formatted(describeRow.apply(rowIndex), column.name(), sizeBytes, maxSizeBytes));
                 }
             }
         }

@@ -91,6 +91,11 @@ final class StatementDecision {
         store.deleteParts(record.getInsert());
     }
 
+    /** Ends the committed {@code record}, because the catalog remembers only a table's latest alterations. */
+    void completeAlteration(StatementRecord record) {
+        replaceRecord(record.toBuilder().setCompletedRowCount(0).build());
+    }
+
     private StatementRecord replaceRecord(StatementRecord record) {
         if (requestId == null) {
             return record;

@@ -43,6 +43,8 @@ public record UpdateEvaluator(Session session, String sql) {
                         creation.tableName(), creation.schema(), creation.shardCount(), creation.ignoresExisting());
             case StatementPlan.Definition(StatementSyntax.DropTable drop) ->
                 new PlannedUpdate.DropTable(drop.tableName(), drop.ignoresMissing());
+            case StatementPlan.Definition(StatementSyntax.AlterTable alteration) ->
+                new PlannedUpdate.AlterTable(alteration);
             default -> throw createInvalidArgument("The statement returns rows; run it as a query, not as an update");
         };
     }
@@ -60,7 +62,7 @@ public record UpdateEvaluator(Session session, String sql) {
                                 message.putAssignments(columnIndex, ExpressionCodec.toMessage(value)));
                 MutationMessage part =
                         MutationMessage.newBuilder().addChanges(message).build();
-                checkSize((long) encodedMutation.size() + Integer.toUnsignedLong(part.getSerializedSize()));
+                checkSize((long) encodedMutation.size() + part.getSerializedSize());
                 // Concatenated messages are read as one that has the changes of all.
                 encodedMutation = encodedMutation.concat(part.toByteString());
             }

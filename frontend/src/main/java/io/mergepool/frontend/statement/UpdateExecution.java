@@ -81,7 +81,7 @@ public final class UpdateExecution implements AutoCloseable {
         boolean isVolatile = switch (update) {
             case PlannedUpdate.Insert insert -> insert.volatility() == Volatility.KEYS;
             case PlannedUpdate.Mutation mutation -> mutation.volatility() == Volatility.KEYS;
-            case PlannedUpdate.CreateTable _, PlannedUpdate.DropTable _ -> true;
+            case PlannedUpdate.CreateTable _, PlannedUpdate.AlterTable _, PlannedUpdate.DropTable _ -> true;
         };
         StatementRecord committed = isVolatile ? decision.findCommitted() : null;
         if (committed != null) {
@@ -91,6 +91,8 @@ public final class UpdateExecution implements AutoCloseable {
             case PlannedUpdate.Insert insert -> prepareInsert(insert);
             case PlannedUpdate.Mutation mutation -> prepareMutation(mutation);
             case PlannedUpdate.CreateTable creation -> commitLater(evaluateCreation(creation));
+            case PlannedUpdate.AlterTable alteration ->
+                commitLater(AlterationEvaluator.evaluateAlteration(session, alteration.statement()));
             case PlannedUpdate.DropTable drop -> commitLater(evaluateDrop(drop));
         };
     }

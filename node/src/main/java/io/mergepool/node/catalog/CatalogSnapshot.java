@@ -23,6 +23,13 @@ import org.jspecify.annotations.Nullable;
 /** One version of a group's catalog, with indexes. Immutable. */
 public final class CatalogSnapshot {
     public record Table(TableDefinition definition, KeyCodec keyCodec, CatalogTable entry) {
+        /** Returns the definition with the columns that are being added, which a node with a newer catalog may already use. */
+        public TableDefinition getStoredDefinition() {
+            return entry.getReservedColumnIndexesCount() == 0
+                    ? definition
+                    : definition.matchColumns(TableSchema.fromMessage(entry.getSchema()));
+        }
+
         public List<ShardId> listShards() {
             return IntStream.range(0, definition.shardCount())
                     .mapToObj(shardIndex -> createShardId(definition.tableId(), shardIndex))
@@ -54,7 +61,7 @@ public final class CatalogSnapshot {
             tenantNamesByTokenHash.put(tenant.getTokenHash(), tenant.getPolicy().getTenantName());
         }
         for (CatalogTable entry : message.getTablesList()) {
-            TableSchema schema = TableSchema.fromMessage(entry.getSchema());
+            TableSchema schema = TableAlterations.getVisibleSchema(entry);
             TableDefinition definition = new TableDefinition(
                     entry.getTenantName(), entry.getName(), entry.getTableId(), schema, entry.getNodeNamesCount());
             Table table = new Table(definition, new KeyCodec(schema), entry);

@@ -12,6 +12,7 @@ import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.CatalogTable;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ShardId;
+import io.mergepool.protocol.TableAlteration;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.shard.ShardHost;
 import java.time.Duration;
@@ -21,6 +22,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Creates, finds and drops a group's tables. Methods may block. */
@@ -140,10 +143,7 @@ public final class Tables {
         checkTenantLimit(
                 tenantName,
                 "columns",
-                tables.stream()
-                                .mapToInt(table -> table.schema().columns().size())
-                                .sum()
-                        + schema.columns().size(),
+                countColumns(snapshot, tenantName) + schema.columns().size(),
                 MAX_COLUMNS_PER_TENANT);
         return true;
     }
@@ -161,6 +161,48 @@ public final class Tables {
         return catalog.readSnapshot().findTable(tenantName, tableName).stream()
                 .mapToLong(table -> table.definition().tableId())
                 .findAny();
+    }
+
+    /**
+     * Applies {@code alteration} once. A column becomes visible only after every shard has it, so no shard receives a wider row than its schema.
+     *
+     * @param shardExtender gives all shards of a table the schema of its entry
+     */
+    public void alterTable(long tableId, TableAlteration alteration, Consumer<CatalogSnapshot.Table> shardExtender) {
+        if (alteration.hasAddedColumn()) {
+            CatalogSnapshot.Table table = updateEntry(tableId, (current, entry) -> {
+                int otherColumnCount = countColumns(current, entry.getTenantName())
+                        - entry.getSchema().getColumnsCount();
+                TableAlterations.reserveColumn(entry, alteration);
+                checkTenantLimit(
+                        entry.getTenantName(),
+                        "columns",
+                        otherColumnCount + entry.getSchema().getColumnsCount(),
+                        MAX_COLUMNS_PER_TENANT);
+            });
+            if (table.entry().containsReservedColumnIndexes(alteration.getAlterationId())) {
+                shardExtender.accept(table);
+            }
+        }
+        updateEntry(tableId, (current, entry) -> TableAlterations.applyAlteration(current, entry, alteration));
+    }
+
+    private CatalogSnapshot.Table updateEntry(long tableId, BiConsumer<CatalogSnapshot, CatalogTable.Builder> change) {
+        return peers.publishToAllMembers((current, builder) -> change.accept(
+                        current,
+                        builder.getTablesBuilderList().stream()
+                                .filter(entry -> entry.getTableId() == tableId && !entry.getIsDropping())
+                                .findAny()
+                                .orElseThrow(() -> createNotFoundError("with id " + tableId))))
+                .findTable(tableId)
+                .orElseThrow();
+    }
+
+    private static int countColumns(CatalogSnapshot snapshot, String tenantName) {
+        return snapshot.getMessage().getTablesList().stream()
+                .filter(entry -> entry.getTenantName().equals(tenantName) && !entry.getIsDropping())
+                .mapToInt(entry -> entry.getSchema().getColumnsCount())
+                .sum();
     }
 
     /** Returns once the owners have marked every manifest dropped; see {@link ShardReconciler}. */

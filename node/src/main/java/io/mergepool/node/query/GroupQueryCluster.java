@@ -77,7 +77,7 @@ public final class GroupQueryCluster implements QueryCluster {
                 .findTable(tableId)
                 .orElseThrow(() ->
                         new MergepoolException(ErrorCode.NOT_OWNER, "This node has no table with table_id=" + tableId))
-                .definition();
+                .getStoredDefinition();
     }
 
     @Override

@@ -16,6 +16,7 @@ import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.protocol.ShardOperation;
 import io.mergepool.protocol.ShardResult;
+import io.mergepool.protocol.TableAlteration;
 import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.Warehouse;
@@ -70,6 +71,23 @@ public final class GroupWarehouse implements Warehouse {
     public void createTable(
             String tenantName, String tableName, long tableId, TableSchema schema, OptionalInt shardCount) {
         tables.createTable(tenantName, tableName, tableId, schema, shardCount);
+    }
+
+    @Override
+    public void alterTable(long tableId, TableAlteration alteration) {
+        tables.alterTable(
+                tableId,
+                alteration,
+                table -> router.executeOperations(
+                                table.definition(),
+                                copyOperation(
+                                        ShardOperation.newBuilder()
+                                                .setExtendedSchema(table.entry().getSchema()),
+                                        IntStream.range(0, table.definition().shardCount())
+                                                .boxed()
+                                                .toList()),
+                                null)
+                        .join());
     }
 
     @Override

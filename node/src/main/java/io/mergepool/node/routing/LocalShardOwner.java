@@ -3,6 +3,7 @@ package io.mergepool.node.routing;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.format.TableSchema;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogSnapshot;
 import io.mergepool.node.rpc.Futures;
@@ -81,6 +82,9 @@ public final class LocalShardOwner implements ShardOwner {
                         .thenApply(batchNumber -> ShardResult.newBuilder()
                                 .setLastBatchNumber(batchNumber)
                                 .build());
+            case EXTENDED_SCHEMA ->
+                host.extendSchema(shard, TableSchema.fromMessage(operation.getExtendedSchema()))
+                        .thenApply(_ -> ShardResult.getDefaultInstance());
             case COMPACTION -> requestCompaction(shard, operation.getCompaction());
             case OPERATION_NOT_SET ->
                 throw new MergepoolException(ErrorCode.INVALID_ARGUMENT, "Unknown shard operation");
@@ -102,12 +106,14 @@ public final class LocalShardOwner implements ShardOwner {
                         .build());
     }
 
+    /** An UPDATE must copy every column of the shard, also one that this node's catalog does not show yet. */
     private TableDefinition getTable(ShardId shard) {
         return catalog.getSnapshot()
                 .findTable(shard.getTableId())
                 .orElseThrow(() -> new MergepoolException(
                         ErrorCode.NOT_OWNER, "This node has no table with table_id=" + shard.getTableId()))
-                .definition();
+                .definition()
+                .matchColumns(host.getSchema(shard));
     }
 
     private CompletableFuture<ShardResult> requestCompaction(ShardId shard, ShardCompaction request) {

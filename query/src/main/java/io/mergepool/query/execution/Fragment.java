@@ -74,7 +74,7 @@ final class Fragment {
             snapshots.get(index).setRevocationHandler(tasks::failGroup);
         }
         Relation result = message.getReadsStatistics()
-                ? StatisticsRows.measureTable(((PlanNode.Scan) plan).table().schema(), snapshots)
+                ? StatisticsRows.measureTable(plan.getColumnTypes(), snapshots)
                 : new PlanExecutor(this).executeNode(plan, List.of());
         Pipeline rows = result.gatherRows(exchanges).rows();
         hasRunPlan = true;

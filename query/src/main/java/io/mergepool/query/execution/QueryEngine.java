@@ -37,6 +37,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,7 +98,12 @@ public final class QueryEngine implements AutoCloseable {
         QueryOptions options =
                 new QueryOptions(table.tenantName(), "(statistics of " + table.name() + ")", Long.MAX_VALUE, timeout);
         try (BatchIterator rows = coordinateQuery(
-                new PlanNode.Scan(table, List.of(), Expression.TRUE),
+                new PlanNode.Scan(
+                        table,
+                        IntStream.range(0, table.schema().columns().size())
+                                .boxed()
+                                .toList(),
+                        Expression.TRUE),
                 options,
                 PlanFragment.newBuilder().setReadsStatistics(true))) {
             return StatisticsRows.readStatistics(rows);

@@ -1,7 +1,6 @@
 package io.mergepool.query.execution;
 
 import io.mergepool.format.ColumnType;
-import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
@@ -28,12 +27,12 @@ import org.jspecify.annotations.Nullable;
 final class StatisticsRows {
     private StatisticsRows() {}
 
-    static Relation measureTable(TableSchema schema, List<ShardSnapshot> snapshots) {
+    static Relation measureTable(List<ColumnType> columnTypes, List<ShardSnapshot> snapshots) {
         List<@Nullable Object> values = new ArrayList<>();
         values.add(snapshots.stream().mapToLong(ShardSnapshot::getLiveRowCount).sum());
         List<ScanSplit> splits = ScanSplits.listSplits(snapshots, ScanRequest.getDefaultInstance());
-        for (int columnIndex = 0; columnIndex < schema.columns().size(); columnIndex++) {
-            ColumnType type = schema.columns().get(columnIndex).type();
+        for (int columnIndex = 0; columnIndex < columnTypes.size(); columnIndex++) {
+            ColumnType type = columnTypes.get(columnIndex);
             LongSummaryStatistics bounds = new LongSummaryStatistics();
             for (ScanSplit split : splits) {
                 if (!type.isBytes() && type.kind() != TypeKind.DOUBLE && split instanceof RowBlock block) {

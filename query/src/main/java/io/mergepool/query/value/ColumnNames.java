@@ -15,7 +15,8 @@ public final class ColumnNames {
     /** Returns the index of the column {@code name}, or -1. */
     public static int findColumn(List<Column> columns, String name) {
         for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
-            if (columns.get(columnIndex).name().equalsIgnoreCase(name)) {
+            if (columns.get(columnIndex).name().equalsIgnoreCase(name)
+                    && columns.get(columnIndex).isVisible()) {
                 return columnIndex;
             }
         }
@@ -34,7 +35,10 @@ public final class ColumnNames {
                         .formatted(
                                 table.name(),
                                 SqlErrors.quoteValue(name),
-                                columns.stream().map(Column::name).toList()));
+                                columns.stream()
+                                        .filter(Column::isVisible)
+                                        .map(Column::name)
+                                        .toList()));
             }
             if (seenColumns.get(columnIndex)) {
                 throw createInvalidArgument("Column " + name + " is given more than once");

@@ -3,6 +3,7 @@ package io.mergepool.shard.ownership;
 import com.google.common.collect.Lists;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.format.TableSchema;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.PartitionRange;
@@ -203,6 +204,24 @@ public final class ShardSet {
     private CompletableFuture<Void> releaseIfOwned(ShardId id) {
         OwnedShard shard = shardsById.get(id);
         return shard == null ? CompletableFuture.completedFuture(null) : shard.releaseShard();
+    }
+
+    /** See {@link io.mergepool.shard.ShardHost#extendSchema}. */
+    public CompletableFuture<Void> extendSchema(ShardId id, TableSchema schema) {
+        return runTransition(id, () -> {
+            OwnedShard shard = getServingShard(id);
+            if (shard.getSchema().columns().size() >= schema.columns().size()) {
+                return CompletableFuture.completedFuture(null);
+            }
+            // The release stops the jobs at once, and ends after the edit.
+            shard.getManifestWriter()
+                    .editManifest(
+                            manifest -> manifest.toBuilder()
+                                    .setSchema(schema.toMessage())
+                                    .build(),
+                            () -> {});
+            return shard.releaseShard().thenCompose(_ -> claimAndOpenShard(id));
+        });
     }
 
     public CompletableFuture<Void> dropShard(ShardId id) {

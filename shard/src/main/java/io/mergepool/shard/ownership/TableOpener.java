@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * journal/node-failover.md.
  */
 final class TableOpener {
-    private record Prefetch(Set<FileMetadata> files, ShardTable table, MemoryReservation memory) {}
+    private record Prefetch(int columnCount, Set<FileMetadata> files, ShardTable table, MemoryReservation memory) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(TableOpener.class);
     private static final Duration PREFETCH_RETENTION = Duration.ofSeconds(10);
@@ -98,7 +98,11 @@ final class TableOpener {
         memory.forceReserveBytes(sizeBytes);
         return context.computeInBackground(() -> {
             try {
-                return Optional.of(new Prefetch(Set.copyOf(manifest.getFilesList()), readTable(manifest), memory));
+                return Optional.of(new Prefetch(
+                        manifest.getSchema().getColumnsCount(),
+                        Set.copyOf(manifest.getFilesList()),
+                        readTable(manifest),
+                        memory));
             } catch (RuntimeException error) {
                 memory.close();
                 throw error;
@@ -130,8 +134,10 @@ final class TableOpener {
         boolean isReused = false;
         try {
             if (manifest.getFilesCount() - addedFiles.size() != prefetch.files().size()
+                    || manifest.getSchema().getColumnsCount() != prefetch.columnCount()
                     || addedFiles.stream().anyMatch(file -> file.getKind() != FileKind.DELTA)) {
-                // A merge was installed. The prefetched table keeps the common files cached until they are open again.
+                // A merge or a column was added. The prefetched table keeps the common files cached until they are open
+                // again.
                 return readTable(manifest);
             }
             prefetch.table().publishDeltaFiles(addedFiles);

@@ -20,7 +20,11 @@ record BoundTable(Relation relation, List<String> names, List<ColumnReference> c
                 .map(column -> context.allocator.createColumn(column.type()))
                 .toList();
         context.countScan(columns.size());
-        return new BoundTable(new Relation.Scan(table, columns), Lists.transform(tableColumns, Column::name), columns);
+        List<Integer> visibleIndexes = table.schema().listVisibleIndexes();
+        return new BoundTable(
+                new Relation.Scan(table, columns),
+                Lists.transform(visibleIndexes, index -> tableColumns.get(index).name()),
+                Lists.transform(visibleIndexes, columns::get));
     }
 
     BoundTable renameColumns(List<String> leadingNames) {

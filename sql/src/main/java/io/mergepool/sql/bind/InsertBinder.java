@@ -52,7 +52,7 @@ final class InsertBinder {
         nullRow =
                 types.stream().<Expression>map(type -> new Constant(null, type)).toList();
         columnIndexes = insert.columnNames().isEmpty()
-                ? IntStream.range(0, types.size()).boxed().toList()
+                ? table.schema().listVisibleIndexes()
                 : ColumnNames.resolveColumns(table, insert.columnNames());
     }
 

@@ -92,7 +92,8 @@ public final class StatementPlanner {
                 describeTable(context.requireTable(table.tableName()).schema());
             case StatementSyntax.Insert insert -> new InsertBinder(context, insert).planInsert(parameterRows);
             case StatementSyntax.Mutation mutation -> new MutationBinder(context, mutation).planMutation(parameterRows);
-            case StatementSyntax.CreateTable _, StatementSyntax.DropTable _ -> new StatementPlan.Definition(syntax);
+            case StatementSyntax.CreateTable _, StatementSyntax.AlterTable _, StatementSyntax.DropTable _ ->
+                new StatementPlan.Definition(syntax);
         };
     }
 
@@ -121,7 +122,7 @@ public final class StatementPlanner {
     private static StatementPlan.Query describeTable(TableSchema schema) {
         return createTextResult(
                 List.of("column_name", "column_type", "null", "key"),
-                IntStream.range(0, schema.columns().size()).mapToObj(index -> {
+                schema.listVisibleIndexes().stream().map(index -> {
                     Column column = schema.columns().get(index);
                     return List.of(
                             column.name(),

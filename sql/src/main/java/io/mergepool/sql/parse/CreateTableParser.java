@@ -8,12 +8,10 @@ import io.mergepool.format.TableSchema;
 import io.mergepool.query.value.ColumnNames;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalInt;
 
 /** Parses CREATE TABLE into a validated schema. */
 final class CreateTableParser {
-    private static final ColumnType DEFAULT_DECIMAL = ColumnType.createDecimal(18, 2);
 
     private final TokenStream tokens;
     private final List<Column> columns = new ArrayList<>();
@@ -67,7 +65,7 @@ final class CreateTableParser {
             return;
         }
         String name = tokens.parseName();
-        ColumnType type = Objects.requireNonNullElse(TypeParser.parseType(tokens), DEFAULT_DECIMAL);
+        ColumnType type = TypeParser.parseColumnType(tokens);
         boolean isNullable = true;
         while (!tokens.isAt(",") && !tokens.isAt(")")) {
             if (tokens.acceptText("NOT", "NULL")) {

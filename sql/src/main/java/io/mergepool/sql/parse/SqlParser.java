@@ -68,13 +68,15 @@ public final class SqlParser {
                     parseTableName(), tokens.parseAlias(), List.of(), List.of(), expressions.parseClause("WHERE"));
         } else if (tokens.acceptText("CREATE")) {
             return new CreateTableParser(tokens).parseCreateTable();
+        } else if (tokens.acceptText("ALTER")) {
+            return new AlterTableParser(tokens).parseAlterTable();
         } else if (tokens.acceptText("DROP")) {
             tokens.expectText("TABLE");
             boolean ignoresMissing = tokens.acceptText("IF", "EXISTS");
             return new StatementSyntax.DropTable(parseTableName(), ignoresMissing);
         }
         throw tokens.createSyntaxError(
-                "SELECT, WITH, VALUES, INSERT, UPDATE, DELETE, CREATE TABLE, DROP TABLE, EXPLAIN, SHOW TABLES or DESCRIBE");
+                "SELECT, WITH, VALUES, INSERT, UPDATE, DELETE, CREATE TABLE, ALTER TABLE, DROP TABLE, EXPLAIN, SHOW TABLES or DESCRIBE");
     }
 
     private StatementSyntax parseUpdate() {

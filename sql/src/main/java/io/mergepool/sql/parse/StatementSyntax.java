@@ -30,5 +30,8 @@ public sealed interface StatementSyntax {
     record CreateTable(String tableName, TableSchema schema, OptionalInt shardCount, boolean ignoresExisting)
             implements StatementSyntax {}
 
+    record AlterTable(String tableName, boolean ignoresMissing, AlterationSyntax alteration)
+            implements StatementSyntax {}
+
     record DropTable(String tableName, boolean ignoresMissing) implements StatementSyntax {}
 }

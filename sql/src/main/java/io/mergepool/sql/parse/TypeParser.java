@@ -1,11 +1,18 @@
 package io.mergepool.sql.parse;
 
 import io.mergepool.format.ColumnType;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the name of a type, for columns and casts alike. */
 final class TypeParser {
+    private static final ColumnType DEFAULT_DECIMAL = ColumnType.createDecimal(18, 2);
+
     private TypeParser() {}
+
+    static ColumnType parseColumnType(TokenStream tokens) {
+        return Objects.requireNonNullElse(parseType(tokens), DEFAULT_DECIMAL);
+    }
 
     /** Returns null for DECIMAL without a precision. */
     static @Nullable ColumnType parseType(TokenStream tokens) {

@@ -32,6 +32,6 @@ public sealed interface StatementPlan {
             Function<List<@Nullable Object[]>, Iterable<RowChange>> changeFactory)
             implements StatementPlan {}
 
-    /** CREATE TABLE or DROP TABLE, whose syntax says everything. */
+    /** CREATE, ALTER or DROP TABLE, whose syntax says everything. */
     record Definition(StatementSyntax syntax) implements StatementPlan {}
 }

@@ -1,0 +1,69 @@
+package io.mergepool.frontend.statement;
+
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+
+import io.mergepool.protocol.ColumnMessage;
+import io.mergepool.protocol.StatementRecord;
+import io.mergepool.protocol.TableAlteration;
+import io.mergepool.query.Session;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.query.value.ColumnNames;
+import io.mergepool.query.value.SqlErrors;
+import io.mergepool.sql.parse.AlterationSyntax;
+import io.mergepool.sql.parse.StatementSyntax;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Resolves the names of an ALTER TABLE in the current catalog, so that every attempt changes the same table and column. */
+final class AlterationEvaluator {
+    private AlterationEvaluator() {}
+
+    static StatementRecord.Builder evaluateAlteration(Session session, StatementSyntax.AlterTable statement) {
+        StatementRecord.Builder record = StatementDecision.createRecord().setCompletedRowCount(0);
+        TableDefinition table = session.warehouse().listTables(session.tenantName()).stream()
+                .filter(candidate -> candidate.name().equalsIgnoreCase(statement.tableName()))
+                .findAny()
+                .orElse(null);
+        if (table == null) {
+            if (statement.ignoresMissing()) {
+                return record;
+            }
+            throw SqlErrors.createTableNotFound(statement.tableName());
+        }
+        TableAlteration.Builder alteration = TableAlteration.newBuilder()
+                .setAlterationId(ThreadLocalRandom.current().nextLong());
+        switch (statement.alteration()) {
+            case AlterationSyntax.AddColumn addition ->
+                alteration
+                        .setNewName(addition.name())
+                        .setIgnoresExisting(addition.ignoresExisting())
+                        .setAddedColumn(ColumnMessage.newBuilder()
+                                .setKind(addition.type().kind())
+                                .setPrecision(addition.type().precision())
+                                .setScale(addition.type().scale())
+                                .setIsNullable(true));
+            case AlterationSyntax.DropColumn drop -> {
+                if (drop.ignoresMissing()
+                        && ColumnNames.findColumn(table.schema().columns(), drop.name()) < 0) {
+                    return record;
+                }
+                int columnIndex = resolveColumn(table, drop.name());
+                if (table.schema().keyColumnIndexes().contains(columnIndex)) {
+                    throw createInvalidArgument("Key column " + drop.name() + " cannot be dropped");
+                }
+                alteration.setDroppedColumnIndex(columnIndex);
+            }
+            case AlterationSyntax.RenameColumn rename ->
+                alteration
+                        .setRenamedColumnIndex(resolveColumn(table, rename.name()))
+                        .setNewName(rename.newName());
+            case AlterationSyntax.RenameTable rename ->
+                alteration.setRenamesTable(true).setNewName(rename.newName());
+        }
+        return record.setTableName(table.name()).setTableId(table.tableId()).setAlteration(alteration);
+    }
+
+    private static int resolveColumn(TableDefinition table, String name) {
+        return ColumnNames.resolveColumns(table, List.of(name)).getFirst();
+    }
+}

@@ -1,0 +1,143 @@
+package io.mergepool.node.catalog;
+
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.Column;
+import io.mergepool.format.TableSchema;
+import io.mergepool.protocol.CatalogTable;
+import io.mergepool.protocol.ColumnMessage;
+import io.mergepool.protocol.SchemaMessage;
+import io.mergepool.protocol.TableAlteration;
+import io.mergepool.query.value.ColumnNames;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * ALTER TABLE as pure changes of a catalog entry. The stored schema only grows, so a column's index identifies it for good.
+ * Users see the columns through a list of names, in which a dropped or not yet usable column has an empty one.
+ */
+final class TableAlterations {
+    private static final int RETAINED_ALTERATION_COUNT = 256;
+
+    private TableAlterations() {}
+
+    /** Returns the schema that statements use. Every shard has at least its columns. */
+    static TableSchema getVisibleSchema(CatalogTable entry) {
+        if (entry.getColumnNamesCount() == 0) {
+            return TableSchema.fromMessage(entry.getSchema());
+        }
+        SchemaMessage.Builder schema = entry.getSchema().toBuilder().clearColumns();
+        for (String name : entry.getColumnNamesList()) {
+            int columnIndex = schema.getColumnsCount();
+            ColumnMessage.Builder column = entry.getSchema().getColumns(columnIndex).toBuilder();
+            schema.addColumns(
+                    name.isEmpty()
+                            ? column.setName(Column.createHiddenName(columnIndex))
+                                    .setIsNullable(true)
+                            : column.setName(name));
+        }
+        return TableSchema.fromMessage(schema.build());
+    }
+
+    /** The first step of ADD COLUMN, which fixes the column's index. It stays hidden until every shard has it. */
+    static void reserveColumn(CatalogTable.Builder entry, TableAlteration alteration) {
+        if (isApplied(entry, alteration) || entry.containsReservedColumnIndexes(alteration.getAlterationId())) {
+            return;
+        }
+        if (!checkNewName(entry, alteration)) {
+            markApplied(entry, alteration);
+            return;
+        }
+        int columnIndex = entry.getSchema().getColumnsCount();
+        if (columnIndex == TableSchema.MAX_COLUMN_COUNT) {
+            throw createInvalidArgument("Table %s is at the limit of %d columns, which counts dropped ones"
+                    .formatted(entry.getName(), columnIndex));
+        }
+        // Files keep the first name of each column, so a reused one needs a suffix there.
+        List<Column> storedColumns = TableSchema.fromMessage(entry.getSchema()).columns();
+        String storedName = Stream.iterate(alteration.getNewName(), name -> name + "_" + columnIndex)
+                .filter(name -> ColumnNames.findColumn(storedColumns, name) < 0)
+                .findFirst()
+                .orElseThrow();
+        entry.getSchemaBuilder()
+                .addColumns(alteration.getAddedColumn().toBuilder().setName(storedName));
+        entry.putReservedColumnIndexes(alteration.getAlterationId(), columnIndex);
+        TableSchema.fromMessage(entry.getSchema());
+    }
+
+    /** Applies {@code alteration} unless the entry has it. For ADD COLUMN, every shard must have the reserved column. */
+    static void applyAlteration(CatalogSnapshot catalog, CatalogTable.Builder entry, TableAlteration alteration) {
+        if (isApplied(entry, alteration)) {
+            return;
+        }
+        String newName = alteration.getNewName();
+        switch (alteration.getChangeCase()) {
+            case ADDED_COLUMN -> {
+                if (checkNewName(entry, alteration)) {
+                    setColumnName(entry, entry.getReservedColumnIndexesOrThrow(alteration.getAlterationId()), newName);
+                }
+                entry.removeReservedColumnIndexes(alteration.getAlterationId());
+            }
+            case DROPPED_COLUMN_INDEX -> setColumnName(entry, alteration.getDroppedColumnIndex(), "");
+            case RENAMED_COLUMN_INDEX -> {
+                // A column that was dropped meanwhile stays dropped, as if it had been renamed first.
+                if (!listNames(entry).get(alteration.getRenamedColumnIndex()).isEmpty()) {
+                    setColumnName(entry, alteration.getRenamedColumnIndex(), "");
+                    checkNewName(entry, alteration);
+                    setColumnName(entry, alteration.getRenamedColumnIndex(), newName);
+                }
+            }
+            case RENAMES_TABLE -> {
+                if (catalog.findTable(entry.getTenantName(), newName)
+                        .filter(other -> other.definition().tableId() != entry.getTableId())
+                        .isPresent()) {
+                    throw new MergepoolException(ErrorCode.ALREADY_EXISTS, "Table " + newName + " already exists");
+                }
+                entry.setName(newName);
+            }
+            case CHANGE_NOT_SET -> throw new IllegalArgumentException("The alteration has no change");
+        }
+        // A schema that TableSchema refuses must never be stored, since no node could read the catalog.
+        getVisibleSchema(entry.build());
+        markApplied(entry, alteration);
+    }
+
+    private static boolean isApplied(CatalogTable.Builder entry, TableAlteration alteration) {
+        return entry.getAlterationIdsList().contains(alteration.getAlterationId());
+    }
+
+    private static void markApplied(CatalogTable.Builder entry, TableAlteration alteration) {
+        List<Long> ids = List.copyOf(entry.getAlterationIdsList());
+        entry.clearAlterationIds()
+                .addAllAlterationIds(ids.subList(Math.max(0, ids.size() + 1 - RETAINED_ALTERATION_COUNT), ids.size()))
+                .addAlterationIds(alteration.getAlterationId());
+    }
+
+    /** Returns whether no column has the new name. If one has, that is an error without IF NOT EXISTS. */
+    private static boolean checkNewName(CatalogTable.Builder entry, TableAlteration alteration) {
+        boolean isFree = listNames(entry).stream().noneMatch(alteration.getNewName()::equalsIgnoreCase);
+        if (!isFree && !alteration.getIgnoresExisting()) {
+            throw new MergepoolException(
+                    ErrorCode.ALREADY_EXISTS,
+                    "Table %s already has a column %s".formatted(entry.getName(), alteration.getNewName()));
+        }
+        return isFree;
+    }
+
+    /** Fills in the names of a table that has never been altered. */
+    private static List<String> listNames(CatalogTable.Builder entry) {
+        if (entry.getColumnNamesCount() == 0) {
+            entry.getSchema().getColumnsList().forEach(column -> entry.addColumnNames(column.getName()));
+        }
+        return entry.getColumnNamesList();
+    }
+
+    private static void setColumnName(CatalogTable.Builder entry, int columnIndex, String name) {
+        entry.addAllColumnNames(Collections.nCopies(
+                Math.max(0, columnIndex + 1 - listNames(entry).size()), ""));
+        entry.setColumnNames(columnIndex, name);
+    }
+}
