@@ -75,8 +75,53 @@ gave 6.9, but took the Large workload to 4.13.
 - **The node flushes its largest shard** when the backlog is at 45% of the bound and a fifth of the bound is unflushed, instead of each shard at a fixed size.
   That gives the largest deltas that the bound allows, whether one shard is busy or a hundred.
 
+## Shards of 6 GB
+
+The workloads above hid the worst case, which is the usual one: a node with 16 large shards shares its backlog among
+them, so each delta is small against its shard. Three more workloads model that, scaled down in proportion. Each cell is
+simulated write amplification / mean runs / files written per delta.
+
+| Policy | 560 MB, deltas of 120,000 rows | 6 GB, 50,000 | 6 GB, 400,000 | 1.3 GB, recent keys |
+|---|---|---|---|---|
+| Before | 3.70 / 7.4 / 4.0 | 8.56 / 11.8 / 32.9 | 4.10 / 10.4 / 34.0 | 3.16 / 8.2 / 2.8 |
+| All three changes, first version | 3.50 / 7.9 / 3.9 | 4.55 / 18.0 / 1.6 | 3.95 / 10.6 / 7.5 | 4.19 / 8.4 / 1.9 |
+| Without spanning runs | 3.50 / 7.9 / 3.9 | 5.28 / 19.0 / 30.7 | 4.04 / 10.5 / 33.7 | 3.32 / 8.7 / 2.8 |
+| Without wider tiers | 3.50 / 7.9 / 3.9 | 5.30 / 12.7 / 2.2 | 3.95 / 10.6 / 7.5 | 4.19 / 8.4 / 1.9 |
+| Without skipping the last tier | 3.70 / 7.4 / 4.0 | 4.70 / 17.0 / 1.7 | 4.04 / 9.5 / 7.9 | 4.19 / 8.4 / 1.9 |
+| **Chosen** | 3.50 / 7.9 / 3.9 | 4.50 / 18.0 / 1.6 | 3.92 / 11.3 / 8.3 | 3.08 / 11.3 / 2.7 |
+
+- **Spanning runs.** A run is not split into ranges until each part has 2 MiB. Parts of 100 KB had counted as tiny runs, which
+  join every tier.
+- **Wider tiers.** With N deltas between whole merges, a tier has the cube root of N runs, from 6 to 12. That meets the bound
+  of 5 at a real price: a run cost a node about 0.4 µs per inserted row, as much as a rewrite costs an executor.
+- **Skipping the last tier.** A tier that holds most of the small runs waits if the whole merge is half due.
+
+The first version divided a run's bytes by all ranges of the shard, and so kept the runs of a workload with recent keys
+spanning for too long. The chosen one counts the ranges that the run reaches. Its 6 GB run has 3,000 deltas instead of 4,000.
+Ranges of 128 MiB changed write amplification by under 0.35 and gave up to 1.7 times the files.
+
+Two faults appeared only on real processes, in a load of 300M random keys:
+
+- With a saturated pool, delta merges always had the higher urgency, and no tier was merged until a shard had 25 runs. A
+  merge of runs now overtakes them after 20 s.
+- A 1.1 GB shard was still one range, because its cuts followed the largest run, which kept changing. Bisecting an old run
+  gives nested cuts, and lowered the simulated write amplification of a 6 GB load from 3.74 to 2.94.
+
+## Dead bytes
+
+Row counts miss a few huge rows. Page sizes do not help, because such rows are spread over all pages, and reading lengths on
+the node is work that follows the data. The executor therefore lists up to 64 rows at equal distances in bytes, and only for
+files whose rows differ in size. On a local cluster, deleting the largest 1% of 300,000 rows took the table from 235 MB to
+5.3 MB, with no dead row, in about a minute.
+
+## Partitions
+
+A file per partition makes files follow partitions. When the partition column is not the first key column, those files also
+overlap, so each is a run for every lookup. Not splitting them at all would make `PARTITION BY` do nothing; at most eight
+files with intervals of partitions keep most of the pruning. Four million rows with 1,095 daily partitions (24 MB, 4 shards)
+are now 4 files with the key (meter, date), and 12 with (date, meter).
+
 ## Limits
 
-Write amplification grows with the logarithm of range size over delta size. Deltas much smaller than these, spread
-uniformly over a large shard, pass through more tiers and can exceed 4. Each such delta is also split into one small file
-per range.
+Deltas under about 30,000 rows, spread uniformly over a shard of 6 GB, pass through a third tier and can exceed 5. That needs
+a rate so low that the bytes do not matter. Lookups in such a shard probe about 18 runs.
