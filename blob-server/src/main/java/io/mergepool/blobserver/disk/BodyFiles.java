@@ -1,9 +1,8 @@
 package io.mergepool.blobserver.disk;
 
-import static java.util.Objects.requireNonNull;
-
 import io.mergepool.blobserver.BlobServerConfig;
 import io.mergepool.blobserver.S3Error;
+import io.mergepool.common.DirectIo;
 import io.mergepool.store.TransferClass;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -52,7 +51,7 @@ public final class BodyFiles {
     private static final long MAX_UNUSED_BYTES_PER_FILE = 1L << 20;
     private static final Duration REUSE_TIMEOUT = Duration.ofSeconds(30);
     private static final Pattern FILE_NAME = Pattern.compile("[0-9]{1,18}");
-    private static final OpenOption DIRECT_IO = loadDirectIoOption();
+    private static final OpenOption DIRECT_IO = DirectIo.OPEN_OPTION;
 
     private final Path directory;
     private final BlobServerConfig.SpaceLimits limits;
@@ -77,17 +76,6 @@ public final class BodyFiles {
     public static BodyFiles open(Path directory, BlobServerConfig.SpaceLimits limits, FileOpener opener)
             throws IOException {
         return new BodyFiles(directory, limits, opener);
-    }
-
-    /** Uses reflection because javac's warning about this class of the jdk.unsupported module cannot be suppressed. */
-    private static OpenOption loadDirectIoOption() {
-        try {
-            return (OpenOption) requireNonNull(Class.forName("com.sun.nio.file.ExtendedOpenOption")
-                    .getField("DIRECT")
-                    .get(null));
-        } catch (ReflectiveOperationException error) {
-            throw new LinkageError("The JDK lacks the module jdk.unsupported", error);
-        }
     }
 
     private static boolean probeDirectIo(Path directory) throws IOException {

@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Caches blocks of base files in one mapped file on the local disk. {@link BlockCacheFile} reads, {@link BlockFetcher}
@@ -50,12 +51,16 @@ public final class BlockCache implements FileCache, AutoCloseable {
     private final BlockWriter writer;
     private final BlockFetcher fetcher;
     private final CacheWarmUp warmUp;
+    private final LongSupplier pageCacheBytes;
 
     /** Modified only while holding the monitor, which also guards the fields below. */
     private final Map<String, BlockCacheFile> openFiles = new ConcurrentHashMap<>();
 
     /** By the hash of their name. Includes the files that an earlier process left. */
     private final Map<HashCode, ClosedFile> closedFiles = new HashMap<>();
+
+    /** Verifies one file at a time. A failure leaves the blocks to their first reader. */
+    private CompletableFuture<?> verification = CompletableFuture.completedFuture(null);
 
     private long openBlockCount;
     private long tickCount;
@@ -68,14 +73,15 @@ public final class BlockCache implements FileCache, AutoCloseable {
      * @throws UncheckedIOException if {@code directory} is unusable or another process uses it
      */
     public BlockCache(ObjectStore store, Path directory, long maxBytes, long warmUpBytesPerSecond) {
-        this(store, createWriter(directory, maxBytes), warmUpBytesPerSecond);
+        this(store, createWriter(directory, maxBytes), warmUpBytesPerSecond, PageCachePolicy::estimatePageCacheBytes);
         writer.scheduleTask(TICK_INTERVAL, this::handleTick);
     }
 
     /** Creates a cache whose caller runs {@link #handleTick} on the thread of {@code writer}. */
-    BlockCache(ObjectStore store, BlockWriter writer, long warmUpBytesPerTick) {
+    BlockCache(ObjectStore store, BlockWriter writer, long warmUpBytesPerTick, LongSupplier pageCacheBytes) {
         checkArgument(warmUpBytesPerTick > 0, "Expected a positive download rate: %s", warmUpBytesPerTick);
         this.store = store;
+        this.pageCacheBytes = pageCacheBytes;
         this.writer = writer;
         this.fetcher = new BlockFetcher(store, writer);
         this.warmUp = new CacheWarmUp(writer, fetcher, warmUpBytesPerTick);
@@ -152,6 +158,10 @@ public final class BlockCache implements FileCache, AutoCloseable {
         writer.handleTick();
         synchronized (this) {
             tickCount++;
+            writer.pageCachePolicy = PageCachePolicy.select(
+                    Math.min(openBlockCount, writer.slots.getSlotLimit()) * BlockFile.BLOCK_BYTES,
+                    BlockFile.getOffset(writer.slots.getSlotCount(SlotAllocator.Rank.INDEX)),
+                    pageCacheBytes.getAsLong());
             closedFiles.values().stream()
                     .filter(file -> file.expiryTickCount <= tickCount)
                     .toList()
@@ -193,6 +203,9 @@ public final class BlockCache implements FileCache, AutoCloseable {
             table.isOpen = true;
             table.setFirstIndexBlock(file.firstIndexBlock);
         }));
+        if (closedFile != null) {
+            verification = verification.whenCompleteAsync((_, _) -> file.verifyIndex());
+        }
         return file;
     }
 
@@ -210,7 +223,10 @@ public final class BlockCache implements FileCache, AutoCloseable {
             BlockCacheFile newFile = (BlockCacheFile) openFile(file);
             var _ = newFile.fetchRange(offset, length)
                     .whenComplete((_, _) -> writer.submitTask(() -> removeFile(file)));
-        } else if (openFile.table.getMissingBlockCount() > 0
+            return;
+        }
+        openFile.prefetchFromDisk(offset, length);
+        if (openFile.table.getMissingBlockCount() > 0
                 && fetcher.getQueuedRequestCount(openFile.getPrefetchPurpose(offset, length))
                         < MAX_QUEUED_PREFETCH_COUNT) {
             var _ = openFile.fetchRange(offset, length);

@@ -11,13 +11,17 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** The read path of the {@link BlockCache}. A hit takes no lock, and writes to memory once per block and tick. */
 final class BlockCacheFile implements CachedFile {
     /** A longer prefetch belongs to a scan, and must not delay lookups. */
     private static final int MAX_LOOKUP_BYTES = 256 << 10;
 
-    private static final int PAGE_BYTES = 4096;
+    /** A column block enters a full page cache only if it is read again within this many ticks. */
+    private static final int MAX_REUSE_TICK_COUNT = 2;
+
+    private static final int MIN_DISK_PREFETCH_BYTES = 65;
 
     final FileMetadata metadata;
     final BlockTable table;
@@ -77,6 +81,22 @@ final class BlockCacheFile implements CachedFile {
                         .thenAccept(_ -> {});
     }
 
+    /** Starts the disk reads of a scan, which then reads the mapping. */
+    void prefetchFromDisk(long offset, int length) {
+        if (length <= MAX_LOOKUP_BYTES || !writer.pageCachePolicy.prefetchesScans()) {
+            return;
+        }
+        for (int blockIndex = (int) (offset >> BLOCK_SHIFT);
+                blockIndex < BlockFile.countBlocks(offset + length);
+                blockIndex++) {
+            long entry = table.getEntry(blockIndex);
+            if (entry != 0 && !BlockTable.isUnverified(entry) && BlockTable.getTick(entry) != writer.getTick()) {
+                blockFile.prefetchSlot(BlockTable.getSlot(entry));
+                table.recordUse(blockIndex, entry, writer.getTick());
+            }
+        }
+    }
+
     BlockFetcher.Purpose getPrefetchPurpose(long offset, int length) {
         if ((offset + length - 1) >> BLOCK_SHIFT >= firstIndexBlock) {
             return BlockFetcher.Purpose.INDEX_PREFETCH;
@@ -99,6 +119,10 @@ final class BlockCacheFile implements CachedFile {
         long entry = table.getEntry((int) (offset >> BLOCK_SHIFT));
         int start = (int) offset & (BLOCK_BYTES - 1);
         if (entry != 0) {
+            // Filter blocks are shorter than this, and so often read that they stay in memory.
+            if (length >= MIN_DISK_PREFETCH_BYTES && writer.pageCachePolicy.prefetchesIndexes()) {
+                blockFile.prefetchPages(BlockTable.getSlot(entry), start, Math.min(length, BLOCK_BYTES - start));
+            }
             blockFile.addToPrefetch(BlockTable.getSlot(entry), start, Math.min(length, BLOCK_BYTES - start), prefetch);
         }
     }
@@ -108,36 +132,58 @@ final class BlockCacheFile implements CachedFile {
         int blockIndex = (int) (position >> BLOCK_SHIFT);
         int removalCount = table.getRemovalCount();
         long entry = table.getEntry(blockIndex);
-        if (BlockTable.getTick(entry) != writer.getTick() && !recordUse(blockIndex, entry, length)) {
-            return false;
-        }
-        if (!blockFile.tryRead(BlockTable.getSlot(entry), (int) position & (BLOCK_BYTES - 1), target, offset, length)) {
-            evictBlocks();
-            return false;
-        }
+        int start = (int) position & (BLOCK_BYTES - 1);
+        boolean isRead = BlockTable.getTick(entry) == writer.getTick()
+                ? tryReadMapping(BlockTable.getSlot(entry), start, target, offset, length)
+                : entry != 0 && tryReadFirstTime(blockIndex, entry, start, target, offset, length);
         VarHandle.acquireFence();
-        return table.getRemovalCount() == removalCount;
+        return isRead && table.getRemovalCount() == removalCount;
     }
 
-    /** Handles the first read of a block in a tick. Returns false if the block is missing or damaged. */
-    private boolean recordUse(int blockIndex, long entry, int readLength) {
-        if (entry == 0) {
-            return false;
-        }
-        int slot = BlockTable.getSlot(entry);
-        if (readLength > PAGE_BYTES || BlockTable.isUnverified(entry)) {
-            blockFile.prefetchSlot(slot);
-        }
+    private boolean shouldBypassPageCache(int blockIndex, long entry) {
+        int readTick = BlockTable.getTick(entry);
+        return writer.pageCachePolicy.bypassesColumns()
+                && blockIndex < firstIndexBlock
+                && (readTick == 0
+                        || Math.floorMod(writer.getTick() - readTick, BlockTable.MAX_TICK) > MAX_REUSE_TICK_COUNT);
+    }
+
+    /** Like {@link #tryReadBlock}, for the first read of a block in a tick. The caller detects an eviction. */
+    private boolean tryReadFirstTime(int blockIndex, long entry, int start, byte[] target, int offset, int length) {
         if (BlockTable.isUnverified(entry)) {
             byte[] block = new byte[(int) Math.min(BLOCK_BYTES, getSize() - BlockFile.getOffset(blockIndex))];
-            if (!blockFile.tryRead(slot, 0, block, 0, block.length)
-                    || Bytes.computeCrc32c(block, 0, block.length) != writer.slots.getChecksum(slot)) {
+            if (!tryReadFromDisk(blockIndex, entry, 0, block, 0, block.length)
+                    || Bytes.computeCrc32c(block, 0, block.length)
+                            != writer.slots.getChecksum(BlockTable.getSlot(entry))) {
                 BlockFetcher.awaitResult(writer.submitTask(() -> writer.evictUnverifiedBlock(table, blockIndex)));
                 return false;
             }
+            System.arraycopy(block, start, target, offset, length);
+        } else if (!tryReadFromDisk(blockIndex, entry, start, target, offset, length)) {
+            return false;
         }
         table.recordUse(blockIndex, entry, writer.getTick());
         return true;
+    }
+
+    private boolean tryReadFromDisk(int blockIndex, long entry, int start, byte[] target, int offset, int length) {
+        int slot = BlockTable.getSlot(entry);
+        if (shouldBypassPageCache(blockIndex, entry)
+                && blockFile.tryReadDirectly(slot, start, target, offset, length)) {
+            return true;
+        }
+        if (length > BlockFile.PAGE_BYTES) {
+            blockFile.prefetchSlot(slot);
+        }
+        return tryReadMapping(slot, start, target, offset, length);
+    }
+
+    private boolean tryReadMapping(int slot, int start, byte[] target, int offset, int length) {
+        boolean isRead = blockFile.tryRead(slot, start, target, offset, length);
+        if (!isRead) {
+            evictBlocks();
+        }
+        return isRead;
     }
 
     private void readBlocks(long position, byte[] target, int offset, int length) {
@@ -159,6 +205,19 @@ final class BlockCacheFile implements CachedFile {
     private static boolean tryReadDownloads(
             List<BlockDownload> fetched, long position, byte[] target, int offset, int length) {
         return fetched.stream().anyMatch(download -> download.tryRead(position, target, offset, length));
+    }
+
+    /** Reads the index blocks that an earlier process left, which verifies them and loads them into memory. Blocks. */
+    void verifyIndex() {
+        int[] blockIndexes = IntStream.range(firstIndexBlock, table.getBlockCount())
+                .filter(blockIndex -> !isClosed && BlockTable.isUnverified(table.getEntry(blockIndex)))
+                .toArray();
+        for (int blockIndex : blockIndexes) {
+            blockFile.prefetchSlot(BlockTable.getSlot(table.getEntry(blockIndex)));
+        }
+        for (int blockIndex : blockIndexes) {
+            var _ = tryReadBlock(BlockFile.getOffset(blockIndex), new byte[1], 0, 1);
+        }
     }
 
     /** Returns when later reads fetch every block again. */

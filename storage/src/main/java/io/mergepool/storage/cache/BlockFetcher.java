@@ -33,7 +33,7 @@ final class BlockFetcher {
         private final int maxBytes;
 
         /** Whether the caller wants the blocks on disk, and does not read them. */
-        private final boolean isFill;
+        final boolean isFill;
 
         Purpose(int maxBytes, boolean isFill) {
             this.maxBytes = maxBytes;
@@ -214,12 +214,7 @@ final class BlockFetcher {
 
         boolean isStored = download.file.isClosed
                 || !isRegistered(download)
-                || writer.writeBlocks(
-                        download.file.table,
-                        download.firstBlock,
-                        data,
-                        download.length,
-                        purpose == Purpose.DELTA_INSTALL);
+                || writer.writeBlocks(download.file.table, download.firstBlock, data, download.length, purpose);
         if (purpose.isFill && data.length == MAX_DOWNLOAD_BYTES) {
             removeDownload(download);
             download.setBuffer(null);

@@ -21,6 +21,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * The cache's two files: {@code blocks}, an array of slots that is mapped once, and {@code descriptors}, which names the
@@ -30,6 +32,11 @@ import java.util.function.ObjIntConsumer;
 final class BlockFile implements AutoCloseable {
     static final int BLOCK_SHIFT = 15;
     static final int BLOCK_BYTES = 1 << BLOCK_SHIFT;
+
+    /** A heap buffer is copied before it is written; this many blocks stay in the CPU's cache meanwhile. */
+    static final int MAX_WRITE_BLOCK_COUNT = 8;
+
+    static final int PAGE_BYTES = 4096;
 
     /** @param blockCount the number of blocks of the stored file */
     record Descriptor(HashCode nameHash, int blockIndex, int blockCount, int checksum) {}
@@ -57,18 +64,22 @@ final class BlockFile implements AutoCloseable {
     private final FileChannel descriptors;
     private final FileStore fileStore;
 
+    /** Null if the file system has no direct I/O. */
+    private final @Nullable DirectBlockChannel directChannel;
+
     /** Extends beyond the end of the file, which grows by writes. Unmapped by the garbage collector. */
     private final MemorySegment mapping;
 
     /** @throws IOException also if another cache uses {@code directory} */
     BlockFile(Path directory, long maxBytes) throws IOException {
         fileStore = Files.getFileStore(Files.createDirectories(directory));
-        blocks = openChannel(directory.resolve("blocks"));
-        if (blocks.tryLock() == null) {
-            blocks.close();
+        descriptors = openChannel(directory.resolve("descriptors"));
+        if (descriptors.tryLock() == null) {
+            descriptors.close();
             throw new IOException("another process holds its lock");
         }
-        descriptors = openChannel(directory.resolve("descriptors"));
+        blocks = openChannel(directory.resolve("blocks"));
+        directChannel = openDirectChannel(directory.resolve("blocks"));
         long mappedBytes = Math.min(maxBytes, Math.min(fileStore.getTotalSpace(), MAX_MAPPED_BYTES)) & -BLOCK_BYTES;
         long sizeBytes = Math.min(blocks.size(), mappedBytes);
         mapping = blocks.map(FileChannel.MapMode.READ_ONLY, 0, mappedBytes, Arena.ofAuto());
@@ -80,6 +91,15 @@ final class BlockFile implements AutoCloseable {
 
     private static FileChannel openChannel(Path path) throws IOException {
         return FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    }
+
+    private static @Nullable DirectBlockChannel openDirectChannel(Path path) {
+        try {
+            return new DirectBlockChannel(path, MAX_WRITE_BLOCK_COUNT * BLOCK_BYTES);
+        } catch (IOException | UnsupportedOperationException e) {
+            LoggerFactory.getLogger(BlockFile.class).info("Using buffered I/O: path={}, cause={}", path, e.toString());
+            return null;
+        }
     }
 
     private static void adviseKernel(MemorySegment range, int advice) {
@@ -120,14 +140,30 @@ final class BlockFile implements AutoCloseable {
         prefetch.addRange(mapping, getOffset(slot) + start, length);
     }
 
+    /** Like {@link #tryRead}, but adds nothing to the page cache. */
+    boolean tryReadDirectly(int slot, int start, byte[] target, int offset, int length) {
+        return directChannel != null && directChannel.tryRead(getOffset(slot) + start, target, offset, length);
+    }
+
+    /** Starts reading the pages of a range that are not in memory. Has no effect if pages exceed PAGE_BYTES. */
+    void prefetchPages(int slot, int start, int length) {
+        int pageStart = start & -PAGE_BYTES;
+        adviseKernel(mapping.asSlice(getOffset(slot) + pageStart, start + length - pageStart), MADV_WILLNEED);
+    }
+
     /** Starts one disk read for the pages of {@code slot} that are not in memory, instead of one for each fault. */
     void prefetchSlot(int slot) {
         adviseKernel(mapping.asSlice(getOffset(slot), BLOCK_BYTES), MADV_WILLNEED);
     }
 
     /** Writes one block of {@code data} for each of {@code slotDescriptors} to adjacent slots. */
-    void writeSlots(int firstSlot, ByteBuffer data, List<Descriptor> slotDescriptors) throws IOException {
-        writeFully(blocks, data, getOffset(firstSlot));
+    void writeSlots(int firstSlot, ByteBuffer data, List<Descriptor> slotDescriptors, boolean isDirect)
+            throws IOException {
+        if (isDirect && directChannel != null) {
+            directChannel.writeBytes(data, getOffset(firstSlot));
+        } else {
+            writeFully(blocks, data, getOffset(firstSlot));
+        }
         ByteBuffer encoded = ByteBuffer.allocate(slotDescriptors.size() * DESCRIPTOR_BYTES);
         for (Descriptor descriptor : slotDescriptors) {
             int start = encoded.position();
@@ -145,7 +181,7 @@ final class BlockFile implements AutoCloseable {
         writeFully(descriptors, zeros, (long) firstSlot * DESCRIPTOR_BYTES);
     }
 
-    private static void writeFully(FileChannel channel, ByteBuffer data, long position) throws IOException {
+    static void writeFully(FileChannel channel, ByteBuffer data, long position) throws IOException {
         for (long next = position; data.hasRemaining(); ) {
             next += channel.write(data, next);
         }
@@ -174,7 +210,10 @@ final class BlockFile implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        descriptors.close();
+        if (directChannel != null) {
+            directChannel.close();
+        }
         blocks.close();
+        descriptors.close();
     }
 }

@@ -1,11 +1,13 @@
 package io.mergepool.storage.cache;
 
 import static io.mergepool.storage.cache.BlockFile.BLOCK_BYTES;
+import static io.mergepool.storage.cache.BlockFile.MAX_WRITE_BLOCK_COUNT;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.encoding.Bytes;
+import io.mergepool.storage.cache.BlockFetcher.Purpose;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -29,9 +31,6 @@ import org.slf4j.LoggerFactory;
 final class BlockWriter implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(BlockWriter.class);
 
-    /** The JDK copies a heap buffer before it writes; this many blocks stay in the CPU's cache meanwhile. */
-    private static final int MAX_WRITE_BLOCK_COUNT = 8;
-
     /** Free slots at the end of the file are kept for this many ticks: overwriting costs less than extending. */
     private static final int TRUNCATION_TICK_COUNT = 10;
 
@@ -43,6 +42,8 @@ final class BlockWriter implements AutoCloseable {
     /** The queue holds the bounded downloads of {@link BlockFetcher}, and one task per opened or closed file. */
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("block-cache-writer").daemon().factory());
+
+    volatile PageCachePolicy pageCachePolicy = PageCachePolicy.select(0, 0, 0);
 
     private volatile int tick = 1;
     private long tickCount;
@@ -117,21 +118,19 @@ final class BlockWriter implements AutoCloseable {
     /**
      * Stores {@code data[0, length)} as the blocks from {@code firstBlock} on. Returns whether all were stored.
      *
-     * @param isNewFile whether its index may evict another that is in use
      */
-    boolean writeBlocks(BlockTable table, int firstBlock, byte[] data, int length, boolean isNewFile) {
+    boolean writeBlocks(BlockTable table, int firstBlock, byte[] data, int length, Purpose purpose) {
         table.writeTick = tick;
         boolean isComplete = table.isOpen;
         for (int offset = 0; offset < length && isComplete; offset += MAX_WRITE_BLOCK_COUNT * BLOCK_BYTES) {
             int partLength = Math.min(length - offset, MAX_WRITE_BLOCK_COUNT * BLOCK_BYTES);
-            isComplete = writePart(table, firstBlock + offset / BLOCK_BYTES, data, offset, partLength, isNewFile);
+            isComplete = writePart(table, firstBlock + offset / BLOCK_BYTES, data, offset, partLength, purpose);
         }
         recentEndSlot = Math.max(recentEndSlot, slots.getEndSlot());
         return isComplete;
     }
 
-    private boolean writePart(
-            BlockTable table, int firstBlock, byte[] data, int offset, int length, boolean isNewFile) {
+    private boolean writePart(BlockTable table, int firstBlock, byte[] data, int offset, int length, Purpose purpose) {
         int[] reservedSlots = new int[BlockFile.countBlocks(length)];
         List<BlockFile.Descriptor> descriptors = new ArrayList<>();
         for (int index = 0; index < reservedSlots.length; index++) {
@@ -149,6 +148,9 @@ final class BlockWriter implements AutoCloseable {
             descriptors.add(
                     new BlockFile.Descriptor(table.nameHash, firstBlock + index, table.getBlockCount(), checksum));
         }
+        boolean isDirect = pageCachePolicy.bypassesColumns()
+                && (purpose == Purpose.WARM_UP || purpose == Purpose.RUN_INSTALL)
+                && !table.isIndexBlock(firstBlock + reservedSlots.length - 1);
         int index = 0;
         try {
             while (index < descriptors.size()) {
@@ -157,12 +159,16 @@ final class BlockWriter implements AutoCloseable {
                 blockFile.writeSlots(
                         reservedSlots[index],
                         ByteBuffer.wrap(data, offset + start, Math.min(length, endIndex * BLOCK_BYTES) - start),
-                        descriptors.subList(index, endIndex));
+                        descriptors.subList(index, endIndex),
+                        isDirect);
                 for (; index < endIndex; index++) {
                     if (table.isIndexBlock(firstBlock + index) && slots.isIndexShareFull()) {
-                        evictIndexBlocks(isNewFile);
+                        evictIndexBlocks(purpose == Purpose.DELTA_INSTALL);
                     }
                     slots.assignSlot(reservedSlots[index], table, descriptors.get(index), /* isVerified= */ true);
+                    if (!purpose.isFill) {
+                        table.recordUse(firstBlock + index, table.getEntry(firstBlock + index), tick);
+                    }
                 }
             }
         } catch (IOException e) {

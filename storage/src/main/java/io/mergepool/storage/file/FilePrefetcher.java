@@ -49,9 +49,7 @@ public final class FilePrefetcher {
                 && reader.getPagesRange(columnIndex, firstPage, endPage).length() > MAX_READAHEAD_BYTES) {
             endPage = (firstPage + endPage) / 2;
         }
-        if (!isLocal()) {
-            prefetchPageRange(List.of(columnIndex), firstPage, endPage);
-        }
+        prefetchPageRange(List.of(columnIndex), firstPage, endPage);
         return endPage;
     }
 

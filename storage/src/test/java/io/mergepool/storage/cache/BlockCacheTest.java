@@ -78,7 +78,7 @@ final class BlockCacheTest {
 
     private void startCache(int slotCount) {
         writer = BlockCache.createWriter(directory, (long) slotCount * BLOCK_BYTES);
-        cache = new BlockCache(store, writer, Long.MAX_VALUE);
+        cache = new BlockCache(store, writer, Long.MAX_VALUE, /* pageCacheBytes= */ () -> 8L * BLOCK_BYTES);
     }
 
     private void restartCache(int slotCount) {
@@ -218,6 +218,7 @@ final class BlockCacheTest {
             switch (random.nextInt(20)) {
                 case 0 -> cache.invalidateFile(file);
                 case 1 -> cache.discardFiles(List.of(file.getName()));
+                case 2, 3, 4, 5 -> writer.submitTask(cache::handleTick);
                 default -> {}
             }
             cache.removeFile(file);
