@@ -288,13 +288,21 @@ public final class KeyIndexDecoder {
 
     /** Returns the first row whose key is at least {@code bound}, any byte string, or the row count. Overwrites key. */
     public int findLowerBound(byte[] bound, ByteOutput key) {
-        int rowCount = 0;
-        for (int step = Integer.highestOneBit(page.rowCount()); step > 0; step /= 2) {
-            if (rowCount + step <= page.rowCount()) {
-                readKey(rowCount + step - 1, key);
-                rowCount += Keys.compare(key.getData(), 0, key.getSize(), bound, 0, bound.length) < 0 ? step : 0;
+        // If bound has a code, the two ends of the block at its fence are probed first, so that one block is read.
+        long fence = computeFence(bound, 0, bound.length);
+        int likelyStartRow = fence < 0 ? page.rowCount() : findLastBlockBelow(fence + 1) << blockShift;
+        int likelyLastRow = likelyStartRow + (1 << blockShift) - 1;
+        int low = 0;
+        for (int high = page.rowCount(); low < high; ) {
+            int likelyRow = low <= likelyStartRow ? likelyStartRow : likelyLastRow;
+            int rowIndex = low <= likelyRow && likelyRow < high ? likelyRow : (low + high) >>> 1;
+            readKey(rowIndex, key);
+            if (Keys.compare(key.getData(), 0, key.getSize(), bound, 0, bound.length) < 0) {
+                low = rowIndex + 1;
+            } else {
+                high = rowIndex;
             }
         }
-        return rowCount;
+        return low;
     }
 }
