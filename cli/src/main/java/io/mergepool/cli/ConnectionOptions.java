@@ -94,6 +94,12 @@ final class ConnectionOptions {
         }
     }
 
+    void deleteTenantToken(String tenantName) throws IOException {
+        if (dataDirectory != null) {
+            LocalCluster.open(dataDirectory).deleteTenantToken(tenantName);
+        }
+    }
+
     /** Returns null for a remote cluster. */
     private @Nullable LocalCluster openLocalCluster(Role requiredRole) throws IOException {
         if ((dataDirectory == null) == addresses.isEmpty()) {

@@ -13,7 +13,7 @@ import org.apache.arrow.vector.types.pojo.Field;
 /** Runs SQL statements under consecutive batch numbers and streams their results to the output. */
 record StatementRunner(MergepoolClient client, PrintWriter output, String producerId, AtomicLong nextBatchNumber) {
     private static final Pattern UPDATE_KEYWORD =
-            Pattern.compile("\\b(INSERT|UPDATE|DELETE)\\b", Pattern.CASE_INSENSITIVE);
+            Pattern.compile("\\b(INSERT|UPDATE|DELETE|TRUNCATE|ALTER)\\b", Pattern.CASE_INSENSITIVE);
 
     /** Runs the statements in {@code lines} in order and stops at the first error. */
     void runScript(Iterator<String> lines, OutputFormat format) throws IOException {

@@ -1,9 +1,12 @@
 package io.mergepool.cli;
 
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.common.TenantBacklogSummary;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.NodeStatus;
+import io.mergepool.protocol.TenantDeletion;
 import io.mergepool.protocol.TenantPolicy;
 import io.mergepool.protocol.TenantReference;
 import io.mergepool.protocol.TenantToken;
@@ -93,6 +96,29 @@ final class TenantCommand {
     @Command(name = "resume-compaction", description = "Ends a pause.")
     void resumeCompaction(@Mixin TenantArguments tenant, @Mixin FormatOption format) throws IOException {
         applyUpdate(tenant, tenant.createUpdate().setIsCompactionPaused(false).build(), format);
+    }
+
+    @Command(
+            name = "delete",
+            description = "Deletes a tenant and all its tables from a node group. This cannot be undone.")
+    void deleteTenant(@Mixin TenantArguments tenant) throws IOException {
+        TenantPolicy policy = tenant
+                .connection
+                .callNodes(AdminServiceGrpc.getListTenantsMethod(), Empty.getDefaultInstance())
+                .getTenantsList()
+                .stream()
+                .filter(candidate -> candidate.getTenantName().equals(tenant.tenantName))
+                .findAny()
+                .orElseThrow(() ->
+                        new MergepoolException(ErrorCode.NOT_FOUND, "Tenant " + tenant.tenantName + " does not exist"));
+        tenant.connection.callNodes(
+                AdminServiceGrpc.getDeleteTenantMethod(),
+                TenantDeletion.newBuilder()
+                        .setTenantName(tenant.tenantName)
+                        .setPolicyVersion(policy.getVersion())
+                        .build());
+        tenant.connection.deleteTenantToken(tenant.tenantName);
+        spec.commandLine().getOut().println("Deleted tenant " + tenant.tenantName);
     }
 
     @Command(name = "list", description = "Lists the tenants of a node group.")

@@ -289,6 +289,10 @@ public final class LocalCluster {
         PrivateFiles.writeText(directory.getTokenFile(tenantName), token + "\n");
     }
 
+    public void deleteTenantToken(String tenantName) throws IOException {
+        Files.deleteIfExists(directory.getTokenFile(tenantName));
+    }
+
     public String loadTenantToken(String tenantName) {
         Path file = directory.getTokenFile(tenantName);
         if (!Files.exists(file)) {

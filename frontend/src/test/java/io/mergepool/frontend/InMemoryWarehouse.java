@@ -10,6 +10,7 @@ import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.vector.BytesVector;
+import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.protocol.TableAlteration;
@@ -150,6 +151,21 @@ final class InMemoryWarehouse implements Warehouse {
     @Override
     public List<Integer> selectMutationShards(TableDefinition table, ByteString encodedMutation) {
         return List.of(0);
+    }
+
+    @Override
+    public long readCatalogVersion(TableDefinition table) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void setRetention(long tableId, int dayCount, long catalogVersion) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Void> dropPartitions(TableDefinition table, PartitionRange range, RequestId requestId) {
+        throw new UnsupportedOperationException();
     }
 
     @Override

@@ -87,7 +87,7 @@ class StatementTest {
     @ParameterizedTest
     @CsvSource(delimiterString = "=>", quoteCharacter = '~', textBlock = """
             ; => The statement is empty
-            SELEC 1 => expected SELECT, WITH, VALUES, INSERT, UPDATE, DELETE, CREATE TABLE, ALTER TABLE, DROP TABLE, EXPLAIN, SHOW TABLES or DESCRIBE, found 'SELEC'
+            SELEC 1 => expected SELECT, WITH, VALUES, INSERT, UPDATE, DELETE, TRUNCATE, CREATE TABLE, ALTER TABLE, DROP TABLE, EXPLAIN, SHOW TABLES or DESCRIBE, found 'SELEC'
             SELECT k FROM t WHERE => Syntax error
             SELECT 'a => expected a closing '
             SELECT 1; DROP TABLE t => line 1, column 11: expected one statement per request
@@ -137,7 +137,7 @@ class StatementTest {
             CREATE TABLE u (k BLOB) => line 1, column 19: expected a type
             CREATE TABLE u (k INT, PRIMARY KEY (j)) => PRIMARY KEY names the column j
             CREATE TABLE u (k INT PRIMARY KEY, j INT) PARTITION BY (j) => must be part of the PRIMARY KEY
-            CREATE TABLE u (k INT PRIMARY KEY) WITH (shards = 2) => expected 'shard_count', found 'shards'
+            CREATE TABLE u (k INT PRIMARY KEY) WITH (shards = 2) => expected shard_count or retention_days, once each, found 'shards'
             DROP TABLE u => Table u does not exist
             CREATE FUNCTION f AS 'java.lang.System' => expected 'TABLE'
             CALL f() => expected SELECT

@@ -181,6 +181,8 @@ final class StorageNode implements AutoCloseable {
         queryService = new QueryGrpcService(queryEngine);
         StatementStore statements = new StatementStore(store, BucketLayout.getStatementPrefix(settings.groupName()));
         new StatementSweeper(statements, host, controlLoop, backgroundThreads).scheduleSweep();
+        new RetentionEnforcer(catalog, peers, host, controlLoop, backgroundThreads).schedulePass();
+        catalog.addChangeListener(new CacheEraser(fileCache, controlLoop)::handleCatalogChange);
         sql = new FlightSqlService(
                 new GroupWarehouse(
                         catalog, tenants, tables, router, new BatchRouter(catalog, host, router), this::decodeMutation),
@@ -192,6 +194,7 @@ final class StorageNode implements AutoCloseable {
                 tenants,
                 tables,
                 new TableMaintenance(router, host, store),
+                statements,
                 peers,
                 host,
                 settings.listener().isFaultInjectionEnabled());

@@ -3,6 +3,7 @@ package io.mergepool.query;
 import com.google.protobuf.ByteString;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.TableAlteration;
 import java.util.List;
@@ -29,6 +30,15 @@ public interface TableChanges {
 
     /** Does nothing if there is no such table. */
     void dropTable(long tableId);
+
+    /** Returns the version of the current catalog. Throws NOT_FOUND if {@code table} is dropped. */
+    long readCatalogVersion(TableDefinition table);
+
+    /** Does nothing if there is no such table, or if its retention was set after {@code catalogVersion}. */
+    void setRetention(long tableId, int dayCount, long catalogVersion);
+
+    /** Deletes the rows in {@code range}, atomically per shard and without reading them. */
+    CompletableFuture<Void> dropPartitions(TableDefinition table, PartitionRange range, @Nullable RequestId requestId);
 
     /** Applies validated {@code rows} atomically per shard. Completes when all are durable and visible. */
     CompletableFuture<Void> write(TableDefinition table, RowBatch rows, @Nullable RequestId requestId);

@@ -3,6 +3,7 @@ package io.mergepool.frontend.statement;
 import com.google.protobuf.ByteString;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchIterator;
+import io.mergepool.protocol.PartitionRange;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.Volatility;
 import io.mergepool.sql.parse.StatementSyntax;
@@ -26,10 +27,15 @@ public sealed interface PlannedUpdate {
             TableDefinition table, Volatility volatility, boolean isConstant, Supplier<ByteString> encodedMutation)
             implements PlannedUpdate {}
 
-    record CreateTable(String tableName, TableSchema schema, OptionalInt shardCount, boolean ignoresExisting)
+    record CreateTable(
+            String tableName, TableSchema schema, OptionalInt shardCount, int retentionDays, boolean ignoresExisting)
             implements PlannedUpdate {}
 
     record AlterTable(StatementSyntax.AlterTable statement) implements PlannedUpdate {}
+    /** TRUNCATE or DROP PARTITION. */
+    record DropPartitions(TableDefinition table, PartitionRange range) implements PlannedUpdate {}
+
+    record SetRetention(TableDefinition table, int dayCount) implements PlannedUpdate {}
 
     record DropTable(String tableName, boolean ignoresMissing) implements PlannedUpdate {}
 }

@@ -40,6 +40,20 @@ record RecordApplier(
                 session.warehouse().dropTable(record.getTableId());
                 yield 0;
             }
+            case DROPPED_PARTITIONS -> {
+                session.warehouse()
+                        .dropPartitions(getTable(record), record.getDroppedPartitions(), requestId)
+                        .join();
+                yield 0;
+            }
+            case RETENTION -> {
+                session.warehouse()
+                        .setRetention(
+                                record.getTableId(),
+                                record.getRetention().getDayCount(),
+                                record.getRetention().getCatalogVersion());
+                yield 0;
+            }
             case COMPLETED_ROW_COUNT -> record.getCompletedRowCount();
             case ABORT, DECISION_NOT_SET ->
                 throw new IllegalStateException("The statement is not committed: " + record.getDecisionCase());
@@ -58,6 +72,9 @@ record RecordApplier(
                             definition.hasShardCount()
                                     ? OptionalInt.of(definition.getShardCount())
                                     : OptionalInt.empty());
+            if (definition.getRetentionDays() > 0) {
+                session.warehouse().setRetention(record.getTableId(), definition.getRetentionDays(), 0);
+            }
         } catch (MergepoolException error) {
             if (!definition.getIgnoresExisting() || error.getCode() != ErrorCode.ALREADY_EXISTS) {
                 throw error;

@@ -61,13 +61,17 @@ public final class StatementStore {
                                 Long.toString(requestId.getFingerprint()),
                                 requestId.getProducerId()),
                         StandardCharsets.UTF_8);
-        return getPartitionPrefix(hash.asInt()) + hash;
+        return getPartitionPrefix(hash.asInt()) + getTenantDirectory(tenantName) + hash;
     }
 
     /** The expiry time is in the key, because parts whose attempt failed belong to no record. */
-    String getPartPrefix(StatementRecord record) {
-        return getPartitionPrefix(record.getAttemptId().hashCode()) + PARTS_DIRECTORY + record.getExpiryMillis() + "-"
-                + record.getAttemptId() + "-";
+    String getPartPrefix(String tenantName, StatementRecord record) {
+        return getPartitionPrefix(record.getAttemptId().hashCode()) + getTenantDirectory(tenantName) + PARTS_DIRECTORY
+                + record.getExpiryMillis() + "-" + record.getAttemptId() + "-";
+    }
+
+    private static String getTenantDirectory(String tenantName) {
+        return "tenant-" + tenantName + "/";
     }
 
     private String getPartitionPrefix(long hash) {
@@ -126,14 +130,29 @@ public final class StatementStore {
         }
     }
 
+    public void deleteTenantObjects(String tenantName) {
+        for (List<Integer> partitions :
+                Lists.partition(IntStream.range(0, PARTITION_COUNT).boxed().toList(), SWEEP_CONCURRENCY)) {
+            List<String> keys = partitions.stream()
+                    .map(partition -> store.list(getPartitionPrefix(partition) + getTenantDirectory(tenantName)))
+                    .toList()
+                    .stream()
+                    .flatMap(listing -> awaitResponse(listing).stream())
+                    .map(ObjectStore.ObjectSummary::key)
+                    .toList();
+            if (!keys.isEmpty()) {
+                awaitResponse(store.delete(keys));
+            }
+        }
+    }
+
     /** Sweeps the one partition that is due at {@code nowMillis}, so that a record is read about twice in its life. */
     public void deleteExpiredObjects(long nowMillis) {
         String partitionPrefix = getPartitionPrefix(nowMillis / SWEEP_INTERVAL.toMillis());
         for (List<ObjectStore.ObjectSummary> objects :
                 Lists.partition(awaitResponse(store.list(partitionPrefix)), SWEEP_CONCURRENCY)) {
             Map<String, CompletableFuture<Long>> expiryMillisByKey = new LinkedHashMap<>();
-            objects.forEach(object -> expiryMillisByKey.put(
-                    object.key(), readExpiryMillis(partitionPrefix + PARTS_DIRECTORY, object.key())));
+            objects.forEach(object -> expiryMillisByKey.put(object.key(), readExpiryMillis(object.key())));
             expiryMillisByKey.values().removeIf(expiryMillis -> awaitResponse(expiryMillis) > nowMillis);
             if (!expiryMillisByKey.isEmpty()) {
                 awaitResponse(store.delete(List.copyOf(expiryMillisByKey.keySet())));
@@ -141,10 +160,11 @@ public final class StatementStore {
         }
     }
 
-    private CompletableFuture<Long> readExpiryMillis(String partsPrefix, String key) {
-        return key.startsWith(partsPrefix)
+    private CompletableFuture<Long> readExpiryMillis(String key) {
+        int nameStart = key.lastIndexOf('/') + 1;
+        return key.substring(0, nameStart).endsWith("/" + PARTS_DIRECTORY)
                 ? CompletableFuture.completedFuture(
-                        Long.parseLong(key.substring(partsPrefix.length(), key.indexOf('-', partsPrefix.length()))))
+                        Long.parseLong(key.substring(nameStart, key.indexOf('-', nameStart))))
                 : startRead(key)
                         .thenApply(response -> response.map(
                                         stored -> stored.record().getExpiryMillis())

@@ -81,7 +81,11 @@ public final class UpdateExecution implements AutoCloseable {
         boolean isVolatile = switch (update) {
             case PlannedUpdate.Insert insert -> insert.volatility() == Volatility.KEYS;
             case PlannedUpdate.Mutation mutation -> mutation.volatility() == Volatility.KEYS;
-            case PlannedUpdate.CreateTable _, PlannedUpdate.AlterTable _, PlannedUpdate.DropTable _ -> true;
+            case PlannedUpdate.CreateTable _,
+                    PlannedUpdate.AlterTable _,
+                    PlannedUpdate.DropPartitions _,
+                    PlannedUpdate.SetRetention _,
+                    PlannedUpdate.DropTable _ -> true;
         };
         StatementRecord committed = isVolatile ? decision.findCommitted() : null;
         if (committed != null) {
@@ -93,6 +97,15 @@ public final class UpdateExecution implements AutoCloseable {
             case PlannedUpdate.CreateTable creation -> commitLater(evaluateCreation(creation));
             case PlannedUpdate.AlterTable alteration ->
                 commitLater(AlterationEvaluator.evaluateAlteration(session, alteration.statement()));
+            case PlannedUpdate.DropPartitions drop ->
+                commitLater(createRecord(drop.table().name(), drop.table().tableId())
+                        .setDroppedPartitions(drop.range()));
+            case PlannedUpdate.SetRetention retention ->
+                commitLater(
+                        createRecord(retention.table().name(), retention.table().tableId())
+                                .setRetention(StatementRecord.Retention.newBuilder()
+                                        .setDayCount(retention.dayCount())
+                                        .setCatalogVersion(session.warehouse().readCatalogVersion(retention.table()))));
             case PlannedUpdate.DropTable drop -> commitLater(evaluateDrop(drop));
         };
     }
@@ -112,8 +125,11 @@ public final class UpdateExecution implements AutoCloseable {
     private LongSupplier prepareInsert(PlannedUpdate.Insert insert) {
         TableDefinition table = insert.table();
         StatementRecord.Builder record = createRecord(table.name(), table.tableId());
-        RowStager stager =
-                new RowStager(services.store(), services.store().getPartPrefix(record.build()), table.schema(), memory);
+        RowStager stager = new RowStager(
+                services.store(),
+                services.store().getPartPrefix(session.tenantName(), record.build()),
+                table.schema(),
+                memory);
         stager.addRows(insert.rows().get());
         RowBatch rows = stager.getRowsInMemory();
         if (rows != null && isDirect(insert, rows)) {
@@ -180,6 +196,7 @@ public final class UpdateExecution implements AutoCloseable {
         }
         StatementRecord.CreateTable.Builder definition = record.getCreateTableBuilder()
                 .setSchema(creation.schema().toMessage())
+                .setRetentionDays(creation.retentionDays())
                 .setIgnoresExisting(creation.ignoresExisting());
         creation.shardCount().ifPresent(definition::setShardCount);
         return record;

@@ -18,7 +18,7 @@ class StatementStoreTest {
         StatementRecord record =
                 StatementDecision.createRecord().setCompletedRowCount(1).build();
         store.replaceRecord(store.getRecordKey("shop", RequestId.getDefaultInstance()), null, record);
-        store.writePart(store.getPartPrefix(record), 0, ByteString.EMPTY);
+        store.writePart(store.getPartPrefix("parts", record), 0, ByteString.EMPTY);
 
         sweepAllPartitions(record.getExpiryMillis() - StatementStore.RETENTION.toMillis());
         assertThat(bucket.list("").join()).hasSize(2);

@@ -3,6 +3,7 @@ package io.mergepool.node.admin;
 import io.grpc.stub.StreamObserver;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.frontend.statement.StatementStore;
 import io.mergepool.node.catalog.Tables;
 import io.mergepool.node.catalog.Tenants;
 import io.mergepool.node.query.GroupQueries;
@@ -24,6 +25,7 @@ import io.mergepool.protocol.QueryList;
 import io.mergepool.protocol.QuerySelection;
 import io.mergepool.protocol.SyntheticJobs;
 import io.mergepool.protocol.TableReference;
+import io.mergepool.protocol.TenantDeletion;
 import io.mergepool.protocol.TenantList;
 import io.mergepool.protocol.TenantPolicy;
 import io.mergepool.protocol.TenantReference;
@@ -45,6 +47,7 @@ public final class AdminGrpcService extends AdminServiceGrpc.AdminServiceImplBas
     private final Tenants tenants;
     private final Tables tables;
     private final TableMaintenance maintenance;
+    private final StatementStore statements;
     private final Peers peers;
     private final ShardHost host;
     private final boolean isFaultInjectionEnabled;
@@ -53,12 +56,14 @@ public final class AdminGrpcService extends AdminServiceGrpc.AdminServiceImplBas
             Tenants tenants,
             Tables tables,
             TableMaintenance maintenance,
+            StatementStore statements,
             Peers peers,
             ShardHost host,
             boolean isFaultInjectionEnabled) {
         this.tenants = tenants;
         this.tables = tables;
         this.maintenance = maintenance;
+        this.statements = statements;
         this.peers = peers;
         this.host = host;
         this.isFaultInjectionEnabled = isFaultInjectionEnabled;
@@ -77,6 +82,17 @@ public final class AdminGrpcService extends AdminServiceGrpc.AdminServiceImplBas
     @Override
     public void rotateToken(TenantReference tenant, StreamObserver<TenantToken> observer) {
         Futures.respondNow(observer, () -> wrapToken(tenants.rotateToken(tenant.getTenantName())));
+    }
+
+    @Override
+    public void deleteTenant(TenantDeletion deletion, StreamObserver<Empty> observer) {
+        Futures.respondNow(observer, () -> {
+            if (tenants.deleteTenant(deletion)) {
+                tables.awaitDrops(deletion.getTenantName());
+                statements.deleteTenantObjects(deletion.getTenantName());
+            }
+            return EMPTY;
+        });
     }
 
     private static TenantToken wrapToken(String token) {

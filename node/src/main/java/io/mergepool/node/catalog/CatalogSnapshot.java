@@ -100,6 +100,10 @@ public final class CatalogSnapshot {
         return weightsByTenantName.getOrDefault(tenantName, 1.0);
     }
 
+    public boolean hasTenant(String tenantName) {
+        return weightsByTenantName.containsKey(tenantName);
+    }
+
     public Optional<String> findTenantName(ByteString tokenHash) {
         return Optional.ofNullable(tenantNamesByTokenHash.get(tokenHash));
     }

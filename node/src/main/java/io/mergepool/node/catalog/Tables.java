@@ -128,6 +128,9 @@ public final class Tables {
         if (snapshot.findTable(tableId).isPresent()) {
             return false;
         }
+        if (!snapshot.hasTenant(tenantName)) {
+            throw new MergepoolException(ErrorCode.UNAUTHENTICATED, "Tenant " + tenantName + " was deleted");
+        }
         if (snapshot.findTable(tenantName, tableName).isPresent()) {
             throw new MergepoolException(ErrorCode.ALREADY_EXISTS, "Table " + tableName + " already exists");
         }
@@ -155,6 +158,27 @@ public final class Tables {
                     "Tenant %s would exceed its limit of %d %s in this group: it would have %d"
                             .formatted(tenantName, maxCount, unit, count));
         }
+    }
+
+    public long readCatalogVersion(TableDefinition table) {
+        CatalogSnapshot snapshot = catalog.readSnapshot();
+        var _ = snapshot.getActiveTable(table);
+        return snapshot.getMessage().getVersion();
+    }
+
+    public void setRetention(long tableId, int dayCount, long catalogVersion) {
+        peers.publishUpdate((current, builder) -> builder.getTablesBuilderList().stream()
+                .filter(entry -> entry.getTableId() == tableId && entry.getRetentionVersion() <= catalogVersion)
+                .forEach(entry -> entry.setRetentionDays(dayCount)
+                        .setRetentionVersion(current.getMessage().getVersion() + 1)));
+    }
+
+    /** Blocks until the tables of {@code tenantName} that are being dropped have left the catalog. */
+    public void awaitDrops(String tenantName) {
+        catalog.getSnapshot().listTables().stream()
+                .filter(table -> table.entry().getIsDropping()
+                        && table.entry().getTenantName().equals(tenantName))
+                .forEach(table -> awaitRemoval(table.definition()));
     }
 
     public OptionalLong readTableId(String tenantName, String tableName) {

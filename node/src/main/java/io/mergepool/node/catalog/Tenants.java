@@ -9,6 +9,7 @@ import io.mergepool.common.Secrets;
 import io.mergepool.node.routing.Peers;
 import io.mergepool.protocol.CatalogTenant;
 import io.mergepool.protocol.GroupCatalog;
+import io.mergepool.protocol.TenantDeletion;
 import io.mergepool.protocol.TenantPolicy;
 import io.mergepool.protocol.TenantUpdate;
 import java.nio.charset.StandardCharsets;
@@ -46,7 +47,10 @@ public final class Tenants {
             if (findTenant(builder, tenantName).isPresent()) {
                 throw new MergepoolException(ErrorCode.ALREADY_EXISTS, "Tenant " + tenantName + " already exists");
             }
-            builder.addTenants(CatalogTenant.newBuilder().setPolicy(policy).setTokenHash(hashToken(token)));
+            builder.addTenants(CatalogTenant.newBuilder()
+                    .setPolicy(policy)
+                    .setFirstPolicyVersion(policy.getVersion())
+                    .setTokenHash(hashToken(token)));
         });
         return token;
     }
@@ -65,6 +69,21 @@ public final class Tenants {
         String token = Secrets.generateToken();
         peers.publishUpdate((_, builder) -> getTenant(builder, tenantName).setTokenHash(hashToken(token)));
         return token;
+    }
+
+    /** Removes a tenant and starts to drop its tables. Returns false if the name belongs to a tenant that was created later. */
+    public boolean deleteTenant(TenantDeletion deletion) {
+        String tenantName = deletion.getTenantName();
+        return !peers.publishUpdate((_, builder) -> findTenant(builder, tenantName)
+                        .filter(tenant -> tenant.getFirstPolicyVersion() <= deletion.getPolicyVersion())
+                        .ifPresent(tenant -> {
+                            builder.removeTenants(
+                                    builder.getTenantsBuilderList().indexOf(tenant));
+                            builder.getTablesBuilderList().stream()
+                                    .filter(table -> table.getTenantName().equals(tenantName))
+                                    .forEach(table -> table.setIsDropping(true));
+                        }))
+                .hasTenant(tenantName);
     }
 
     public List<TenantPolicy> listTenants() {

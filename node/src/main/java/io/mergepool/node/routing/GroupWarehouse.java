@@ -12,6 +12,7 @@ import io.mergepool.node.catalog.Tables;
 import io.mergepool.node.catalog.Tenants;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.node.rpc.ShardErrors;
+import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.protocol.ShardOperation;
@@ -23,6 +24,7 @@ import io.mergepool.query.Warehouse;
 import io.mergepool.storage.scan.RowMutation;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -118,6 +120,28 @@ public final class GroupWarehouse implements Warehouse {
                     .writeBatch(table, rowsByShard, requestId)
                     .whenComplete((_, _) -> producers.releaseRequestId(requestId));
         });
+    }
+
+    @Override
+    public long readCatalogVersion(TableDefinition table) {
+        return tables.readCatalogVersion(table);
+    }
+
+    @Override
+    public void setRetention(long tableId, int dayCount, long catalogVersion) {
+        tables.setRetention(tableId, dayCount, catalogVersion);
+    }
+
+    @Override
+    public CompletableFuture<Void> dropPartitions(
+            TableDefinition table, PartitionRange range, @Nullable RequestId requestId) {
+        List<Integer> shardIndexes =
+                IntStream.range(0, table.shardCount()).boxed().toList();
+        return router.executeOperations(
+                        table,
+                        copyOperation(ShardOperation.newBuilder().setDroppedPartitions(range), shardIndexes),
+                        Objects.requireNonNullElseGet(requestId, producers::acquireRequestId))
+                .thenRun(() -> {});
     }
 
     @Override

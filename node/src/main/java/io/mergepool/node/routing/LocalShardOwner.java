@@ -85,6 +85,9 @@ public final class LocalShardOwner implements ShardOwner {
             case EXTENDED_SCHEMA ->
                 host.extendSchema(shard, TableSchema.fromMessage(operation.getExtendedSchema()))
                         .thenApply(_ -> ShardResult.getDefaultInstance());
+            case DROPPED_PARTITIONS ->
+                host.dropPartitions(shard, operation.getDroppedPartitions(), request.getRequestId())
+                        .thenApply(_ -> ShardResult.getDefaultInstance());
             case COMPACTION -> requestCompaction(shard, operation.getCompaction());
             case OPERATION_NOT_SET ->
                 throw new MergepoolException(ErrorCode.INVALID_ARGUMENT, "Unknown shard operation");

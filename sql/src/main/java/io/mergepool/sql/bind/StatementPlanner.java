@@ -5,6 +5,7 @@ import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
+import io.mergepool.protocol.PartitionRange;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.expression.Expression;
@@ -92,8 +93,17 @@ public final class StatementPlanner {
                 describeTable(context.requireTable(table.tableName()).schema());
             case StatementSyntax.Insert insert -> new InsertBinder(context, insert).planInsert(parameterRows);
             case StatementSyntax.Mutation mutation -> new MutationBinder(context, mutation).planMutation(parameterRows);
-            case StatementSyntax.CreateTable _, StatementSyntax.AlterTable _, StatementSyntax.DropTable _ ->
-                new StatementPlan.Definition(syntax);
+            case StatementSyntax.Truncate truncation ->
+                new StatementPlan.DropPartitions(
+                        context.requireTable(truncation.tableName()), PartitionRange::getDefaultInstance);
+            case StatementSyntax.DropPartitions drop ->
+                new PartitionBinder(context).planDrop(drop, parameterRows.size());
+            case StatementSyntax.SetRetention retention -> new PartitionBinder(context).planRetention(retention);
+            case StatementSyntax.CreateTable creation -> {
+                PartitionBinder.checkRetention(creation.schema(), creation.retentionDays());
+                yield new StatementPlan.Definition(syntax);
+            }
+            case StatementSyntax.AlterTable _, StatementSyntax.DropTable _ -> new StatementPlan.Definition(syntax);
         };
     }
 

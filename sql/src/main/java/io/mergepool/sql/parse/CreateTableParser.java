@@ -38,6 +38,8 @@ final class CreateTableParser {
         }
         OptionalInt partitionColumnIndex = OptionalInt.empty();
         OptionalInt shardCount = OptionalInt.empty();
+        int retentionDays = 0;
+        boolean hasOptions = false;
         while (true) {
             if (partitionColumnIndex.isEmpty() && tokens.acceptText("PARTITION", "BY")) {
                 List<String> names = tokens.isAt("(") ? tokens.parseColumnNames() : List.of(tokens.parseName());
@@ -45,13 +47,22 @@ final class CreateTableParser {
                     throw createInvalidArgument("PARTITION BY takes one column; found " + names);
                 }
                 partitionColumnIndex = OptionalInt.of(findColumn("PARTITION BY", names.getFirst()));
-            } else if (shardCount.isEmpty() && tokens.acceptText("WITH")) {
-                tokens.expectText("(", "shard_count", "=");
-                shardCount = OptionalInt.of(tokens.parseInteger());
+            } else if (!hasOptions && tokens.acceptText("WITH")) {
+                hasOptions = true;
+                tokens.expectText("(");
+                do {
+                    if (retentionDays == 0 && tokens.isAt("RETENTION_DAYS")) {
+                        retentionDays = PartitionParser.parseRetentionDays(tokens);
+                    } else if (shardCount.isEmpty() && tokens.acceptText("SHARD_COUNT", "=")) {
+                        shardCount = OptionalInt.of(tokens.parseInteger());
+                    } else {
+                        throw tokens.createSyntaxError("shard_count or retention_days, once each");
+                    }
+                } while (tokens.acceptText(","));
                 tokens.expectText(")");
             } else {
                 TableSchema schema = new TableSchema(columns, keyColumnIndexes, partitionColumnIndex);
-                return new StatementSyntax.CreateTable(tableName, schema, shardCount, ignoresExisting);
+                return new StatementSyntax.CreateTable(tableName, schema, shardCount, retentionDays, ignoresExisting);
             }
         }
     }

@@ -66,6 +66,15 @@ public final class SqlParser {
             tokens.expectText("FROM");
             return new StatementSyntax.Mutation(
                     parseTableName(), tokens.parseAlias(), List.of(), List.of(), expressions.parseClause("WHERE"));
+        } else if (tokens.acceptText("ALTER", "TABLE")) {
+            StatementSyntax action = PartitionParser.tryParseAction(tokens, parseTableName());
+            if (action == null) {
+                throw tokens.createSyntaxError("DROP PARTITION (...) or SET (...)");
+            }
+            return action;
+        } else if (tokens.acceptText("TRUNCATE")) {
+            tokens.acceptText("TABLE");
+            return new StatementSyntax.Truncate(parseTableName());
         } else if (tokens.acceptText("CREATE")) {
             return new CreateTableParser(tokens).parseCreateTable();
         } else if (tokens.acceptText("ALTER")) {
@@ -76,7 +85,7 @@ public final class SqlParser {
             return new StatementSyntax.DropTable(parseTableName(), ignoresMissing);
         }
         throw tokens.createSyntaxError(
-                "SELECT, WITH, VALUES, INSERT, UPDATE, DELETE, CREATE TABLE, ALTER TABLE, DROP TABLE, EXPLAIN, SHOW TABLES or DESCRIBE");
+                "SELECT, WITH, VALUES, INSERT, UPDATE, DELETE, TRUNCATE, CREATE TABLE, ALTER TABLE, DROP TABLE, EXPLAIN, SHOW TABLES or DESCRIBE");
     }
 
     private StatementSyntax parseUpdate() {

@@ -27,11 +27,20 @@ public sealed interface StatementSyntax {
             @Nullable ExpressionSyntax where)
             implements StatementSyntax {}
 
-    record CreateTable(String tableName, TableSchema schema, OptionalInt shardCount, boolean ignoresExisting)
+    record CreateTable(
+            String tableName, TableSchema schema, OptionalInt shardCount, int retentionDays, boolean ignoresExisting)
             implements StatementSyntax {}
 
     record AlterTable(String tableName, boolean ignoresMissing, AlterationSyntax alteration)
             implements StatementSyntax {}
+
+    record Truncate(String tableName) implements StatementSyntax {}
+
+    /** Drops the partition of {@code value} or, if {@code isUpperBound}, all those below it. */
+    record DropPartitions(String tableName, String columnName, boolean isUpperBound, ExpressionSyntax value)
+            implements StatementSyntax {}
+
+    record SetRetention(String tableName, int dayCount) implements StatementSyntax {}
 
     record DropTable(String tableName, boolean ignoresMissing) implements StatementSyntax {}
 }

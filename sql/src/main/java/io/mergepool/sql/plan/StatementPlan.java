@@ -1,6 +1,7 @@
 package io.mergepool.sql.plan;
 
 import io.mergepool.format.Column;
+import io.mergepool.protocol.PartitionRange;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.Volatility;
 import io.mergepool.query.plan.PlanNode;
@@ -8,6 +9,7 @@ import io.mergepool.query.plan.RowChange;
 import io.mergepool.sql.parse.StatementSyntax;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that is planned for one execution, with its parameters and the current time as constants. */
@@ -34,4 +36,9 @@ public sealed interface StatementPlan {
 
     /** CREATE, ALTER or DROP TABLE, whose syntax says everything. */
     record Definition(StatementSyntax syntax) implements StatementPlan {}
+
+    /** TRUNCATE or DROP PARTITION. {@code range} requires bound parameters. */
+    record DropPartitions(TableDefinition table, Supplier<PartitionRange> range) implements StatementPlan {}
+
+    record SetRetention(TableDefinition table, int dayCount) implements StatementPlan {}
 }

@@ -317,6 +317,12 @@ public final class BlockCache implements FileCache, AutoCloseable {
         }
     }
 
+    @Override
+    public synchronized void eraseClosedFiles() {
+        List.copyOf(closedFiles.keySet()).forEach(this::discardClosedFile);
+        writer.submitTask(writer::eraseFreedSlots);
+    }
+
     private void discardClosedFile(HashCode nameHash) {
         ClosedFile file = closedFiles.remove(nameHash);
         if (file != null) {

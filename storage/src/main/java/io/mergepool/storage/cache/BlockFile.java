@@ -176,6 +176,15 @@ final class BlockFile implements AutoCloseable {
         writeFully(descriptors, encoded.flip(), (long) firstSlot * DESCRIPTOR_BYTES);
     }
 
+    int countStoredSlots() throws IOException {
+        return countBlocks(blocks.size());
+    }
+
+    void eraseSlot(int slot) throws IOException {
+        clearDescriptors(slot, slot + 1);
+        writeFully(blocks, ByteBuffer.allocate(BLOCK_BYTES), getOffset(slot));
+    }
+
     void clearDescriptors(int firstSlot, int endSlot) throws IOException {
         ByteBuffer zeros = ByteBuffer.allocate((endSlot - firstSlot) * DESCRIPTOR_BYTES);
         writeFully(descriptors, zeros, (long) firstSlot * DESCRIPTOR_BYTES);

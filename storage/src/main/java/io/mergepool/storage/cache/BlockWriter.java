@@ -218,6 +218,21 @@ final class BlockWriter implements AutoCloseable {
         }
     }
 
+    /** Overwrites the free slots, a few in each task, so that downloads continue meanwhile. */
+    void eraseFreedSlots() {
+        try {
+            int[] freedSlots = slots.takeUnerasedSlots(blockFile.countStoredSlots(), MAX_WRITE_BLOCK_COUNT);
+            for (int slot : freedSlots) {
+                blockFile.eraseSlot(slot);
+            }
+            if (freedSlots.length > 0) {
+                submitTask(this::eraseFreedSlots);
+            }
+        } catch (IOException e) {
+            reportError(e);
+        }
+    }
+
     /** Returns the CRC32C of the downloaded bytes of a file, or nothing if a block is missing. */
     OptionalInt computeFileChecksum(BlockTable table, long sizeBytes) {
         if (table.getMissingBlockCount() > 0) {

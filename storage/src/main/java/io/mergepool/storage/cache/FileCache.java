@@ -47,4 +47,7 @@ public interface FileCache {
 
     /** Frees the space of files that will not be opened again, once they are closed. Does not block. */
     default void discardFiles(Collection<String> names) {}
+
+    /** Starts to overwrite every cached byte that no open file uses. Does not block. */
+    default void eraseClosedFiles() {}
 }

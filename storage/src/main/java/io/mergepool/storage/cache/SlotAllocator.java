@@ -51,6 +51,9 @@ final class SlotAllocator {
     private final RankSlots[] ranks =
             Stream.generate(RankSlots::new).limit(Rank.values().length).toArray(RankSlots[]::new);
     private final BitSet usedSlots = new BitSet();
+    /** The slots that have been erased, and not used since. */
+    private final BitSet erasedSlots = new BitSet();
+
     private @Nullable BlockTable[] tables = new BlockTable[0];
     private int[] blockIndexes = new int[0];
     private volatile int[] checksums = new int[0];
@@ -76,6 +79,17 @@ final class SlotAllocator {
 
     int getIndexSlotLimit() {
         return slotLimit - Math.ceilDiv(slotLimit, SLOTS_PER_MIN_COLUMN_SLOT);
+    }
+
+    /** Marks as erased, and returns, up to {@code maxCount} free slots below {@code endSlot} that may hold an old block. */
+    int[] takeUnerasedSlots(int endSlot, int maxCount) {
+        BitSet unerasedSlots = new BitSet();
+        unerasedSlots.set(0, endSlot);
+        unerasedSlots.andNot(usedSlots);
+        unerasedSlots.andNot(erasedSlots);
+        int[] takenSlots = unerasedSlots.stream().limit(maxCount).toArray();
+        Arrays.stream(takenSlots).forEach(erasedSlots::set);
+        return takenSlots;
     }
 
     /** Returns the slot after the highest used one. */
@@ -109,6 +123,7 @@ final class SlotAllocator {
             detachBlock(slot);
         }
         usedSlots.set(slot);
+        erasedSlots.clear(slot);
         return slot;
     }
 

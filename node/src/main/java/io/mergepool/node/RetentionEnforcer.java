@@ -1,0 +1,133 @@
+package io.mergepool.node;
+
+import io.mergepool.common.Backoff;
+import io.mergepool.common.EventLoop;
+import io.mergepool.format.ColumnType;
+import io.mergepool.format.TableSchema;
+import io.mergepool.format.key.PartitionRanges;
+import io.mergepool.format.vector.Values;
+import io.mergepool.frontend.statement.ProducerPool;
+import io.mergepool.node.catalog.Catalog;
+import io.mergepool.node.catalog.CatalogSnapshot;
+import io.mergepool.node.routing.Peers;
+import io.mergepool.node.rpc.Futures;
+import io.mergepool.protocol.NodeStatus;
+import io.mergepool.protocol.PartitionRange;
+import io.mergepool.protocol.RequestId;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.query.value.Casts;
+import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.ShardHost;
+import io.mergepool.storage.scan.PartitionScan;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drops the expired partitions of this node's shards, one shard at a time. A shard is checked when its cutoff changes, and
+ * then at growing intervals for rows that arrive late.
+ */
+final class RetentionEnforcer {
+    private record Check(LocalDate cutoff, int repeatCount, long nextNanos) {}
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(RetentionEnforcer.class);
+    private static final Duration PASS_INTERVAL = Duration.ofSeconds(1);
+    private static final Backoff CHECK_INTERVALS = new Backoff(Duration.ofSeconds(2), Duration.ofHours(1));
+
+    private final Catalog catalog;
+    private final Peers peers;
+    private final ShardHost host;
+    private final EventLoop loop;
+    private final Executor background;
+    private final ProducerPool producers = new ProducerPool();
+    private final Map<ShardId, Check> lastChecks = new HashMap<>();
+
+    RetentionEnforcer(Catalog catalog, Peers peers, ShardHost host, EventLoop loop, Executor background) {
+        this.catalog = catalog;
+        this.peers = peers;
+        this.host = host;
+        this.loop = loop;
+        this.background = background;
+    }
+
+    void schedulePass() {
+        loop.schedule(PASS_INTERVAL, () -> {
+            var _ = CompletableFuture.runAsync(this::checkDueShards, background).whenComplete((_, _) -> schedulePass());
+        });
+    }
+
+    private void checkDueShards() {
+        List<CatalogSnapshot.Table> tables = catalog.getSnapshot().listTables().stream()
+                .filter(table ->
+                        table.entry().getRetentionDays() > 0 && !table.entry().getIsDropping())
+                .toList();
+        Set<ShardId> ownedShards = tables.isEmpty() ? Set.of() : host.getOwnedShards();
+        lastChecks.keySet().retainAll(ownedShards);
+        for (CatalogSnapshot.Table table : tables) {
+            table.listShards().stream().filter(ownedShards::contains).forEach(shard -> checkIfDue(table, shard));
+        }
+    }
+
+    private void checkIfDue(CatalogSnapshot.Table table, ShardId shard) {
+        LocalDate cutoff = computeCutoff(table, loop.getEpochMillis());
+        Check last = lastChecks.get(shard);
+        int repeatCount = last != null && last.cutoff.equals(cutoff) ? last.repeatCount + 1 : 0;
+        if (last != null && repeatCount > 0 && loop.getNanoTime() - last.nextNanos < 0) {
+            return;
+        }
+        try {
+            if (PartitionScan.hasRow(host.acquireSnapshot(shard), selectExpired(table, cutoff))) {
+                dropExpiredPartitions(shard);
+            }
+        } catch (RuntimeException error) {
+            LOGGER.warn(
+                    "Cannot apply the retention of shard {}: {}", BucketLayout.formatShard(shard), error.toString());
+        }
+        lastChecks.put(
+                shard,
+                new Check(
+                        cutoff,
+                        repeatCount,
+                        loop.getNanoTime()
+                                + CHECK_INTERVALS.computeLimit(repeatCount).toNanos()));
+    }
+
+    /** Uses the current catalog and the group's earliest clock, so that one node whose clock is ahead deletes nothing. */
+    private void dropExpiredPartitions(ShardId shard) {
+        long nowMillis = Futures.awaitResult(peers.readStatuses(), "read the clocks of the group").stream()
+                .mapToLong(NodeStatus::getEpochMillis)
+                .reduce(loop.getEpochMillis(), Math::min);
+        Futures.awaitResult(catalog.refreshSnapshot(), "read the catalog")
+                .findTable(shard.getTableId())
+                .filter(table -> table.entry().getRetentionDays() > 0)
+                .map(table -> selectExpired(table, computeCutoff(table, nowMillis)))
+                .filter(range -> PartitionScan.hasRow(host.acquireSnapshot(shard), range))
+                .ifPresent(range -> {
+                    RequestId requestId = producers.acquireRequestId();
+                    Futures.awaitResult(host.dropPartitions(shard, range, requestId), "drop expired partitions");
+                    producers.releaseRequestId(requestId);
+                });
+    }
+
+    /** Returns the first day that is kept. */
+    private static LocalDate computeCutoff(CatalogSnapshot.Table table, long nowMillis) {
+        return LocalDate.ofInstant(Instant.ofEpochMilli(nowMillis), ZoneOffset.UTC)
+                .minusDays(table.entry().getRetentionDays());
+    }
+
+    private static PartitionRange selectExpired(CatalogSnapshot.Table table, LocalDate cutoff) {
+        TableSchema schema = table.definition().schema();
+        ColumnType type =
+                schema.getColumnTypes().get(schema.partitionColumnIndex().orElseThrow());
+        return new PartitionRanges(schema).selectValuesBelow(Values.toScalar(type, Casts.castValue(cutoff, type)));
+    }
+}
