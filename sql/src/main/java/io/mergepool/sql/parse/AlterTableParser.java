@@ -14,7 +14,10 @@ final class AlterTableParser {
         tokens.expectText("TABLE");
         boolean ignoresMissing = tokens.acceptText("IF", "EXISTS");
         String tableName = TableNames.getTableName(tokens.parseQualifiedName());
-        return new StatementSyntax.AlterTable(tableName, ignoresMissing, parseAlteration());
+        StatementSyntax partitionAction = ignoresMissing ? null : PartitionParser.tryParseAction(tokens, tableName);
+        return partitionAction != null
+                ? partitionAction
+                : new StatementSyntax.AlterTable(tableName, ignoresMissing, parseAlteration());
     }
 
     private AlterationSyntax parseAlteration() {

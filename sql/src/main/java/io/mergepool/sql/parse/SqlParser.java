@@ -66,12 +66,7 @@ public final class SqlParser {
             tokens.expectText("FROM");
             return new StatementSyntax.Mutation(
                     parseTableName(), tokens.parseAlias(), List.of(), List.of(), expressions.parseClause("WHERE"));
-        } else if (tokens.acceptText("ALTER", "TABLE")) {
-            StatementSyntax action = PartitionParser.tryParseAction(tokens, parseTableName());
-            if (action == null) {
-                throw tokens.createSyntaxError("DROP PARTITION (...) or SET (...)");
-            }
-            return action;
+
         } else if (tokens.acceptText("TRUNCATE")) {
             tokens.acceptText("TABLE");
             return new StatementSyntax.Truncate(parseTableName());
