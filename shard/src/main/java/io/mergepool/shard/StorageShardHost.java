@@ -291,9 +291,10 @@ public final class StorageShardHost implements ShardHost {
     @Override
     public CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardId> shardIds) {
         return submitTask(result -> HostContext.forwardOutcome(
-                ShardLog.awaitAcknowledgedWrites(shardIds.stream()
-                        .map(shard -> shards.getServingShard(shard).getLog())
-                        .toList()),
+                shards.awaitTransitions(shardIds)
+                        .thenCompose(_ -> ShardLog.awaitAcknowledgedWrites(shardIds.stream()
+                                .map(shard -> shards.getServingShard(shard).getLog())
+                                .toList())),
                 result));
     }
 

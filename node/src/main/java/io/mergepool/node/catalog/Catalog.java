@@ -12,11 +12,15 @@ import io.mergepool.store.ObjectStore.StoredObject;
 import io.mergepool.store.RetryingStore;
 import io.mergepool.store.StoredMessages;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -32,6 +36,7 @@ public final class Catalog implements AutoCloseable {
     private final RetryingStore store;
     private final List<Consumer<CatalogSnapshot>> changeListeners = new CopyOnWriteArrayList<>();
     private volatile CatalogSnapshot snapshot = CatalogSnapshot.EMPTY;
+    private final Set<CompletableFuture<Boolean>> changeWaiters = ConcurrentHashMap.newKeySet();
 
     // Confined to the event loop.
     private boolean isReading;
@@ -60,6 +65,14 @@ public final class Catalog implements AutoCloseable {
     /** {@code listener} runs on the event loop for each newer version. */
     public void addChangeListener(Consumer<CatalogSnapshot> listener) {
         changeListeners.add(listener);
+    }
+
+    /** Completes with true when this node sees a newer version, or with false after {@code timeout}. */
+    public CompletableFuture<Boolean> awaitChange(Duration timeout) {
+        CompletableFuture<Boolean> waiter = new CompletableFuture<>();
+        changeWaiters.add(waiter);
+        return waiter.completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
+                .whenComplete((_, _) -> changeWaiters.remove(waiter));
     }
 
     /** Returns a version that includes every update completed before this call. Concurrent calls share one read. */
@@ -165,6 +178,7 @@ public final class Catalog implements AutoCloseable {
                 storedChecksum = Hashing.crc32c().hashBytes(body).asInt();
                 snapshot = new CatalogSnapshot(message, object.get().etag());
                 changeListeners.forEach(listener -> listener.accept(snapshot));
+                changeWaiters.forEach(waiter -> waiter.complete(true));
             }
         }
         return snapshot;

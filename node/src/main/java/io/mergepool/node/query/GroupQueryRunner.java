@@ -28,6 +28,8 @@ import java.util.function.Supplier;
  */
 public final class GroupQueryRunner implements QueryRunner {
     private static final Backoff BACKOFF = Backoff.ofMillis(5, 200);
+    /** By then a new owner has started to open the shard, and holds the query until it serves. */
+    private static final Backoff NEW_OWNER_DELAY = Backoff.ofMillis(300, 300);
 
     /** Limits the node's repeated attempts to about 500 a second, however many queries wait for an owner. */
     private static final Duration BACKOFF_PER_WAITING_QUERY = Duration.ofMillis(2);
@@ -90,9 +92,12 @@ public final class GroupQueryRunner implements QueryRunner {
                 }
                 // The refresh is not awaited, so the deadline applies even while the store is unreachable.
                 var _ = catalog.refreshSnapshot();
-                Uninterruptibles.sleepUninterruptibly(BACKOFF.withMinLimit(
+                Duration delay = BACKOFF.withMinLimit(
                                 BACKOFF_PER_WAITING_QUERY.multipliedBy(waitingQueryCount.getAndIncrement()))
-                        .computeDelay(retryIndex, ThreadLocalRandom.current()));
+                        .computeDelay(retryIndex, ThreadLocalRandom.current());
+                if (catalog.awaitChange(delay).join()) {
+                    Uninterruptibles.sleepUninterruptibly(NEW_OWNER_DELAY.computeDelay(0, ThreadLocalRandom.current()));
+                }
                 waitingQueryCount.decrementAndGet();
             }
         }

@@ -28,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -135,6 +136,17 @@ public final class ShardSet {
         transitions.put(id, result);
         context.handleResult(result, _ -> transitions.remove(id, result), error -> transitions.remove(id, result));
         return result;
+    }
+
+    /** Completes when none of {@code ids} is still being acquired or released. */
+    public CompletableFuture<Void> awaitTransitions(List<ShardId> ids) {
+        return transitions.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : HostContext.combineFutures(ids.stream()
+                                .map(transitions::get)
+                                .filter(Objects::nonNull)
+                                .toList())
+                        .exceptionally(_ -> null);
     }
 
     public CompletableFuture<Void> prefetchShard(ShardId id) {

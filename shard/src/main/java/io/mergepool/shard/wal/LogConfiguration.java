@@ -20,7 +20,7 @@ public record LogConfiguration(
         long maxRetainedBytes,
         Duration maxRetainedAge) {
     public static final LogConfiguration DEFAULT = new LogConfiguration(
-            Duration.ofMillis(4), 22, 16, Duration.ofMillis(500), 2000, 256L << 20, Duration.ofSeconds(30));
+            Duration.ofMillis(4), 27, 16, Duration.ofMillis(500), 2000, 256L << 20, Duration.ofSeconds(30));
 
     static final int TICKS_PER_LEADER_TIMEOUT = 5;
 

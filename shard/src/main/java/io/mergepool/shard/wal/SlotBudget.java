@@ -5,14 +5,13 @@ import java.time.Duration;
 import java.util.function.LongSupplier;
 
 /**
- * Decides when a log may start its next slot. PUTs draw on a token bucket that fills with time and with the bytes
- * written, so slots are long at normal load and short in a sale. See journal/group-log.md.
+ * Decides when a log may start its next slot. PUTs draw on a token bucket that fills with time or, if that gives more,
+ * with the bytes written, so slots are long at normal load and short in a sale. See journal/group-log.md.
  *
- * <p>{@link #getDelay} is thread-safe. Call the other methods on the log's event loop.
  */
 final class SlotBudget {
-    /** Each such amount written pays for one more PUT. */
-    private static final double BYTES_PER_TOKEN = 256 << 10;
+    /** A slot of this size pays for its own PUT. */
+    private static final double BYTES_PER_TOKEN = 96 << 10;
     /** An idle log saves up this many seconds of its rate, which serves short bursts without any wait. */
     private static final int BURST_SECONDS = 20;
     /** A write waits for all earlier slots, so more slots per PUT latency than this add more than they save. */
@@ -30,7 +29,7 @@ final class SlotBudget {
     private double tokenCount;
     private long throttledIntervalNanos;
     private long lastSlotNanos;
-    private volatile long nextSlotNanos;
+    private long nextSlotNanos;
 
     SlotBudget(LongSupplier clock, Duration minInterval, double putsPerSecond) {
         this.clock = clock;
@@ -50,8 +49,9 @@ final class SlotBudget {
     void recordSlot(long sizeBytes, Duration medianPutLatency) {
         long elapsedNanos = clock.getAsLong() - lastSlotNanos;
         lastSlotNanos += elapsedNanos;
-        tokenCount =
-                Math.min(maxTokenCount, tokenCount + elapsedNanos * tokensPerNano + sizeBytes / BYTES_PER_TOKEN) - 1;
+        tokenCount = Math.min(
+                        maxTokenCount, tokenCount + Math.max(elapsedNanos * tokensPerNano, sizeBytes / BYTES_PER_TOKEN))
+                - 1;
         throttledIntervalNanos = Math.max(0, throttledIntervalNanos - (long) (THROTTLE_RECOVERY_RATE * elapsedNanos));
         nextSlotNanos = lastSlotNanos
                 + Longs.max(

@@ -33,7 +33,7 @@ class SlotBudgetTest {
     @Test
     void shortensSlotsAsByteRateRises() {
         countSlots(5, 1000, false);
-        assertThat(countSlots(10, 10 << 20, false)).isBetween(590, 610);
+        assertThat(countSlots(10, 10 << 20, false)).isBetween(1040, 1090);
         assertThat(countSlots(10, 200 << 20, false)).isBetween(2490, 2501);
     }
 
