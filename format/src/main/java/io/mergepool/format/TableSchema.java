@@ -2,6 +2,7 @@ package io.mergepool.format;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import com.google.common.collect.Lists;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.ColumnMessage;
@@ -61,7 +62,7 @@ public record TableSchema(List<Column> columns, List<Integer> keyColumnIndexes, 
     }
 
     public List<ColumnType> getColumnTypes() {
-        return columns.stream().map(Column::type).toList();
+        return Lists.transform(columns, Column::type);
     }
 
     /** Equal schemas share one instance, since a node may hold a wide one for each of thousands of shards. */

@@ -1,5 +1,8 @@
 package io.mergepool.format.key;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import io.mergepool.format.ColumnType;
@@ -39,8 +42,8 @@ public final class KeyCodec {
     /** Creates a codec for batches that have {@code columnTypes}, such as the result of a projection. */
     public KeyCodec(List<ColumnType> columnTypes, List<Integer> keyColumnIndexes) {
         this.keyColumnIndexes = List.copyOf(keyColumnIndexes);
-        this.keyTypes = keyColumnIndexes.stream().map(columnTypes::get).toList();
-        this.fixedLength = keyTypes.stream().anyMatch(ColumnType::isBytes) ? -1 : keyTypes.size() * Long.BYTES;
+        this.keyTypes = ImmutableList.copyOf(Lists.transform(keyColumnIndexes, columnTypes::get));
+        this.fixedLength = Iterables.any(keyTypes, ColumnType::isBytes) ? -1 : keyTypes.size() * Long.BYTES;
     }
 
     /** Returns 8 times the key column count if every key column is a {@link LongVector}, and otherwise -1. */

@@ -6,6 +6,7 @@ import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogSnapshot;
 import io.mergepool.node.routing.Peers;
 import io.mergepool.node.rpc.Futures;
+import io.mergepool.protocol.GroupMember;
 import io.mergepool.protocol.QueryNode;
 import io.mergepool.protocol.QueryServiceGrpc;
 import io.mergepool.protocol.ShardId;
@@ -21,11 +22,15 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 
 /** Gives the query engine this node's shards, the placement and the links to the other members. */
 public final class GroupQueryCluster implements QueryCluster {
     private record LinkId(String nodeId, boolean isBulk) {}
 
+    private record Members(CatalogSnapshot snapshot, Map<String, QueryNode> nodesByName) {}
+
+    private volatile Members members = new Members(CatalogSnapshot.EMPTY, Map.of());
     private final QueryNode localNode;
     private final ShardHost host;
     private final Catalog catalog;
@@ -63,12 +68,26 @@ public final class GroupQueryCluster implements QueryCluster {
         CatalogSnapshot snapshot = catalog.getSnapshot();
         CatalogSnapshot.Table table = snapshot.getActiveTable(definition);
         // Without a member to ask, this node answers NOT_OWNER and the query is repeated.
-        return shardIndex -> snapshot.findMember(table.entry().getNodeNames(shardIndex))
-                .map(member -> QueryNode.newBuilder()
-                        .setNodeId(member.getNodeId())
-                        .setAddress(member.getAddress())
-                        .build())
-                .orElse(localNode);
+        Map<String, QueryNode> nodes = getNodesByName(snapshot);
+        return shardIndex -> nodes.getOrDefault(table.entry().getNodeNames(shardIndex), localNode);
+    }
+
+    private Map<String, QueryNode> getNodesByName(CatalogSnapshot snapshot) {
+        Members known = members;
+        if (!known.snapshot.equals(snapshot)) {
+            known = new Members(
+                    snapshot,
+                    snapshot.getMessage().getMembersList().stream()
+                            .collect(Collectors.toMap(
+                                    GroupMember::getNodeName,
+                                    member -> QueryNode.newBuilder()
+                                            .setNodeId(member.getNodeId())
+                                            .setAddress(member.getAddress())
+                                            .build(),
+                                    (_, later) -> later)));
+            members = known;
+        }
+        return known.nodesByName;
     }
 
     @Override

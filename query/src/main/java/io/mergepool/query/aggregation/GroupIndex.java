@@ -6,6 +6,7 @@ import io.mergepool.format.ColumnType;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.memory.MemoryReservation;
+import io.mergepool.query.vector.ArrayLimits;
 import io.mergepool.query.vector.Batch;
 import io.mergepool.query.vector.RowHasher;
 import java.util.Arrays;
@@ -157,7 +158,7 @@ final class GroupIndex {
 
     private void allocateTable(int inputCount) {
         int arrayLength = mode == Mode.ARRAY ? 1 << measuredBitCount : 0;
-        int slotCount = mode == Mode.ARRAY ? 0 : Integer.highestOneBit(4 * (groupCount + inputCount) - 1);
+        int slotCount = mode == Mode.ARRAY ? 0 : (int) ArrayLimits.fitPowerOfTwo(4L * (groupCount + inputCount) - 1);
         memory.reserveBytes((long) Integer.BYTES * arrayLength + (long) Long.BYTES * slotCount);
         memory.releaseBytes((long) Integer.BYTES * array.length + (long) Long.BYTES * slots.length);
         array = new int[arrayLength];
@@ -174,11 +175,14 @@ final class GroupIndex {
         }
     }
 
+    private static int computePosition(long tag, int slotCount) {
+        return (int) (((RowHasher.hashLong(tag, ~RowHasher.LOCAL_SEED) >>> 32) * slotCount) >>> 32);
+    }
+
     private void insertSlot(long slot) {
-        int position = (int) (RowHasher.hashLong(slot >>> GROUP_BITS, ~RowHasher.LOCAL_SEED)
-                >>> Long.numberOfLeadingZeros(slots.length - 1));
+        int position = computePosition(slot >>> GROUP_BITS, slots.length);
         while (slots[position] != 0) {
-            position = (position + 1) & (slots.length - 1);
+            position = position + 1 == slots.length ? 0 : position + 1;
         }
         slots[position] = slot;
     }
@@ -204,28 +208,26 @@ final class GroupIndex {
 
     private void findInSlots(long[] tags, int count, int[] groups) {
         long[] table = slots;
-        int mask = table.length - 1;
-        int shift = Long.numberOfLeadingZeros(mask);
         for (int index = 0; index < count; index++) {
-            groups[index] = (int) (RowHasher.hashLong(tags[index], ~RowHasher.LOCAL_SEED) >>> shift);
+            groups[index] = computePosition(tags[index], table.length);
         }
         if (table.length >= MIN_PREFETCHED_SLOT_COUNT) {
             // A loop without branches lets the cache misses overlap.
             long checksum = 0;
             for (int index = 0; index < count; index++) {
-                checksum += table[groups[index] & mask];
+                checksum += table[groups[index]];
             }
             prefetchChecksum = checksum;
         }
         boolean isTagExact = mode == Mode.PACKED;
         for (int index = 0; index < count; index++) {
             long tag = tags[index];
-            int position = groups[index] & mask;
+            int position = groups[index];
             long slot = table[position];
             while (slot != 0
                     && (slot >>> GROUP_BITS != tag
                             || !(isTagExact || equalsGroup(((int) slot & GROUP_MASK) - 1, index)))) {
-                position = (position + 1) & mask;
+                position = position + 1 == table.length ? 0 : position + 1;
                 slot = table[position];
             }
             if (slot == 0) {

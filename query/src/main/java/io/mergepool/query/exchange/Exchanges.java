@@ -2,6 +2,7 @@ package io.mergepool.query.exchange;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.RowBatch;
@@ -68,7 +69,7 @@ public final class Exchanges {
 
     /** On a coordinator that has run the whole plan: returns true only if a node's fragment has ended by itself. */
     public boolean hasNodeFinished(int nodeIndex) {
-        return !hasSentToOtherNodes && gatherInboxes.stream().allMatch(inbox -> inbox.hasFinished(nodeIndex));
+        return !hasSentToOtherNodes && Iterables.all(gatherInboxes, inbox -> inbox.hasFinished(nodeIndex));
     }
 
     /** Returns {@code values} combined over all nodes, element by element. Blocks until every node has called it. */
@@ -281,7 +282,7 @@ public final class Exchanges {
             public @Nullable Batch readBatch() {
                 RowBatch rows = inbox.pollRows(Inbox.ANY_SENDER);
                 if (rows != null) {
-                    return output.wrapRows(rows);
+                    return output.wrapImmutableRows(rows);
                 }
                 Batch batch = hasLocalRows ? localRows.readBatch() : null;
                 hasLocalRows = batch != null;

@@ -7,7 +7,6 @@ import io.mergepool.query.task.Worker;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The parcels of one exchange that this node has received and not yet read. Thread-safe. */
@@ -101,26 +100,26 @@ final class Inbox {
         }
     }
 
-    /** Discards the unread and all later parcels, and returns the senders that have not finished. */
-    synchronized int[] discardParcels() {
+    /** Discards the unread and all later parcels. */
+    synchronized void discardParcels() {
         isClosed = true;
         parcels.forEach(parcel -> mailboxes.memory.releaseBytes(parcel.sizeBytes()));
         parcels.clear();
         waiters.removeAll();
-        return IntStream.range(0, readBytes.length)
-                .filter(sender -> !finishedSenders.get(sender))
-                .toArray();
     }
 
     /** Tells the senders that no more rows are needed. */
     void closeInbox() {
-        for (int sender : discardParcels()) {
-            mailboxes.sendCredit(
-                    sender,
-                    ExchangeCredit.newBuilder()
-                            .setExchangeId(exchangeId)
-                            .setIsClosed(true)
-                            .build());
+        discardParcels();
+        for (int sender = 0; sender < readBytes.length; sender++) {
+            if (!hasFinished(sender)) {
+                mailboxes.sendCredit(
+                        sender,
+                        ExchangeCredit.newBuilder()
+                                .setExchangeId(exchangeId)
+                                .setIsClosed(true)
+                                .build());
+            }
         }
     }
 }

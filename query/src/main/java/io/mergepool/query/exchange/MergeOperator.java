@@ -94,7 +94,7 @@ public final class MergeOperator implements Operator {
             (cursor.rowIndex < cursor.batch.rowCount() ? cursors : emptyCursors).add(cursor);
         }
         RowBatch batch = rows.buildBatch(output.getTypes().size());
-        return batch != null ? output.wrapRows(batch) : null;
+        return batch != null ? output.wrapImmutableRows(batch) : null;
     }
 
     private void refillCursor(Cursor cursor) {

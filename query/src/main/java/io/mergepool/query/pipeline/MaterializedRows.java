@@ -2,6 +2,7 @@ package io.mergepool.query.pipeline;
 
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
@@ -27,6 +28,14 @@ public record MaterializedRows(List<ColumnType> types, List<RowBatch> batches, M
     private void addBatch(Batch batch) {
         int count = batch.getRowCount();
         memory.reserveBytes((1L + types.size()) * VECTOR_OVERHEAD_BYTES);
+        RowBatch rows = batch.findImmutableRows();
+        if (rows != null && isContiguous(rows)) {
+            memory.reserveBytes(RowBatches.estimateSizeBytes(rows) + (long) count * types.size());
+            synchronized (batches) {
+                batches.add(rows);
+            }
+            return;
+        }
         List<ColumnVector> columns = new ArrayList<>(types.size());
         for (int columnIndex = 0; columnIndex < types.size(); columnIndex++) {
             columns.add(copyColumn(types.get(columnIndex), batch.getColumn(columnIndex), count));
@@ -34,6 +43,16 @@ public record MaterializedRows(List<ColumnType> types, List<RowBatch> batches, M
         synchronized (batches) {
             batches.add(new RowBatch(count, columns, null));
         }
+    }
+
+    /** Returns whether all byte strings lie one after another from offset 0. */
+    private static boolean isContiguous(RowBatch rows) {
+        for (ColumnVector column : rows.columns()) {
+            if (column instanceof BytesVector strings && (strings.codes() != null || strings.offsets()[0] != 0)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private ColumnVector copyColumn(ColumnType type, ColumnVector column, int count) {

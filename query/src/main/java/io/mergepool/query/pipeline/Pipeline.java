@@ -53,7 +53,7 @@ public record Pipeline(
                     Batch batch = worker.createBatch(types);
                     return () -> {
                         int index = nextIndex.getAndIncrement();
-                        return index < batches.size() ? batch.wrapRows(batches.get(index)) : null;
+                        return index < batches.size() ? batch.wrapImmutableRows(batches.get(index)) : null;
                     };
                 });
     }

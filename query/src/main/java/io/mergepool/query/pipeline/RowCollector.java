@@ -1,6 +1,7 @@
 package io.mergepool.query.pipeline;
 
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatches;
 import io.mergepool.query.task.Worker;
 import io.mergepool.query.vector.Batch;
 import io.mergepool.query.vector.RowBuffer;
@@ -15,6 +16,9 @@ public final class RowCollector {
     private Batch batch = Batch.EMPTY;
     private int nextRow;
     private boolean isFinished;
+
+    /** Rows that need no copy. They wait for the next step, so that the last rows arrive together with the end. */
+    private @Nullable RowBatch heldRows;
 
     public RowCollector(Pipeline pipeline, Worker worker) {
         this.input = pipeline.createOperator(worker);
@@ -33,7 +37,16 @@ public final class RowCollector {
             batch = nextBatch == null ? Batch.EMPTY : nextBatch;
             nextRow = 0;
         }
-        if (nextRow < batch.getRowCount()) {
+        RowBatch rows = heldRows;
+        if (rows != null && (isFinished || batch.getRowCount() > 0)) {
+            heldRows = null;
+            return rows;
+        }
+        rows = nextRow == 0 && buffer.getRowCount() == 0 && batch.getRowCount() > 0 ? batch.findImmutableRows() : null;
+        if (rows != null && RowBatches.estimateSizeBytes(rows) <= 2 * MAX_BATCH_BYTES) {
+            heldRows = rows;
+            nextRow = batch.getRowCount();
+        } else if (nextRow < batch.getRowCount()) {
             nextRow = buffer.appendRows(batch, Batch.ALL_ROWS, nextRow, batch.getRowCount());
         }
         return buffer.isFull() || (isFinished && buffer.getRowCount() > 0) ? buffer.takeRows() : null;

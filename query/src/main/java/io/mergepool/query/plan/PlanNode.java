@@ -104,7 +104,11 @@ public sealed interface PlanNode {
     }
 
     private static List<ColumnType> selectTypes(List<ColumnType> types, List<Integer> indexes) {
-        return indexes.stream().map(types::get).toList();
+        ColumnType[] selected = new ColumnType[indexes.size()];
+        for (int index = 0; index < selected.length; index++) {
+            selected[index] = types.get(indexes.get(index));
+        }
+        return List.of(selected);
     }
 
     private static List<ColumnType> appendTypes(List<ColumnType> first, Stream<ColumnType> second) {

@@ -2,6 +2,7 @@ package io.mergepool.query.scan;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
@@ -48,7 +49,7 @@ final class KeySelection {
             return findKeyIndex(condition) >= 0;
         }
         return switch (call.function()) {
-            case AND, OR -> call.arguments().stream().allMatch(this::isKeyCondition);
+            case AND, OR -> Iterables.all(call.arguments(), this::isKeyCondition);
             case NOT, IN -> findKeyIndex(call.arguments().getFirst()) >= 0;
             case EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
                 findKeyIndex(call.arguments().getFirst()) >= 0
@@ -74,7 +75,7 @@ final class KeySelection {
 
     /** Sets the keys or key ranges of {@code request}; returns false if they hold more than the conditions select. */
     boolean applyTo(ScanRequest.Builder request) {
-        if (boxes.stream().allMatch(box -> box.countPoints() == box.intervals().size())) {
+        if (Iterables.all(boxes, box -> box.countPoints() == box.intervals().size())) {
             SortedSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
             boxes.forEach(box -> keys.add(encodePrefix(box, box.intervals().size(), null)));
             keys.forEach(key -> request.addKeys(ByteString.copyFrom(key)));
@@ -120,7 +121,7 @@ final class KeySelection {
         List<Interval> remaining =
                 box.intervals().subList(pointCount, box.intervals().size());
         Interval interval = remaining.isEmpty() ? Interval.UNBOUNDED : remaining.getFirst();
-        boolean isRangeExact = remaining.stream().skip(1).allMatch(Interval.UNBOUNDED::equals);
+        boolean isRangeExact = Iterables.all(Iterables.skip(remaining, 1), Interval.UNBOUNDED::equals);
         if (!isRangeExact && interval.lower() != null && interval.includesLower()) {
             // Where the column equals its lower bound, the next column narrows the range.
             for (ScalarFunction comparison : List.of(ScalarFunction.EQUAL, ScalarFunction.GREATER)) {
@@ -221,7 +222,7 @@ final class KeySelection {
                             .get(index)
                             .intersectWith(second.intervals().get(index)));
                 }
-                if (intervals.stream().noneMatch(Interval::isEmpty)) {
+                if (!Iterables.any(intervals, Interval::isEmpty)) {
                     result.add(new Box(intervals));
                 }
             }

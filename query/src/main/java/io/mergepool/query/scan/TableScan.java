@@ -1,5 +1,6 @@
 package io.mergepool.query.scan;
 
+import com.google.common.collect.Iterables;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowBatch;
@@ -72,7 +73,7 @@ public record TableScan(
             splits.addAll(split instanceof RowBlock block ? block.divideRows(SPLIT_ROW_COUNT) : List.of(split));
             rowCount += split.getRowCount();
         }
-        if (runtimeFilters.stream().anyMatch(RuntimeFilter::prefersLastRows)) {
+        if (Iterables.any(runtimeFilters, RuntimeFilter::prefersLastRows)) {
             Collections.reverse(splits);
         }
         AtomicInteger nextIndex = new AtomicInteger();
@@ -106,7 +107,7 @@ public record TableScan(
             Batch batch = worker.createBatch(types);
             return () -> {
                 RowBatch rows = batches.readBatch();
-                return rows == null ? null : batch.wrapRows(rows);
+                return rows == null ? null : batch.wrapImmutableRows(rows);
             };
         });
     }

@@ -39,6 +39,7 @@ public final class Batch {
     private final @Nullable ColumnVector[] vectors;
     private final @Nullable ScanBuffers[] buffers;
     private int rowCount;
+    private @Nullable RowBatch immutableRows;
 
     public Batch(List<ColumnType> types, LongConsumer reserveBytes) {
         this.types = types;
@@ -94,6 +95,17 @@ public final class Batch {
             vectors[columnIndex] = rows.columns().get(columnIndex);
         }
         return this;
+    }
+
+    /** Like {@link #wrapRows} for rows in physical form that a consumer may keep. Not for a batch that is filled otherwise. */
+    public Batch wrapImmutableRows(RowBatch rows) {
+        immutableRows = rows;
+        return wrapRows(rows);
+    }
+
+    /** Returns the rows if they can be kept without a copy. */
+    public @Nullable RowBatch findImmutableRows() {
+        return immutableRows;
     }
 
     /** Makes the leading columns those of {@code source} at {@code rows[0, count)}, which must then not change. */
