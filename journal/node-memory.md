@@ -32,6 +32,7 @@ replaceable. A release and a claim cost two manifest writes in a rare case.
 | A message takes its own size in direct memory | 32 writers of 31 MiB batches exhausted 921 MiB while at most 307 MiB was reserved. A 16 KiB frame keeps its whole read buffer allocated | Frames of large uploads are copied, and admission also reads the JVM's counter |
 | An early error frees the request | gRPC's server stops reading without a reset, and its Java client keeps the unsent part. The client ran out of 8 GiB | The server sends RST_STREAM(NO_ERROR) |
 | No reader touches the keys of merged rows | Ordered scans tested keys 64 rows at a time, before masking | They mask first |
+| A class histogram is a harmless way to measure the live heap | With a wide table it paused a node for over a second, and the other tenant saw two failed probes | The live size comes from a concurrent collection |
 | Only memory needs isolation | `CREATE TABLE` with 4,096 shards queued its manifests ahead of the lease renewal, and the node was fenced | Requests for shards take 48 threads of a pool and take turns by table |
 
 ## Earlier measurements

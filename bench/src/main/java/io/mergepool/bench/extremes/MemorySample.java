@@ -2,12 +2,15 @@ package io.mergepool.bench.extremes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Lists;
 import io.mergepool.cluster.ProcessStatus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Proxy;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.Map;
@@ -34,20 +37,32 @@ record MemorySample(
             Pattern.compile("mergepool_memory_reserved_bytes\\{.*use=\"(\\w+)\"} (\\S+)");
     private static final Pattern DIRECT_BYTES =
             Pattern.compile("jvm_buffer_total_capacity_bytes\\{id=\"direct\"} (\\S+)");
-    private static final Pattern HISTOGRAM_BYTES = Pattern.compile("(?m)^Total +\\d+ +(\\d+)");
+    private static final Pattern LIVE_MEBIBYTES = Pattern.compile("([YO]): +Live: +- +(\\d+)M");
+    private static final String OLD_GENERATION_START = "O: Old Generation\n";
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
-    /** Fails if the node is not running. The node pauses while the JVM visits its objects. */
-    static MemorySample measureNode(ProcessStatus node) throws IOException {
+    /**
+     * Has ZGC collect the whole heap and log the live size of both generations. A class histogram would pause the node
+     * for seconds. Fails if the node is not running.
+     */
+    static MemorySample measureNode(ProcessStatus node) throws IOException, InterruptedException {
+        Path log = Files.createTempFile(node.logFile().getParent(), "gc-", ".txt");
+        startCommand(node, "VM.log", "output=" + log, "what=gc+heap,gc+phases", "output_options=filecount=0")
+                .waitFor();
         String before = fetchMetrics(node);
-        Process histogram = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "jcmd").toString(),
-                        Long.toString(node.pid()),
-                        "GC.class_histogram")
-                .redirectErrorStream(true)
-                .start();
-        long liveHeapBytes = parseNumber(
-                HISTOGRAM_BYTES, new String(histogram.getInputStream().readAllBytes(), UTF_8));
+        Process collection = startCommand(node, "GC.run");
+        // The live size is that at the start of the old generation's marking.
+        for (String metrics = before;
+                collection.isAlive() && !Files.readString(log).contains(OLD_GENERATION_START);
+                metrics = fetchMetrics(node)) {
+            before = metrics;
+            Thread.sleep(POLL_INTERVAL);
+        }
         String after = fetchMetrics(node);
+        collection.waitFor();
+        startCommand(node, "VM.log", "output=" + log, "what=all=off").waitFor();
+        long liveHeapBytes = parseLiveBytes(Files.readString(log));
+        Files.delete(log);
         Map<String, Long> reservedBytes = new TreeMap<>();
         RESERVED_BYTES
                 .matcher(before + after)
@@ -69,6 +84,30 @@ record MemorySample(
                 .results()
                 .mapToDouble(match -> Double.parseDouble(match.group(2)))
                 .sum();
+    }
+
+    private static Process startCommand(ProcessStatus node, String... arguments) throws IOException {
+        return new ProcessBuilder(Lists.asList(
+                        Path.of(System.getProperty("java.home"), "bin", "jcmd").toString(),
+                        Long.toString(node.pid()),
+                        arguments))
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start();
+    }
+
+    /** Returns the live size of the first old generation that starts in {@code log}, and of the young one before it. */
+    private static long parseLiveBytes(String log) throws IOException {
+        int oldStartIndex = log.indexOf(OLD_GENERATION_START);
+        long youngMebibytes = 0;
+        for (Matcher match = LIVE_MEBIBYTES.matcher(log); oldStartIndex >= 0 && match.find(); ) {
+            if (match.group(1).equals("Y")) {
+                youngMebibytes = Long.parseLong(match.group(2));
+            } else if (match.start() > oldStartIndex) {
+                return (youngMebibytes + Long.parseLong(match.group(2))) << 20;
+            }
+        }
+        throw new IOException("The log has no major collection of ZGC");
     }
 
     private static String fetchMetrics(ProcessStatus node) throws IOException {
