@@ -58,6 +58,14 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} cannot open a shard. Its log names the missing or damaged file.'
 
+      - alert: MergepoolFileUnreadable
+        expr: increase(mergepool_cache_failed_reads_total[5m]) > 0
+        for: 10m
+        labels:
+          severity: critical
+        annotations:
+          summary: '{{ $labels.instance }} keeps reading a missing or damaged file. "mergepool table verify" names it.'
+
       - alert: MergepoolIndexesExceedCache
         expr: mergepool_cache_index_demand_bytes > mergepool_cache_capacity_bytes
         for: 10m

@@ -147,3 +147,15 @@ tests:
           - exp_labels: {severity: critical, instance: a}
             exp_annotations:
               summary: a refuses a caller that has another cluster secret.
+
+  - interval: 1m
+    input_series:
+      - {series: 'mergepool_cache_failed_reads_total{instance="node-1"}', values: 0x4 1x24 2+1x20}
+    alert_rule_test:
+      - {alertname: MergepoolFileUnreadable, eval_time: 16m}
+      - alertname: MergepoolFileUnreadable
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: node-1}
+            exp_annotations:
+              summary: 'node-1 keeps reading a missing or damaged file. "mergepool table verify" names it.'

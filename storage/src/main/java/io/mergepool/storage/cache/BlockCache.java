@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -130,6 +131,8 @@ public final class BlockCache implements FileCache, AutoCloseable {
                                 .mapToLong(
                                         file -> BlockFile.getOffset(file.table.getBlockCount() - file.firstIndexBlock))
                                 .sum())
+                .register(registry);
+        FunctionCounter.builder("mergepool.cache.failed.reads", fetcher.failedReadCount, AtomicLong::doubleValue)
                 .register(registry);
         for (SlotAllocator.Rank rank : SlotAllocator.Rank.values()) {
             Gauge.builder("mergepool.cache.bytes", () -> BlockFile.getOffset(writer.slots.getSlotCount(rank)))
@@ -284,6 +287,7 @@ public final class BlockCache implements FileCache, AutoCloseable {
     public void invalidateFile(FileMetadata file) {
         BlockCacheFile openFile = openFiles.get(file.getName());
         if (openFile != null) {
+            fetcher.failedReadCount.incrementAndGet();
             openFile.evictBlocks();
         }
     }

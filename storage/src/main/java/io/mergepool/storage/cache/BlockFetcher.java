@@ -1,6 +1,7 @@
 package io.mergepool.storage.cache;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.store.ObjectStore;
 import java.util.ArrayDeque;
@@ -14,6 +15,7 @@ import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Downloads missing blocks. Each purpose has its own queue and its own limit of bytes between request and disk, so none
@@ -65,6 +67,9 @@ final class BlockFetcher {
         final Deque<Request> requests = new ArrayDeque<>();
         int usedBytes;
     }
+
+    /** Reads that found a file missing, or whose bytes failed validation. */
+    final AtomicLong failedReadCount = new AtomicLong();
 
     private final ObjectStore store;
     private final BlockWriter writer;
@@ -194,6 +199,9 @@ final class BlockFetcher {
                         download.arrival.complete(null);
                     } else {
                         removeDownload(download);
+                        if (MergepoolException.hasCode(error, ErrorCode.NOT_FOUND) && !download.file.isClosed) {
+                            failedReadCount.incrementAndGet();
+                        }
                         download.arrival.completeExceptionally(error);
                         download.completion.completeExceptionally(error);
                         // A store that fails at once would otherwise recurse through the whole queue.

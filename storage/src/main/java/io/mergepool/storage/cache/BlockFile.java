@@ -41,6 +41,9 @@ final class BlockFile implements AutoCloseable {
     /** @param blockCount the number of blocks of the stored file */
     record Descriptor(HashCode nameHash, int blockIndex, int blockCount, int checksum) {}
 
+    /** A rare byte value. If it survives a copy, the copy may have been skipped. */
+    private static final byte UNCOPIED_MARKER = (byte) 0xd7;
+
     private static final int HASH_BYTES = 16;
     private static final int DESCRIPTOR_BYTES = 32;
     private static final int CHECKED_DESCRIPTOR_BYTES = DESCRIPTOR_BYTES - Integer.BYTES;
@@ -128,12 +131,21 @@ final class BlockFile implements AutoCloseable {
     /** Returns false if the file is truncated or the disk is unreadable. */
     boolean tryRead(int slot, int start, byte[] target, int offset, int length) {
         try {
+            target[offset] = UNCOPIED_MARKER;
+            target[offset + length - 1] = UNCOPIED_MARKER;
             MemorySegment.copy(mapping, ValueLayout.JAVA_BYTE, getOffset(slot) + start, target, offset, length);
+            if (target[offset] == UNCOPIED_MARKER || target[offset + length - 1] == UNCOPIED_MARKER) {
+                throwPendingFault();
+            }
             return true;
         } catch (InternalError e) {
-            // The JVM reports a fault in a mapping as InternalError.
             return false;
         }
+    }
+
+    /** The JVM skips an access that faults in a mapping, and throws InternalError when the next native method returns. */
+    static void throwPendingFault() {
+        var _ = Thread.holdsLock(BlockFile.class);
     }
 
     void addToPrefetch(int slot, int start, int length, MemoryPrefetch prefetch) {

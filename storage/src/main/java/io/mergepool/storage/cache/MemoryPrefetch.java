@@ -36,6 +36,7 @@ public final class MemoryPrefetch {
             for (int index = 0; index < count; index++) {
                 sum += mapping.get(ValueLayout.JAVA_BYTE, offsets[index]);
             }
+            BlockFile.throwPendingFault();
         } catch (InternalError e) {
             // The mapped file is truncated or unreadable, which the read that follows handles.
         }

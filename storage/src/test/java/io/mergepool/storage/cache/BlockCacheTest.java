@@ -348,6 +348,22 @@ final class BlockCacheTest {
     }
 
     @Test
+    void readsTheRightBytesWhileTheFileIsTruncated() throws IOException {
+        FileMetadata file = storeFile("file", 8, 2);
+        CachedFile source = loadFile(file);
+        for (int round = 0; round < 20; round++) {
+            // Compiled code reports a fault in another way than the interpreter.
+            for (int position = 0; position < 100_000; position++) {
+                verifyRange(file, source, 3 * position, 100);
+            }
+            awaitWriter();
+            try (FileChannel channel = FileChannel.open(directory.resolve("blocks"), StandardOpenOption.WRITE)) {
+                channel.truncate(0);
+            }
+        }
+    }
+
+    @Test
     void keepsAClosedFileUntilItIsDiscardedOrExpires() throws IOException {
         List<FileMetadata> files = List.of(storeFile("expired", 4, 1), storeFile("discarded", 4, 1));
         for (FileMetadata file : files) {
