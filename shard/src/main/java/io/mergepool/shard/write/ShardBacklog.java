@@ -27,6 +27,9 @@ public final class ShardBacklog implements AutoCloseable {
     /** The heap size of an empty shard's state machines and table. */
     private static final long SHARD_BYTES = 8 << 10;
 
+    private static final long LARGE_ROW_BYTES = 512 << 10;
+    private static final long MAX_LARGE_ROW_TOTAL_BYTES = 1L << 30;
+
     private static final String UNLOADED_MESSAGE =
             "The shard's backlog does not fit in the memory of its new owner, which serves it once the pool has merged it";
 
@@ -48,6 +51,7 @@ public final class ShardBacklog implements AutoCloseable {
     private long storedBytes;
     private long unflushedRowCount;
     private long unflushedBytes;
+    private boolean areFilesLoadable;
     private boolean isClosed;
 
     /** Counts the files of a claimed shard, and decides whether it is loaded. */
@@ -62,10 +66,20 @@ public final class ShardBacklog implements AutoCloseable {
         this.metadataMemory =
                 context.environment.memory().createReservation(manifest.getTenantName(), MemoryUse.METADATA);
         long loadBytes = estimateLoadBytes(manifest);
-        this.isLoaded = backlog.canLoadBytes(tenant, loadBytes);
+        this.isLoaded = fitsInChunks(manifest.getFilesList()) && backlog.canLoadBytes(tenant, loadBytes);
         memtableMemory.setBytes(isLoaded ? loadBytes : 0);
         setFiles(manifest.getFilesList(), 0);
         backlog.recordInheritedRows(deltaRowCount);
+    }
+
+    /** Returns false if 2,048 consecutive rows may exceed the 2 GiB of a chunk's array, whatever the heap's size. */
+    private static boolean fitsInChunks(List<FileMetadata> files) {
+        return files.stream()
+                        .filter(file -> file.getKind() == FileKind.DELTA
+                                && file.getExpandedBytes() >= file.getRowCount() * LARGE_ROW_BYTES)
+                        .mapToLong(FileMetadata::getExpandedBytes)
+                        .sum()
+                <= MAX_LARGE_ROW_TOTAL_BYTES;
     }
 
     /** Returns the heap size that the delta files of {@code manifest} have in a memtable. */
@@ -90,7 +104,7 @@ public final class ShardBacklog implements AutoCloseable {
 
     /** Returns whether the shard is unloaded, and would be loaded if it were claimed again. */
     public boolean isReadyToLoad() {
-        return !isLoaded && backlog.canLoadBytes(tenant, countedSize.bytes());
+        return !isLoaded && areFilesLoadable && backlog.canLoadBytes(tenant, countedSize.bytes());
     }
 
     /** Returns the RETRY_LATER error for a write of the given size, or nothing if the write is admitted. */
@@ -146,6 +160,7 @@ public final class ShardBacklog implements AutoCloseable {
     public void setFiles(List<FileMetadata> files, int extraRunCount) {
         List<FileMetadata> deltas = KeyRanges.selectFiles(files, FileKind.DELTA);
         deltaRowCount = KeyRanges.sumRows(deltas);
+        areFilesLoadable = fitsInChunks(deltas);
         deltaBytes = DeltaFile.sumExpandedBytes(deltas);
         fileCount = (long) deltas.size() + extraRunCount;
         long nextStoredBytes = isClosed ? 0 : KeyRanges.sumBytes(files);
