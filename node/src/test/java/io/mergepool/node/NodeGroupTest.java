@@ -20,6 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,6 +91,36 @@ class NodeGroupTest {
         assertThat(client.queryRows("SELECT count(*) FROM items")).containsExactly(List.of(24L));
         assertThat(listOwners()).containsOnly("c");
         assertFails(ErrorCode.INVALID_ARGUMENT, () -> group.drainNode("c"));
+    }
+
+    @Test
+    void insertsEveryRowOnceWhileNinthNodeStartsAndLeavesSecondLogStream() throws Exception {
+        client.execute("CREATE TABLE wide (id BIGINT, PRIMARY KEY (id)) WITH (shard_count = 9)");
+        AtomicBoolean isRunning = new AtomicBoolean(true);
+        CompletableFuture<Void> writer = CompletableFuture.runAsync(() -> {
+            for (long rowCount = 40; isRunning.get(); rowCount += 40) {
+                client.execute(LongStream.range(rowCount - 40, rowCount)
+                        .mapToObj(id -> "(" + id + ")")
+                        .collect(Collectors.joining(", ", "INSERT INTO wide VALUES ", "")));
+                assertThat(client.queryRows("SELECT count(*) FROM wide")).containsExactly(List.of(rowCount));
+            }
+        });
+
+        for (String name : List.of("c", "d", "e", "f", "g", "h", "i")) {
+            group.startNode(name);
+        }
+        while (group.listKeys().stream()
+                                .filter(key -> key.contains("/wal/1/slots/"))
+                                .count()
+                        < 10
+                && !writer.isDone()) {
+            Thread.sleep(20);
+        }
+        group.drainNode("i");
+        isRunning.set(false);
+
+        writer.get();
+        assertThat(listOwners()).doesNotContain("i");
     }
 
     @Test

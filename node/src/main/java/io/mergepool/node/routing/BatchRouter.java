@@ -47,8 +47,11 @@ public final class BatchRouter {
     /** After this time without a reachable leader the owners are asked, whose router knows when to give up. */
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(2);
 
-    /** In place of a stream index: the leader would decline the shard, but answer only with the other pieces. */
-    private static final int CLOSED = -1;
+    /** In place of a stream index. The leader would decline such a piece, but answer only once the others are stored. */
+    private static final int THROUGH_OWNER = -1;
+
+    /** A larger batch rarely has credit, and the leader would receive it only to decline it. */
+    private static final long MAX_DIRECT_BYTES = 8L << 20;
 
     private final Catalog catalog;
     private final ShardHost host;
@@ -74,9 +77,11 @@ public final class BatchRouter {
         AtomicIntegerArray streamIndexes =
                 streamIndexesByTable.computeIfAbsent(table.tableId(), _ -> listOwnerStreams(table));
         ProducerState request = LedgerStates.createRequest(requestId);
+        boolean isLarge =
+                rowsByShard.values().stream().mapToLong(rows -> rows.length).sum() > MAX_DIRECT_BYTES;
         Map<Integer, List<BatchPiece>> piecesByStream = new TreeMap<>();
         rowsByShard.forEach((shardIndex, rows) -> piecesByStream
-                .computeIfAbsent(streamIndexes.get(shardIndex), _ -> new ArrayList<>())
+                .computeIfAbsent(isLarge ? THROUGH_OWNER : streamIndexes.get(shardIndex), _ -> new ArrayList<>())
                 .add(GroupLog.createPiece(shardIndex, rows)));
         List<CompletableFuture<List<ShardOutcome>>> writes = new ArrayList<>();
         piecesByStream.forEach((streamIndex, pieces) ->
@@ -128,7 +133,7 @@ public final class BatchRouter {
         }
 
         CompletableFuture<List<ShardOutcome>> sendPieces(List<BatchPiece> pieces) {
-            if (streamIndex == CLOSED) {
+            if (streamIndex == THROUGH_OWNER) {
                 return sendToOwners(pieces);
             }
             Optional<String> storeRefusal = catalog.findStoreRefusal();
@@ -216,7 +221,8 @@ public final class BatchRouter {
                             .thenApply(result -> {
                                 if (result.getErrorCode().isEmpty()) {
                                     streamIndexes.set(
-                                            shardIndex, result.hasStreamIndex() ? result.getStreamIndex() : CLOSED);
+                                            shardIndex,
+                                            result.hasStreamIndex() ? result.getStreamIndex() : THROUGH_OWNER);
                                 }
                                 return ShardErrors.getOutcome(result);
                             }));

@@ -4,6 +4,7 @@ import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.NettyChannelBuilder;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.GrpcServers;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.node.rpc.NetworkThreads;
 import io.mergepool.node.rpc.OperationStream;
@@ -28,7 +29,10 @@ public final class RemoteShardOwner implements ShardOwner {
     private final Map<Optional<LogRequest.OperationCase>, OperationStream> streams = new ConcurrentHashMap<>();
 
     public RemoteShardOwner(NettyChannelBuilder builder, EventLoop networkThread) {
-        this.channel = NetworkThreads.bindChannel(builder, networkThread).build();
+        this.channel = NetworkThreads.bindChannel(builder, networkThread)
+                // A fetch returns a few MiB of other entries beside one of the largest size.
+                .maxInboundMessageSize(2 * GrpcServers.MAX_MESSAGE_BYTES)
+                .build();
     }
 
     public PeerServiceGrpc.PeerServiceStub createStub(Duration timeout) {

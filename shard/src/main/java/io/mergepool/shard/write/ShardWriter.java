@@ -2,6 +2,7 @@ package io.mergepool.shard.write;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.GrpcServers;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.protocol.LogEntry;
@@ -41,6 +42,9 @@ public final class ShardWriter {
                     new CompletableFuture<>());
         }
     }
+
+    /** A larger entry could never reach another node that leads the stream, and would block the entries after it. */
+    private static final int MAX_ENTRY_BYTES = GrpcServers.MAX_MESSAGE_BYTES - 256;
 
     private final HostContext context;
     private final OwnedShard shard;
@@ -100,6 +104,14 @@ public final class ShardWriter {
 
     /** Returns whether {@code write} was appended to the log; otherwise it has been answered. */
     boolean admitWrite(Write write) {
+        if (write.encodedRows().length > MAX_ENTRY_BYTES) {
+            write.completion()
+                    .completeExceptionally(new MergepoolException(
+                            ErrorCode.INVALID_ARGUMENT,
+                            "A batch has %d encoded bytes for one shard; the limit is %d. Split it into smaller ones"
+                                    .formatted(write.encodedRows().length, MAX_ENTRY_BYTES)));
+            return false;
+        }
         if (refuseWrite(write.rowCount(), write.expandedBytes(), write.completion())) {
             return false;
         }
