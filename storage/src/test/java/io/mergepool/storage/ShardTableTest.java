@@ -53,6 +53,23 @@ final class ShardTableTest {
     }
 
     @Test
+    void preservesDeletesDeferredBeforeAndAfterTheInstallIsPrepared() {
+        shard.writeDeltaFile(IntStream.of(1, 2, 3), false);
+        compactShard();
+        shard.cache.setLocalIndexes(_ -> false);
+        ModelShard.Merge merge = shard.mergeFiles(shard.liveFiles, _ -> true);
+        shard.writeDeltaFile(IntStream.of(1), true);
+        try (ShardSnapshot earlier = shard.table.acquireSnapshot()) {
+            PreparedInstall install = shard.table.prepareInstall(merge.inputs(), merge.outputs());
+            shard.writeDeltaFile(IntStream.of(2), true);
+            shard.commitMerge(merge, install);
+
+            assertThat(shard.table.verifyVisibility()).isEqualTo(1);
+            assertThat(earlier.getLiveRowCount()).isEqualTo(2);
+        }
+    }
+
+    @Test
     void rejectsOutputsThatLoseALiveRow() {
         shard.writeDeltaFile(IntStream.range(0, 10), false);
         ModelShard.Merge merge = shard.mergeFiles(shard.liveFiles, version -> version.sequence() != 4);
