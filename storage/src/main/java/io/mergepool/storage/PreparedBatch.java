@@ -11,7 +11,7 @@ import io.mergepool.storage.visibility.Segment;
 import java.util.Arrays;
 import java.util.List;
 
-/** A write batch whose keys are resolved against one version of the base files. It holds no resource. */
+/** A write batch with its normalized keys and their hashes. It holds no resource. */
 public final class PreparedBatch {
     /** Keys whose cache misses overlap. */
     private static final int GROUP_SIZE = 64;
@@ -19,29 +19,23 @@ public final class PreparedBatch {
     final RowBatch rows;
     public final BytesVector keys;
     final long[] hashes;
-    /** For each row, the sequence of an in-memory row with its key that rules out a visible file row, or NO_LOCATION. */
+    /** For each row, the sequence of an in-memory row with its key, or NO_LOCATION. */
     private final long[] memorySequences;
 
-    final FileSet fileSet;
-    final KeyResolver.Result fileRows;
-
-    /** @param runs those of fileSet whose rows the batch may supersede */
-    PreparedBatch(RowBatch rows, BytesVector keys, FileSet fileSet, List<SortedRun> runs, Memtable memoryRows) {
-        int rowCount = rows.rowCount();
+    PreparedBatch(RowBatch rows, BytesVector keys, Memtable memoryRows) {
+int rowCount = rows.rowCount();
         this.rows = rows;
         this.keys = keys;
         this.hashes = Keys.computeHashes(keys, rowCount);
         this.memorySequences = new long[rowCount];
         Arrays.fill(memorySequences, Segment.NO_LOCATION);
-        this.fileSet = fileSet;
+        
         for (int start = 0; start < rowCount; start += GROUP_SIZE) {
-            findMemoryRows(memoryRows, fileSet.maxSequence, start, Math.min(rowCount, start + GROUP_SIZE));
+            findMemoryRows(memoryRows,  start, Math.min(rowCount, start + GROUP_SIZE));
         }
-        this.fileRows = KeyResolver.findLocalRows(
-                runs, keys, rowCount, rowIndex -> memorySequences[rowIndex] == Segment.NO_LOCATION);
-    }
+        }
 
-    private void findMemoryRows(Memtable memoryRows, long maxFileSequence, int start, int end) {
+private void findMemoryRows(Memtable memoryRows,  int start, int end) {
         memoryRows.hashIndex.prefetchSlots(hashes, start, end);
         int[] rowIndexes = new int[end - start];
         long[] sequences = new long[end - start];
@@ -56,10 +50,8 @@ public final class PreparedBatch {
         for (int index = 0; index < count; index++) {
             int rowIndex = rowIndexes[index];
             long sequence = sequences[index];
-            // A file can hold a newer row than the memory, because merges are installed in any order.
             if (memoryRows.compareKey(sequence, keys.data(), offsets[rowIndex], offsets[rowIndex + 1]) == 0
-                    && (sequence > maxFileSequence
-                            || memoryRows.getRow(sequence).isVisible())) {
+                    ) {
                 memorySequences[rowIndex] = sequence;
             }
         }

@@ -1,5 +1,9 @@
 package io.mergepool.storage;
 
+import java.util.function.LongConsumer;
+import java.util.concurrent.atomic.AtomicLong;
+import io.mergepool.format.encoding.ByteOutput;
+import io.mergepool.storage.visibility.UnsearchedWrites;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.index.KeyBloomFilter;
@@ -39,13 +43,24 @@ public final class ShardSnapshot implements AutoCloseable {
     private static final int OVERLAY_BLOCK_BITS = 11;
     private static final int OVERLAY_BLOCK_WORD_COUNT = 1 << (OVERLAY_BLOCK_BITS - 6);
 
+    /** Looking up this many file rows in the memtable costs about as much as searching one write in the files. */
+    private static final int PROBED_ROWS_PER_WRITE = 2;
+
+    private static final int COMPARED_KEYS_PER_PROBED_ROW = 16;
+
+/** A longer read belongs to a scan, which would probe more rows than that anyway. */
+    private static final int MAX_PROBED_ROWS_PER_READ = 1024;
+
     public final TableSchema schema;
     public final FileSet fileSet;
     public final Memtable memoryRows;
-    public final HiddenRowLog hiddenRowLog;
+    
+private final HiddenRowLog hiddenRowLog;
 
     private final long lastSequence;
     private final VisibilityResolver resolver;
+private final UnsearchedWrites unsearchedWrites;
+private final AtomicLong probedRowCount = new AtomicLong();
     private final FilePins pins;
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private final CompletableFuture<MergepoolException> revocation = new CompletableFuture<>();
@@ -58,14 +73,14 @@ public final class ShardSnapshot implements AutoCloseable {
             TableSchema schema,
             ShardState state,
             HiddenRowLog hiddenRowLog,
-            VisibilityResolver resolver,
-            FilePins pins) {
+            VisibilityResolver resolver, UnsearchedWrites unsearchedWrites, FilePins pins) {
         this.hiddenRowLog = hiddenRowLog;
         this.schema = schema;
         this.fileSet = state.fileSet();
         this.memoryRows = state.memoryRows();
         this.lastSequence = Math.max(memoryRows.lastSequence, fileSet.maxSequence);
         this.resolver = resolver;
+this.unsearchedWrites = unsearchedWrites;
         this.lastAppliedChange = state.lastChange();
         this.pins = pins;
         pins.acquireFileSet(fileSet);
@@ -78,6 +93,7 @@ public final class ShardSnapshot implements AutoCloseable {
         this.hiddenRowLog = original.hiddenRowLog;
         this.lastSequence = original.lastSequence;
         this.resolver = original.resolver;
+this.unsearchedWrites = original.unsearchedWrites;
         this.lastAppliedChange = original.lastAppliedChange;
         original.overlay.forEach((blockIndex, block) -> overlay.put(blockIndex, block.clone()));
         this.pins = original.pins;
@@ -113,13 +129,19 @@ public final class ShardSnapshot implements AutoCloseable {
 
     /** Brings all bitmaps up to date with this snapshot, so that no later read of them blocks. */
     public void resolveVisibility() {
-        resolver.resolveFiles(fileSet.files, lastSequence);
+        searchWrites();
+resolver.resolveFiles(fileSet.files, lastSequence);
     }
 
-    private void resolveRows(Segment segment, int startRow, int endRow) {
-        if (segment instanceof BaseFile file) {
-            resolver.resolveRows(file, startRow, endRow, lastSequence);
-        }
+/** Searches the keys of the snapshot's writes in the local key indexes.  */
+    public void searchWrites() {
+        unsearchedWrites.searchWrites(lastSequence);
+    }
+
+    /** See {@link HiddenRowLog#readLocations}. */
+    public boolean readHiddenLocations(long startSequence, long endSequence, long startLocation, long endLocation, LongConsumer consumer) {
+        searchWrites();
+        return !unsearchedWrites.hasWriteUpTo(endSequence - 1) && hiddenRowLog.readLocations(startSequence, endSequence, startLocation, endLocation, consumer);
     }
 
     /** Returns the change log entry at which the snapshot was taken. Valid only before the first read. */
@@ -129,7 +151,9 @@ public final class ShardSnapshot implements AutoCloseable {
 
     /** Returns whether a row that the snapshot contains is visible in it. */
     public boolean isVisible(Segment segment, int rowIndex) {
-        resolveRows(segment, rowIndex, rowIndex + 1);
+        if (segment instanceof BaseFile) {
+return readVisibleBits(segment, rowIndex, rowIndex, rowIndex + 1)[0] != 0;
+}
         if (segment.isVisible(rowIndex)) {
             return true;
         }
@@ -141,11 +165,52 @@ public final class ShardSnapshot implements AutoCloseable {
 
     /** Returns a bitmap in which bit {@code row - baseRow} is set for each visible row in [startRow, endRow). */
     public long[] readVisibleBits(Segment segment, int baseRow, int startRow, int endRow) {
-        resolveRows(segment, startRow, endRow);
-        return copyVisibleBits(segment, baseRow, startRow, endRow);
+        if (!(segment instanceof BaseFile file)) {
+            return copyVisibleBits(segment, baseRow, startRow, endRow);
+        }
+        if (unsearchedWrites.hasWriteUpTo(lastSequence) && isWorthProbing(file, endRow - startRow)) {
+            return clearRowsOfUnsearchedWrites(file, baseRow, readFileBits(file, baseRow, startRow, endRow));
+}
+searchWrites();
+        return readFileBits(file, baseRow, startRow, endRow);
     }
 
-    private synchronized long[] copyVisibleBits(Segment segment, int baseRow, int startRow, int endRow) {
+    private boolean isWorthProbing(BaseFile file, int rowCount) {
+        return rowCount <= MAX_PROBED_ROWS_PER_READ && file.hasKeyIndex()
+                && probedRowCount.addAndGet(rowCount) <= (long) PROBED_ROWS_PER_WRITE * unsearchedWrites.getCount();
+    }
+
+    /** Clears the bit of each row that a newer in-memory row supersedes, and returns {@code bits}. */
+private long[] clearRowsOfUnsearchedWrites(BaseFile file, int baseRow, long[] bits) {
+        KeyIndexCursor cursor = new KeyIndexCursor();
+        for (int wordIndex = 0; wordIndex < bits.length; wordIndex++) {
+            for (long word = bits[wordIndex]; word != 0; word &= word - 1) {
+                int rowIndex = baseRow + wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word);
+                if (isSuperseded(file, rowIndex, cursor.readKey(file, file.reader.findPageOfRow(rowIndex), rowIndex))) {
+                    bits[wordIndex] &= ~Long.lowestOneBit(word);
+                }
+            }
+        }
+        return bits;
+    }
+
+    private boolean isSuperseded(BaseFile file, int rowIndex, ByteOutput key) {
+        long hash = Keys.computeHash(key.getData(), 0, key.getSize());
+        long sequence = memoryRows.hashIndex.findSequence(memoryRows, hash, key.getData(), 0, key.getSize());
+        if (sequence != KeyHashIndex.UNKNOWN) {
+            return sequence > fileSet.maxSequence;
+        }
+        probedRowCount.addAndGet(unsearchedWrites.getCount() / COMPARED_KEYS_PER_PROBED_ROW);
+        // A write that is no longer unsearched may have been searched after the caller read the bit.
+        return unsearchedWrites.containsKey(memoryRows, key.getData(), key.getSize()) || readFileBits(file, rowIndex, rowIndex, rowIndex + 1)[0] == 0;
+    }
+
+private long[] readFileBits(BaseFile file, int baseRow, int startRow, int endRow) {
+        resolver.resolveRows(file, startRow, endRow, lastSequence);
+        return copyVisibleBits(file, baseRow, startRow, endRow);
+    }
+
+private synchronized long[] copyVisibleBits(Segment segment, int baseRow, int startRow, int endRow) {
         int firstWord = startRow >>> 6;
         long[] words = Arrays.copyOfRange(segment.visibleBits, firstWord, Math.ceilDiv(endRow, Long.SIZE));
         updateOverlay();

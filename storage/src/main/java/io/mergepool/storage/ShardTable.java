@@ -1,5 +1,6 @@
 package io.mergepool.storage;
 
+import io.mergepool.storage.visibility.UnsearchedWrites;
 import com.google.common.base.Preconditions;
 import com.google.common.collect.Lists;
 import io.mergepool.common.ErrorCode;
@@ -62,6 +63,7 @@ public final class ShardTable implements AutoCloseable {
     private final FileCache cache;
     private final FilePins pins = new FilePins();
     private final VisibilityResolver resolver;
+private final UnsearchedWrites unsearchedWrites;
     private final HiddenRowLog hiddenRowLog = new HiddenRowLog();
     private final AtomicInteger nextFileNumber = new AtomicInteger();
     /** A state with another file set is assigned while holding the monitor of pins. */
@@ -84,7 +86,8 @@ public final class ShardTable implements AutoCloseable {
         this.state = new ShardState(
                 new FileSet(openBaseFiles(baseFiles)), new Memtable(schema), ChangeLogEntry.createEmpty());
         this.resolver = new VisibilityResolver(state.lastChange());
-        pins.acquireFileSet(state.fileSet());
+        this.unsearchedWrites = new UnsearchedWrites(resolver, hiddenRowLog);
+pins.acquireFileSet(state.fileSet());
     }
 
     /** Opens the live files of a manifest that names no visibility checkpoint. */
@@ -119,13 +122,15 @@ public final class ShardTable implements AutoCloseable {
         return restoredSequence;
     }
 
-    private void replayRows(RowBatch rows, long firstSequence, VisibilityRecovery recovery) {
-        BytesVector keys = keyCodec.encodeKeys(rows);
-        List<SortedRun> olderRuns = recovery.selectRuns(firstSequence, /* isOlder= */ true);
-        publish(new PreparedBatch(rows, keys, state.fileSet(), olderRuns, state.memoryRows()), firstSequence);
-        if (firstSequence <= state.fileSet().maxSequence) {
-            recovery.hideOlderVersions(state.memoryRows(), keys, firstSequence);
+private void replayRows(RowBatch rows, long firstSequence, VisibilityRecovery recovery) {
+        PreparedBatch batch = prepare(rows);
+        if (firstSequence > state.fileSet().maxSequence) {
+            publishBatch(batch, firstSequence, state.fileSet().runs);
+            return;
         }
+        publishBatch(batch, firstSequence, recovery.selectRuns(firstSequence, /* isOlder= */ true));
+        unsearchedWrites.searchWrites(state.memoryRows().lastSequence);
+        recovery.hideOlderVersions(state.memoryRows(), batch.keys, firstSequence);
     }
 
     /** Reads and publishes the delta files among {@code files}, whose rows must follow all others. Blocks. */
@@ -165,26 +170,27 @@ public final class ShardTable implements AutoCloseable {
         }
     }
 
-    /** Resolves the keys of {@code rows} against the key indexes that are on the local disk. Changes nothing. */
+/** Encodes and hashes the keys of {@code rows}. Changes nothing. */
     public PreparedBatch prepare(RowBatch rows) {
-        try (ShardSnapshot snapshot = acquireSnapshot()) {
-            return new PreparedBatch(
-                    rows, keyCodec.encodeKeys(rows), snapshot.fileSet, snapshot.fileSet.runs, snapshot.memoryRows);
+        synchronized (pins) {
+            checkOpen();
         }
+        return new PreparedBatch(rows, keyCodec.encodeKeys(rows), state.memoryRows());
     }
 
-    /**
-     * Makes a batch visible atomically. Each batch is published once, in sequence order. Reads a local file if an install
-     * intervened; if that read fails, nothing has changed.
-     */
+/** Makes a batch visible atomically. Each batch is published once, in sequence order. */
     public void publish(PreparedBatch batch, long firstSequence) {
         synchronized (updateLock) {
-            // An install may have moved a row, and the bitmap of a replaced file is no longer maintained.
-            publishBatch(batch.fileSet.equals(state.fileSet()) ? batch : prepare(batch.rows), firstSequence);
+            publishBatch(batch, firstSequence, state.fileSet().runs);
         }
     }
 
-    private void publishBatch(PreparedBatch batch, long firstSequence) {
+    /** Returns the number of writes that {@link ShardSnapshot#searchWrites} would search. */
+    public int getUnsearchedWriteCount() {
+        return unsearchedWrites.getCount();
+    }
+
+    private void publishBatch(PreparedBatch batch, long firstSequence, List<SortedRun> olderRuns) {
         ShardState current = state;
         int rowCount = batch.rows.rowCount();
         if (rowCount == 0) {
@@ -196,7 +202,7 @@ public final class ShardTable implements AutoCloseable {
                 "firstSequence=%s is not above lastSequence=%s",
                 firstSequence,
                 lastSequence);
-        @Nullable RowReference[] supersededRows = batch.fileRows.rows();
+        @Nullable RowReference[] supersededRows = new RowReference[rowCount];
         Memtable memoryRows = current.memoryRows()
                 .appendRows(
                         RowBatches.appendNullColumns(
@@ -208,24 +214,25 @@ public final class ShardTable implements AutoCloseable {
         // A write from this sequence on has superseded the file row, even if that is not hidden yet.
         long minNewerSequence = Math.min(firstSequence, current.fileSet().maxSequence + 1);
         long[] hiddenLocations = batch.indexRows(memoryRows, firstSequence);
+        long[] unsearchedSequences = new long[rowCount];
+        int unsearchedCount = 0;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             long previousSequence = hiddenLocations[rowIndex];
-            RowReference row = supersededRows[rowIndex];
-            if (previousSequence != Segment.NO_LOCATION
-                    && (row == null || previousSequence >= minNewerSequence || !row.isVisible())) {
-                row = memoryRows.getRow(previousSequence);
+            RowReference row = previousSequence == Segment.NO_LOCATION ? null : memoryRows.getRow(previousSequence);
+            if (row != null && row.isVisible()) {
+                supersededRows[rowIndex] = row;
+                continue;
             }
-            row = row != null && row.isVisible() ? row : null;
-            supersededRows[rowIndex] = row;
-            hiddenLocations[rowIndex] = row == null ? Segment.NO_LOCATION : row.getLocation();
+            hiddenLocations[rowIndex] = Segment.NO_LOCATION;
+            // A file can hold a newer row than the memory, because merges are installed in any order.
+            if (previousSequence < minNewerSequence) {
+                unsearchedSequences[unsearchedCount++] = firstSequence + rowIndex;
+            }
         }
-        hiddenRowLog.appendLocations(firstSequence, memoryRows.toClusteredLocations(hiddenLocations));
-        if (!batch.fileRows.skippedSearches().isEmpty()) {
-            hiddenRowLog.markIncomplete(firstSequence + rowCount);
-        }
+hiddenRowLog.appendLocations(firstSequence, memoryRows.toClusteredLocations(hiddenLocations));
         ChangeLogEntry change = new ChangeLogEntry(batch.keys, hiddenLocations, rowIndex -> firstSequence + rowIndex);
         resolver.hideRows(change, supersededRows);
-        resolver.deferSearches(batch.fileRows.skippedSearches(), memoryRows, firstSequence);
+        unsearchedWrites.addWrites(unsearchedSequences, unsearchedCount, memoryRows, olderRuns);
         state = new ShardState(current.fileSet(), memoryRows.sortNewRows(), change);
         synchronized (pins) {
             if (!isClosed && !pins.hasChangeLogReaders()) {
@@ -296,7 +303,8 @@ public final class ShardTable implements AutoCloseable {
         }
         files.addAll(install.outputFiles);
         SequenceRanges memorySequences = current.memoryRows().sequences.removeRanges(install.inputSequences);
-        resolver.resolveFiles(install.inputFiles, Long.MAX_VALUE);
+        unsearchedWrites.searchWrites(current.memoryRows().lastSequence);
+resolver.resolveFiles(install.inputFiles, Long.MAX_VALUE);
         install.applyChanges();
         Memtable memoryRows = install.inputSequences.getRangeCount() == 0
                 ? current.memoryRows()
@@ -350,7 +358,7 @@ public final class ShardTable implements AutoCloseable {
     public ShardSnapshot acquireSnapshot() {
         synchronized (pins) {
             checkOpen();
-            return new ShardSnapshot(schema, state, hiddenRowLog, resolver, pins);
+            return new ShardSnapshot(schema, state, hiddenRowLog, resolver, unsearchedWrites, pins);
         }
     }
 

@@ -61,6 +61,11 @@ final class ShardTableModelTest {
                 shard.cache.setLocalIndexes(
                         file -> ((localBits >>> file.getName().hashCode()) & 1) != 0);
             }
+            if (random.nextInt(15) == 0) {
+                try (ShardSnapshot snapshot = shard.table.acquireSnapshot()) {
+                    snapshot.searchWrites();
+                }
+            }
             if (random.nextInt(60) == 0) {
                 shard.storeVisibility();
             }

@@ -1,5 +1,6 @@
 package io.mergepool.shard.ownership;
 
+import io.mergepool.shard.write.KeySearchSchedule;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -54,6 +55,7 @@ public final class OwnedShard {
     private final ShardJobs jobs;
     private final ShardCollector collector;
     private final VisibilityCheckpointer checkpointer;
+private final KeySearchSchedule keySearches;
     private final CompletableFuture<Void> release = new CompletableFuture<>();
     private @Nullable Memtable measuredMemtable;
     private MemtableSize memtableSize = MemtableSize.ZERO;
@@ -83,7 +85,8 @@ public final class OwnedShard {
         this.mutationSequencer = new MutationSequencer(context, this, writer);
         this.flusher = new ShardFlusher(context, this, shardSet.flushPolicy);
         this.jobs = new ShardJobs(context, this, shardSet.jobDirectory, shardSet.backlog);
-        this.checkpointer = new VisibilityCheckpointer(context, this);
+        this.keySearches = new KeySearchSchedule(context, this);
+this.checkpointer = new VisibilityCheckpointer(context, this);
         this.collector = new ShardCollector(context, this, shardSet.membership);
     }
 
@@ -217,7 +220,8 @@ public final class OwnedShard {
 
     void handleTick() {
         jobs.handleTick();
-        checkpointer.handleTick();
+        keySearches.handleTick();
+checkpointer.handleTick();
 
         if (isServing() && backlog.isReadyToLoad()) {
             // Placement opens the shard again.

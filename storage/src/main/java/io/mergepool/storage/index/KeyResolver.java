@@ -61,14 +61,14 @@ public final class KeyResolver {
     }
 
     /**
-     * Searches {@code runs} for the keys whose index satisfies {@code isSelected}. It skips each page whose key index is
+     * Searches {@code runs} for {@code keys}. It skips each page whose key index is
      * not on the local disk or whose bitmap is not up to date, and so does not wait for the object store.
      */
-    public static Result findLocalRows(List<SortedRun> runs, BytesVector keys, int keyCount, IntPredicate isSelected) {
-        return new KeyResolver(keys, keyCount, isSelected, /* mayBlock= */ false).searchRuns(runs);
+    public static Result findLocalRows(List<SortedRun> runs, BytesVector keys, int keyCount) {
+return new KeyResolver(keys, keyCount, _ -> true, /* mayBlock= */ false).searchRuns(runs);
     }
 
-    /** Like {@link #findLocalRows}, for runs whose bitmaps are up to date, but skips no page. */
+    /** Like {@link #findLocalRows}, for the selected keys and runs whose bitmaps are up to date, but skips no page. */
     public static @Nullable RowReference[] findVisibleRows(
             List<SortedRun> runs, BytesVector keys, int keyCount, IntPredicate isSelected) {
         return new KeyResolver(keys, keyCount, isSelected, /* mayBlock= */ true).searchRuns(runs).rows;
@@ -145,7 +145,7 @@ public final class KeyResolver {
     private void searchPages(SortedRun run, int count) {
         for (int position = 0; position < count; position++) {
             KeyIndexPage page = run.getKeyIndexPage(runPages[position]);
-            if (page != null) {
+            if (page != null && (position == 0 || runPages[position] != runPages[position - 1])) {
                 run.getFile(runPages[position])
                         .source
                         .addToPrefetch(page.getHeaderOffset(), page.headerLength(), prefetch);

@@ -23,8 +23,7 @@ public record BlockVersion(long nextSequence, int endRow, int visibleRowCount) {
         ImmutableIntArray.Builder hiddenRows = ImmutableIntArray.builder();
         if (block.source()
                 .getSnapshot()
-                .hiddenRowLog
-                .readLocations(
+                .readHiddenLocations(
                         Math.min(nextSequence, block.getNextSequence()),
                         Math.max(nextSequence, block.getNextSequence()),
                         firstLocation + block.startRow(),

@@ -56,6 +56,14 @@ public final class HiddenRowLog {
         }
     }
 
+    /** Sets the entry of a write whose superseded row was found after it was appended, if the log still has it. */
+    public void replaceLocation(long sequence, long location) {
+        Page page = pages.get((int) ((sequence >>> PAGE_BITS) % PAGE_COUNT));
+        if (page != null && page.number == sequence >>> PAGE_BITS) {
+            page.locations[(int) sequence & (PAGE_LENGTH - 1)] = location;
+        }
+    }
+
     /**
      * Passes on the locations in [startLocation, endLocation) that the sequences in [startSequence, endSequence) hid.
      * Returns false, possibly after some of them, if the log lacks any of those sequences.

@@ -165,9 +165,6 @@ public final class VisibilityRecovery {
 
     /** Returns the runs of the files whose rows all precede {@code sequence}, or those of the other files. */
     public List<SortedRun> selectRuns(long sequence, boolean isOlder) {
-        if (sequence > fileSet.maxSequence) {
-            return isOlder ? fileSet.runs : List.of();
-        }
         return SortedRun.groupFiles(fileSet.files.stream()
                 .filter(file -> (file.metadata.getMaxSequence() < sequence) == isOlder)
                 .toList());

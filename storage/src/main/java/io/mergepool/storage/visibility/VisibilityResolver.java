@@ -66,12 +66,12 @@ public final class VisibilityResolver {
         }
     }
 
-    /** Records the skipped searches of the batch that {@code rows} has from firstSequence on, before it is published. */
-    public synchronized void deferSearches(List<SkippedSearch> searches, Memtable rows, long firstSequence) {
+/** Records searches in sequence order. {@code sequences} has, by key index, those of their rows in {@code rows}. */
+    synchronized void deferSearches(List<SkippedSearch> searches, long[] sequences, Memtable rows) {
         for (SkippedSearch search : searches) {
-            getOrAddPage(search.file(), search.pageIndex()).addWrite(firstSequence + search.keyIndex());
+            getOrAddPage(search.file(), search.pageIndex()).addWrite(sequences[search.keyIndex()]);
         }
-        memtable = unresolvedPageCount == 0 ? null : rows;
+        memtable = rows;
     }
 
     private UnresolvedPages.Page getOrAddPage(BaseFile file, int pageIndex) {
@@ -161,7 +161,7 @@ public final class VisibilityResolver {
         rowsInPage.stream().forEach(rowInPage -> file.hideRow(startRow + rowInPage));
     }
 
-    private static BytesVector readKeys(Memtable rows, long[] sequences) {
+    static BytesVector readKeys(Memtable rows, long[] sequences) {
         ColumnBuilder keys = new ColumnBuilder(true, sequences.length);
         KeyCursor cursor = new KeyCursor() {
             private int index = -1;

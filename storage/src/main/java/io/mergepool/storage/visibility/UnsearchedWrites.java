@@ -1,0 +1,139 @@
+package io.mergepool.storage.visibility;
+
+import java.util.stream.LongStream;
+import static java.util.Objects.requireNonNull;
+
+import io.mergepool.format.vector.BytesVector;
+import io.mergepool.storage.file.SortedRun;
+import io.mergepool.storage.index.KeyResolver;
+import io.mergepool.storage.memtable.MemoryRun;
+import io.mergepool.storage.memtable.Memtable;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The published writes of a shard that may supersede a base file row, and whose keys have not been searched yet. They are
+ * searched thousands at a time and in key order, so that they share index pages. Thread-safe.
+ *
+ * <p>An install searches them all before it changes the shard's files.
+ */
+public final class UnsearchedWrites {
+    /** One search covers at most this range of sequences, which bounds its memory. */
+    private static final int MAX_SEARCH_SEQUENCE_COUNT = 1 << 15;
+
+    private static final long[] NO_SEQUENCES = new long[0];
+
+    private final VisibilityResolver resolver;
+    private final HiddenRowLog hiddenRowLog;
+
+    /** Held during a search. The monitor of this object guards the fields below, and is held briefly. */
+    private final Object searchLock = new Object();
+
+    private long[] sequences = NO_SEQUENCES;
+    private int count;
+    private @Nullable Memtable memtable;
+    private List<SortedRun> runs = List.of();
+    private volatile long minSequence = Long.MAX_VALUE;
+
+    public UnsearchedWrites(VisibilityResolver resolver, HiddenRowLog hiddenRowLog) {
+        this.resolver = resolver;
+        this.hiddenRowLog = hiddenRowLog;
+    }
+
+    /** Adds the rows of {@code rows} that have the ascending {@code newSequences[0, newCount)}. */
+    public synchronized void addWrites(long[] newSequences, int newCount, Memtable rows, List<SortedRun> olderRuns) {
+        if (newCount == 0 || olderRuns.isEmpty()) {
+            return;
+        }
+        if (count + newCount > sequences.length) {
+            sequences = Arrays.copyOf(sequences, 2 * count + newCount);
+        }
+        System.arraycopy(newSequences, 0, sequences, count, newCount);
+        count += newCount;
+        memtable = rows;
+        runs = olderRuns;
+        minSequence = sequences[0];
+    }
+
+    public synchronized int getCount() {
+        return count;
+    }
+
+    public boolean hasWriteUpTo(long lastSequence) {
+        return minSequence <= lastSequence;
+    }
+
+    /** Returns whether an unsearched one of {@code rows} has the key {@code key[0, length)}. It compares every key. */
+    public boolean containsKey(Memtable rows, byte[] key, int length) {
+        LongStream candidates;
+        synchronized (this) {
+            candidates = Arrays.stream(sequences, 0, count);
+        }
+        return candidates.anyMatch(sequence -> sequence <= rows.lastSequence && rows.compareKey(sequence, key, 0, length) == 0);
+    }
+
+    /** Hides the rows that the writes up to lastSequence supersede, or leaves their pages unresolved. */
+    public void searchWrites(long lastSequence) {
+        while (hasWriteUpTo(lastSequence)) {
+            synchronized (searchLock) {
+                if (hasWriteUpTo(lastSequence)) {
+                    searchOldestWrites();
+                }
+            }
+        }
+    }
+
+    private void searchOldestWrites() {
+        long[] selectedSequences;
+        Memtable rows;
+        List<SortedRun> searchedRuns;
+        synchronized (this) {
+            int index = Arrays.binarySearch(sequences, 0, count, sequences[0] + MAX_SEARCH_SEQUENCE_COUNT);
+            selectedSequences = Arrays.copyOf(sequences, index < 0 ? -index - 1 : index);
+            rows = requireNonNull(memtable);
+            searchedRuns = runs;
+        }
+        sortByKey(selectedSequences, rows);
+        BytesVector keys = VisibilityResolver.readKeys(rows, selectedSequences);
+        KeyResolver.Result result = KeyResolver.findLocalRows(searchedRuns, keys, selectedSequences.length);
+        long[] locations = new long[selectedSequences.length];
+        for (int index = 0; index < locations.length; index++) {
+            RowReference row = result.rows()[index];
+            locations[index] = row == null ? Segment.NO_LOCATION : row.getLocation();
+            hiddenRowLog.replaceLocation(selectedSequences[index], locations[index]);
+        }
+        resolver.hideRows(new ChangeLogEntry(keys, locations, index -> selectedSequences[index]), result.rows());
+        List<KeyResolver.SkippedSearch> skippedSearches = result.skippedSearches();
+        if (!skippedSearches.isEmpty()) {
+            skippedSearches.sort(Comparator.comparingLong(search -> selectedSequences[search.keyIndex()]));
+            hiddenRowLog.markIncomplete(selectedSequences[skippedSearches.getLast().keyIndex()] + 1);
+            resolver.deferSearches(skippedSearches, selectedSequences, rows);
+        }
+        removeOldestWrites(selectedSequences.length);
+    }
+
+    private static void sortByKey(long[] ascendingSequences, Memtable rows) {
+        long startSequence = ascendingSequences[0];
+        long endSequence = ascendingSequences[ascendingSequences.length - 1] + 1;
+        long firstWord = startSequence / Long.SIZE;
+        long[] bits = new long[(int) (endSequence / Long.SIZE - firstWord) + 1];
+        for (long sequence : ascendingSequences) {
+            bits[(int) (sequence / Long.SIZE - firstWord)] |= 1L << sequence;
+        }
+        MemoryRun run = MemoryRun.sortRows(rows, startSequence, endSequence,
+                (chunk, wordIndex) -> bits[(int) (chunk.firstLocation / Long.SIZE + wordIndex - firstWord)]);
+        Arrays.setAll(ascendingSequences, run::getSequence);
+    }
+
+    private synchronized void removeOldestWrites(int removedCount) {
+        sequences = Arrays.copyOfRange(sequences, removedCount, count);
+        count -= removedCount;
+        if (count == 0) {
+            memtable = null;
+            runs = List.of();
+        }
+        minSequence = count == 0 ? Long.MAX_VALUE : sequences[0];
+    }
+}
