@@ -3,13 +3,9 @@ package io.mergepool.storage;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.key.Keys;
 import io.mergepool.format.vector.BytesVector;
-import io.mergepool.storage.file.FileSet;
-import io.mergepool.storage.file.SortedRun;
-import io.mergepool.storage.index.KeyResolver;
 import io.mergepool.storage.memtable.Memtable;
 import io.mergepool.storage.visibility.Segment;
 import java.util.Arrays;
-import java.util.List;
 
 /** A write batch with its normalized keys and their hashes. It holds no resource. */
 public final class PreparedBatch {
@@ -23,19 +19,19 @@ public final class PreparedBatch {
     private final long[] memorySequences;
 
     PreparedBatch(RowBatch rows, BytesVector keys, Memtable memoryRows) {
-int rowCount = rows.rowCount();
+        int rowCount = rows.rowCount();
         this.rows = rows;
         this.keys = keys;
         this.hashes = Keys.computeHashes(keys, rowCount);
         this.memorySequences = new long[rowCount];
         Arrays.fill(memorySequences, Segment.NO_LOCATION);
-        
-        for (int start = 0; start < rowCount; start += GROUP_SIZE) {
-            findMemoryRows(memoryRows,  start, Math.min(rowCount, start + GROUP_SIZE));
-        }
-        }
 
-private void findMemoryRows(Memtable memoryRows,  int start, int end) {
+        for (int start = 0; start < rowCount; start += GROUP_SIZE) {
+            findMemoryRows(memoryRows, start, Math.min(rowCount, start + GROUP_SIZE));
+        }
+    }
+
+    private void findMemoryRows(Memtable memoryRows, int start, int end) {
         memoryRows.hashIndex.prefetchSlots(hashes, start, end);
         int[] rowIndexes = new int[end - start];
         long[] sequences = new long[end - start];
@@ -50,8 +46,7 @@ private void findMemoryRows(Memtable memoryRows,  int start, int end) {
         for (int index = 0; index < count; index++) {
             int rowIndex = rowIndexes[index];
             long sequence = sequences[index];
-            if (memoryRows.compareKey(sequence, keys.data(), offsets[rowIndex], offsets[rowIndex + 1]) == 0
-                    ) {
+            if (memoryRows.compareKey(sequence, keys.data(), offsets[rowIndex], offsets[rowIndex + 1]) == 0) {
                 memorySequences[rowIndex] = sequence;
             }
         }

@@ -1,11 +1,8 @@
 package io.mergepool.storage;
 
-import java.util.function.LongConsumer;
-import java.util.concurrent.atomic.AtomicLong;
-import io.mergepool.format.encoding.ByteOutput;
-import io.mergepool.storage.visibility.UnsearchedWrites;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
+import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.index.KeyBloomFilter;
 import io.mergepool.format.key.Keys;
 import io.mergepool.storage.file.BaseFile;
@@ -22,6 +19,7 @@ import io.mergepool.storage.visibility.ChangeLogEntry;
 import io.mergepool.storage.visibility.HiddenRowLog;
 import io.mergepool.storage.visibility.RowReference;
 import io.mergepool.storage.visibility.Segment;
+import io.mergepool.storage.visibility.UnsearchedWrites;
 import io.mergepool.storage.visibility.VisibilityResolver;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -29,7 +27,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,19 +48,19 @@ public final class ShardSnapshot implements AutoCloseable {
 
     private static final int COMPARED_KEYS_PER_PROBED_ROW = 16;
 
-/** A longer read belongs to a scan, which would probe more rows than that anyway. */
+    /** A longer read belongs to a scan, which would probe more rows than that anyway. */
     private static final int MAX_PROBED_ROWS_PER_READ = 1024;
 
     public final TableSchema schema;
     public final FileSet fileSet;
     public final Memtable memoryRows;
-    
-private final HiddenRowLog hiddenRowLog;
+
+    private final HiddenRowLog hiddenRowLog;
 
     private final long lastSequence;
     private final VisibilityResolver resolver;
-private final UnsearchedWrites unsearchedWrites;
-private final AtomicLong probedRowCount = new AtomicLong();
+    private final UnsearchedWrites unsearchedWrites;
+    private final AtomicLong probedRowCount = new AtomicLong();
     private final FilePins pins;
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private final CompletableFuture<MergepoolException> revocation = new CompletableFuture<>();
@@ -73,14 +73,16 @@ private final AtomicLong probedRowCount = new AtomicLong();
             TableSchema schema,
             ShardState state,
             HiddenRowLog hiddenRowLog,
-            VisibilityResolver resolver, UnsearchedWrites unsearchedWrites, FilePins pins) {
+            VisibilityResolver resolver,
+            UnsearchedWrites unsearchedWrites,
+            FilePins pins) {
         this.hiddenRowLog = hiddenRowLog;
         this.schema = schema;
         this.fileSet = state.fileSet();
         this.memoryRows = state.memoryRows();
         this.lastSequence = Math.max(memoryRows.lastSequence, fileSet.maxSequence);
         this.resolver = resolver;
-this.unsearchedWrites = unsearchedWrites;
+        this.unsearchedWrites = unsearchedWrites;
         this.lastAppliedChange = state.lastChange();
         this.pins = pins;
         pins.acquireFileSet(fileSet);
@@ -93,7 +95,7 @@ this.unsearchedWrites = unsearchedWrites;
         this.hiddenRowLog = original.hiddenRowLog;
         this.lastSequence = original.lastSequence;
         this.resolver = original.resolver;
-this.unsearchedWrites = original.unsearchedWrites;
+        this.unsearchedWrites = original.unsearchedWrites;
         this.lastAppliedChange = original.lastAppliedChange;
         original.overlay.forEach((blockIndex, block) -> overlay.put(blockIndex, block.clone()));
         this.pins = original.pins;
@@ -130,18 +132,20 @@ this.unsearchedWrites = original.unsearchedWrites;
     /** Brings all bitmaps up to date with this snapshot, so that no later read of them blocks. */
     public void resolveVisibility() {
         searchWrites();
-resolver.resolveFiles(fileSet.files, lastSequence);
+        resolver.resolveFiles(fileSet.files, lastSequence);
     }
 
-/** Searches the keys of the snapshot's writes in the local key indexes.  */
+    /** Searches the keys of the snapshot's writes in the local key indexes.  */
     public void searchWrites() {
         unsearchedWrites.searchWrites(lastSequence);
     }
 
     /** See {@link HiddenRowLog#readLocations}. */
-    public boolean readHiddenLocations(long startSequence, long endSequence, long startLocation, long endLocation, LongConsumer consumer) {
+    public boolean readHiddenLocations(
+            long startSequence, long endSequence, long startLocation, long endLocation, LongConsumer consumer) {
         searchWrites();
-        return !unsearchedWrites.hasWriteUpTo(endSequence - 1) && hiddenRowLog.readLocations(startSequence, endSequence, startLocation, endLocation, consumer);
+        return !unsearchedWrites.hasWriteUpTo(endSequence - 1)
+                && hiddenRowLog.readLocations(startSequence, endSequence, startLocation, endLocation, consumer);
     }
 
     /** Returns the change log entry at which the snapshot was taken. Valid only before the first read. */
@@ -152,8 +156,8 @@ resolver.resolveFiles(fileSet.files, lastSequence);
     /** Returns whether a row that the snapshot contains is visible in it. */
     public boolean isVisible(Segment segment, int rowIndex) {
         if (segment instanceof BaseFile) {
-return readVisibleBits(segment, rowIndex, rowIndex, rowIndex + 1)[0] != 0;
-}
+            return readVisibleBits(segment, rowIndex, rowIndex, rowIndex + 1)[0] != 0;
+        }
         if (segment.isVisible(rowIndex)) {
             return true;
         }
@@ -170,18 +174,19 @@ return readVisibleBits(segment, rowIndex, rowIndex, rowIndex + 1)[0] != 0;
         }
         if (unsearchedWrites.hasWriteUpTo(lastSequence) && isWorthProbing(file, endRow - startRow)) {
             return clearRowsOfUnsearchedWrites(file, baseRow, readFileBits(file, baseRow, startRow, endRow));
-}
-searchWrites();
+        }
+        searchWrites();
         return readFileBits(file, baseRow, startRow, endRow);
     }
 
     private boolean isWorthProbing(BaseFile file, int rowCount) {
-        return rowCount <= MAX_PROBED_ROWS_PER_READ && file.hasKeyIndex()
+        return rowCount <= MAX_PROBED_ROWS_PER_READ
+                && file.hasKeyIndex()
                 && probedRowCount.addAndGet(rowCount) <= (long) PROBED_ROWS_PER_WRITE * unsearchedWrites.getCount();
     }
 
     /** Clears the bit of each row that a newer in-memory row supersedes, and returns {@code bits}. */
-private long[] clearRowsOfUnsearchedWrites(BaseFile file, int baseRow, long[] bits) {
+    private long[] clearRowsOfUnsearchedWrites(BaseFile file, int baseRow, long[] bits) {
         KeyIndexCursor cursor = new KeyIndexCursor();
         for (int wordIndex = 0; wordIndex < bits.length; wordIndex++) {
             for (long word = bits[wordIndex]; word != 0; word &= word - 1) {
@@ -202,15 +207,16 @@ private long[] clearRowsOfUnsearchedWrites(BaseFile file, int baseRow, long[] bi
         }
         probedRowCount.addAndGet(unsearchedWrites.getCount() / COMPARED_KEYS_PER_PROBED_ROW);
         // A write that is no longer unsearched may have been searched after the caller read the bit.
-        return unsearchedWrites.containsKey(memoryRows, key.getData(), key.getSize()) || readFileBits(file, rowIndex, rowIndex, rowIndex + 1)[0] == 0;
+        return unsearchedWrites.containsKey(memoryRows, key.getData(), key.getSize())
+                || readFileBits(file, rowIndex, rowIndex, rowIndex + 1)[0] == 0;
     }
 
-private long[] readFileBits(BaseFile file, int baseRow, int startRow, int endRow) {
+    private long[] readFileBits(BaseFile file, int baseRow, int startRow, int endRow) {
         resolver.resolveRows(file, startRow, endRow, lastSequence);
         return copyVisibleBits(file, baseRow, startRow, endRow);
     }
 
-private synchronized long[] copyVisibleBits(Segment segment, int baseRow, int startRow, int endRow) {
+    private synchronized long[] copyVisibleBits(Segment segment, int baseRow, int startRow, int endRow) {
         int firstWord = startRow >>> 6;
         long[] words = Arrays.copyOfRange(segment.visibleBits, firstWord, Math.ceilDiv(endRow, Long.SIZE));
         updateOverlay();

@@ -1,6 +1,5 @@
 package io.mergepool.storage;
 
-import io.mergepool.storage.visibility.UnsearchedWrites;
 import com.google.common.base.Preconditions;
 import com.google.common.collect.Lists;
 import io.mergepool.common.ErrorCode;
@@ -13,7 +12,6 @@ import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.key.DroppedPartitions;
 import io.mergepool.format.key.KeyCodec;
-import io.mergepool.format.vector.BytesVector;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.VisibilityCheckpoint;
@@ -34,6 +32,7 @@ import io.mergepool.storage.visibility.PartitionVisibility;
 import io.mergepool.storage.visibility.RowReference;
 import io.mergepool.storage.visibility.Segment;
 import io.mergepool.storage.visibility.SequenceRanges;
+import io.mergepool.storage.visibility.UnsearchedWrites;
 import io.mergepool.storage.visibility.VisibilityCheckpoints;
 import io.mergepool.storage.visibility.VisibilityRecovery;
 import io.mergepool.storage.visibility.VisibilityResolver;
@@ -63,7 +62,7 @@ public final class ShardTable implements AutoCloseable {
     private final FileCache cache;
     private final FilePins pins = new FilePins();
     private final VisibilityResolver resolver;
-private final UnsearchedWrites unsearchedWrites;
+    private final UnsearchedWrites unsearchedWrites;
     private final HiddenRowLog hiddenRowLog = new HiddenRowLog();
     private final AtomicInteger nextFileNumber = new AtomicInteger();
     /** A state with another file set is assigned while holding the monitor of pins. */
@@ -87,7 +86,7 @@ private final UnsearchedWrites unsearchedWrites;
                 new FileSet(openBaseFiles(baseFiles)), new Memtable(schema), ChangeLogEntry.createEmpty());
         this.resolver = new VisibilityResolver(state.lastChange());
         this.unsearchedWrites = new UnsearchedWrites(resolver, hiddenRowLog);
-pins.acquireFileSet(state.fileSet());
+        pins.acquireFileSet(state.fileSet());
     }
 
     /** Opens the live files of a manifest that names no visibility checkpoint. */
@@ -122,7 +121,7 @@ pins.acquireFileSet(state.fileSet());
         return restoredSequence;
     }
 
-private void replayRows(RowBatch rows, long firstSequence, VisibilityRecovery recovery) {
+    private void replayRows(RowBatch rows, long firstSequence, VisibilityRecovery recovery) {
         PreparedBatch batch = prepare(rows);
         if (firstSequence > state.fileSet().maxSequence) {
             publishBatch(batch, firstSequence, state.fileSet().runs);
@@ -170,7 +169,7 @@ private void replayRows(RowBatch rows, long firstSequence, VisibilityRecovery re
         }
     }
 
-/** Encodes and hashes the keys of {@code rows}. Changes nothing. */
+    /** Encodes and hashes the keys of {@code rows}. Changes nothing. */
     public PreparedBatch prepare(RowBatch rows) {
         synchronized (pins) {
             checkOpen();
@@ -178,7 +177,7 @@ private void replayRows(RowBatch rows, long firstSequence, VisibilityRecovery re
         return new PreparedBatch(rows, keyCodec.encodeKeys(rows), state.memoryRows());
     }
 
-/** Makes a batch visible atomically. Each batch is published once, in sequence order. */
+    /** Makes a batch visible atomically. Each batch is published once, in sequence order. */
     public void publish(PreparedBatch batch, long firstSequence) {
         synchronized (updateLock) {
             publishBatch(batch, firstSequence, state.fileSet().runs);
@@ -229,7 +228,7 @@ private void replayRows(RowBatch rows, long firstSequence, VisibilityRecovery re
                 unsearchedSequences[unsearchedCount++] = firstSequence + rowIndex;
             }
         }
-hiddenRowLog.appendLocations(firstSequence, memoryRows.toClusteredLocations(hiddenLocations));
+        hiddenRowLog.appendLocations(firstSequence, memoryRows.toClusteredLocations(hiddenLocations));
         ChangeLogEntry change = new ChangeLogEntry(batch.keys, hiddenLocations, rowIndex -> firstSequence + rowIndex);
         resolver.hideRows(change, supersededRows);
         unsearchedWrites.addWrites(unsearchedSequences, unsearchedCount, memoryRows, olderRuns);
@@ -304,7 +303,7 @@ hiddenRowLog.appendLocations(firstSequence, memoryRows.toClusteredLocations(hidd
         files.addAll(install.outputFiles);
         SequenceRanges memorySequences = current.memoryRows().sequences.removeRanges(install.inputSequences);
         unsearchedWrites.searchWrites(current.memoryRows().lastSequence);
-resolver.resolveFiles(install.inputFiles, Long.MAX_VALUE);
+        resolver.resolveFiles(install.inputFiles, Long.MAX_VALUE);
         install.applyChanges();
         Memtable memoryRows = install.inputSequences.getRangeCount() == 0
                 ? current.memoryRows()

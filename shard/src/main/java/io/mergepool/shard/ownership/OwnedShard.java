@@ -1,6 +1,5 @@
 package io.mergepool.shard.ownership;
 
-import io.mergepool.shard.write.KeySearchSchedule;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -16,6 +15,7 @@ import io.mergepool.shard.gc.ShardCollector;
 import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.ledger.RequestLedger;
 import io.mergepool.shard.wal.ShardLog;
+import io.mergepool.shard.write.KeySearchSchedule;
 import io.mergepool.shard.write.LogApplier;
 import io.mergepool.shard.write.MutationSequencer;
 import io.mergepool.shard.write.ShardBacklog;
@@ -55,7 +55,7 @@ public final class OwnedShard {
     private final ShardJobs jobs;
     private final ShardCollector collector;
     private final VisibilityCheckpointer checkpointer;
-private final KeySearchSchedule keySearches;
+    private final KeySearchSchedule keySearches;
     private final CompletableFuture<Void> release = new CompletableFuture<>();
     private @Nullable Memtable measuredMemtable;
     private MemtableSize memtableSize = MemtableSize.ZERO;
@@ -86,7 +86,7 @@ private final KeySearchSchedule keySearches;
         this.flusher = new ShardFlusher(context, this, shardSet.flushPolicy);
         this.jobs = new ShardJobs(context, this, shardSet.jobDirectory, shardSet.backlog);
         this.keySearches = new KeySearchSchedule(context, this);
-this.checkpointer = new VisibilityCheckpointer(context, this);
+        this.checkpointer = new VisibilityCheckpointer(context, this);
         this.collector = new ShardCollector(context, this, shardSet.membership);
     }
 
@@ -221,7 +221,7 @@ this.checkpointer = new VisibilityCheckpointer(context, this);
     void handleTick() {
         jobs.handleTick();
         keySearches.handleTick();
-checkpointer.handleTick();
+        checkpointer.handleTick();
 
         if (isServing() && backlog.isReadyToLoad()) {
             // Placement opens the shard again.

@@ -35,8 +35,11 @@ public final class KeySearchSchedule {
             lastSearchNanos = context.loop.getNanoTime();
             search = CompletableFuture.runAsync(this::searchWrites, context.environment.background());
             // The writes stay unsearched, and the next install or scan reports a lasting error.
-            context.handleResult(search, _ -> {},
-                    error -> LOGGER.debug("Cannot search the keys of {}", StoredManifest.describeShard(shard.getManifest()), error));
+            context.handleResult(
+                    search,
+                    _ -> {},
+                    error -> LOGGER.debug(
+                            "Cannot search the keys of {}", StoredManifest.describeShard(shard.getManifest()), error));
         }
     }
 

@@ -65,7 +65,7 @@ public final class KeyResolver {
      * not on the local disk or whose bitmap is not up to date, and so does not wait for the object store.
      */
     public static Result findLocalRows(List<SortedRun> runs, BytesVector keys, int keyCount) {
-return new KeyResolver(keys, keyCount, _ -> true, /* mayBlock= */ false).searchRuns(runs);
+        return new KeyResolver(keys, keyCount, _ -> true, /* mayBlock= */ false).searchRuns(runs);
     }
 
     /** Like {@link #findLocalRows}, for the selected keys and runs whose bitmaps are up to date, but skips no page. */

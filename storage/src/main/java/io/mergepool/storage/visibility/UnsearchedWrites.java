@@ -1,6 +1,5 @@
 package io.mergepool.storage.visibility;
 
-import java.util.stream.LongStream;
 import static java.util.Objects.requireNonNull;
 
 import io.mergepool.format.vector.BytesVector;
@@ -11,6 +10,7 @@ import io.mergepool.storage.memtable.Memtable;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,7 +71,8 @@ public final class UnsearchedWrites {
         synchronized (this) {
             candidates = Arrays.stream(sequences, 0, count);
         }
-        return candidates.anyMatch(sequence -> sequence <= rows.lastSequence && rows.compareKey(sequence, key, 0, length) == 0);
+        return candidates.anyMatch(
+                sequence -> sequence <= rows.lastSequence && rows.compareKey(sequence, key, 0, length) == 0);
     }
 
     /** Hides the rows that the writes up to lastSequence supersede, or leaves their pages unresolved. */
@@ -108,7 +109,8 @@ public final class UnsearchedWrites {
         List<KeyResolver.SkippedSearch> skippedSearches = result.skippedSearches();
         if (!skippedSearches.isEmpty()) {
             skippedSearches.sort(Comparator.comparingLong(search -> selectedSequences[search.keyIndex()]));
-            hiddenRowLog.markIncomplete(selectedSequences[skippedSearches.getLast().keyIndex()] + 1);
+            hiddenRowLog.markIncomplete(
+                    selectedSequences[skippedSearches.getLast().keyIndex()] + 1);
             resolver.deferSearches(skippedSearches, selectedSequences, rows);
         }
         removeOldestWrites(selectedSequences.length);
@@ -122,7 +124,10 @@ public final class UnsearchedWrites {
         for (long sequence : ascendingSequences) {
             bits[(int) (sequence / Long.SIZE - firstWord)] |= 1L << sequence;
         }
-        MemoryRun run = MemoryRun.sortRows(rows, startSequence, endSequence,
+        MemoryRun run = MemoryRun.sortRows(
+                rows,
+                startSequence,
+                endSequence,
                 (chunk, wordIndex) -> bits[(int) (chunk.firstLocation / Long.SIZE + wordIndex - firstWord)]);
         Arrays.setAll(ascendingSequences, run::getSequence);
     }

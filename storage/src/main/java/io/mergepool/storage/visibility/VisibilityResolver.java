@@ -66,7 +66,7 @@ public final class VisibilityResolver {
         }
     }
 
-/** Records searches in sequence order. {@code sequences} has, by key index, those of their rows in {@code rows}. */
+    /** Records searches in sequence order. {@code sequences} has, by key index, those of their rows in {@code rows}. */
     synchronized void deferSearches(List<SkippedSearch> searches, long[] sequences, Memtable rows) {
         for (SkippedSearch search : searches) {
             getOrAddPage(search.file(), search.pageIndex()).addWrite(sequences[search.keyIndex()]);
