@@ -16,11 +16,11 @@ in every run made the plan cache useless.
 
 ## Options
 
-- **More rewrites before and after the validator.** The tree had about 900 lines of them already. Each fixes one spelling,
+- **More rewrites before and after the validator.** The tree had several already. Each fixes one spelling,
   and none can see what the validator decides. Not built.
 - **Calcite's parser with our binder.** It keeps the precedence errors, the quadratic time on long expressions, the quoting
   of `date`, and our two extra parsers for DDL and literal rows. Not built.
-- **Our own parser, binder and optimizer.** Chosen. The cost is about @LINES@ lines that we maintain, and no syntax for
+- **Our own parser, binder and optimizer.** Chosen. The cost is about 8,800 lines that we maintain, and no syntax for
   free.
 
 ## Decisions
@@ -47,12 +47,20 @@ in every run made the plan cache useless.
 | A greedy join order is cheap at any size | 900 scalar subqueries took 17 s to plan | 64 candidates a step; 256 inputs at most |
 | A column's range bounds its distinct values well | Order keys are sparse, so TPC-H 18 applied its semi join last, to 6M rows | The first column of a composite key repeats at least 4 times |
 | Two join keys are independent | TPC-H 20 was estimated at 5 rows | A whole primary key or group key matches one row |
+| Owners can compile and decode a mutation as they need it | An `UPDATE` with a subquery of 100,000 keys took 75 s (0.1.0: 1.6 s), and a batch of 20,000 updates 1.6 s (0.4 s) | The condition is compiled once, and a shard decodes only the changes for its keys |
 | `INTERVAL '1.5' DAY` is 36 hours | Both reference databases give one day | Truncate |
 | DuckDB can judge all generated queries | It refused 202 of 1,200 and differed from PostgreSQL in 2, where we agreed with PostgreSQL | The committed generator omits those forms |
 
 ## Checks
 
-@CHECKS@
+All ran on a local cluster of two storage nodes, on a busy 32-core virtual machine.
+
+| Check | Result |
+|---|---|
+| SQLite's sqllogictest select1 to select5, with a key column added where a table has none and without `CREATE INDEX` | 8,884 of 8,884 queries; the slowest took 0.8 s |
+| `NestedQueryGenerator` against PostgreSQL 18.6: 6,000 queries with the forms that DuckDB lacks, and 3,200 without | No wrong answer. One query exceeded the limit on a statement's expanded size |
+| 5,826 generated scalar expressions on which PostgreSQL and DuckDB agree | 14 differ: quotients below about 10^-7 lose digits to the fixed scale, and `DATE + INTERVAL` stays a `DATE`. 30 are refused, mostly `extract` of years or months from an interval |
+| Parsing and planning, compiled code, three runs | A key lookup: 13 to 14 µs. The 22 TPC-H queries: 26 to 292 µs |
 
 ## Not done
 

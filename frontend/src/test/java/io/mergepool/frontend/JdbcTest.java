@@ -113,20 +113,24 @@ class JdbcTest {
     @Test
     void appliesBatchOfUpdatesInOrderWithOneScan() throws Exception {
         server.executeUpdate("CREATE TABLE t (k INT PRIMARY KEY, s VARCHAR)");
-        server.executeUpdate("INSERT INTO t VALUES (1, ''), (2, ''), (3, '')");
+        server.executeUpdate("INSERT INTO t VALUES (1, ''), (2, ''), (3, ''), (4, '')");
         try (PreparedStatement update =
                 server.connection.prepareStatement("UPDATE t SET s = s || ? WHERE k BETWEEN ? AND ?")) {
             for (List<Object> row : List.<List<Object>>of(
-                    List.of("a", 1, 1), List.of("b", 1, 2), List.of("c", 1, 1), List.of("d", 5, 4))) {
+                    List.of("a", 1, 1),
+                    List.of("b", 1, 2),
+                    List.of("c", 1, 1),
+                    List.of("d", 5, 4),
+                    List.of("e", 3, 3))) {
                 for (int index = 0; index < row.size(); index++) {
                     update.setObject(index + 1, row.get(index));
                 }
                 update.addBatch();
             }
-            assertThat(update.executeBatch()).containsExactly(2);
+            assertThat(update.executeBatch()).containsExactly(3);
         }
         assertThat(server.warehouse.scanRequests).hasSize(1);
-        assertThat(server.queryText("SELECT * FROM t ORDER BY k")).isEqualTo("1|abc;2|b;3|");
+        assertThat(server.queryText("SELECT * FROM t ORDER BY k")).isEqualTo("1|abc;2|b;3|e;4|");
     }
 
     @Test

@@ -18,13 +18,11 @@ import io.mergepool.protocol.ScalarValue;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.Session;
-import io.mergepool.query.SqlLimits;
 import io.mergepool.query.evaluator.RowEvaluator;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.Call;
 import io.mergepool.query.expression.Expression.ColumnReference;
 import io.mergepool.query.expression.Expression.Constant;
-import io.mergepool.query.expression.ExpressionCodec;
 import io.mergepool.query.expression.Expressions;
 import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.plan.RowChange;
@@ -41,8 +39,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,13 +55,14 @@ public final class BoundMutation implements RowMutation {
     private final TableSchema schema;
     private final List<ColumnType> types;
     private final KeyCodec keyCodec;
-    private final List<RowChange> changes = new ArrayList<>();
+    private final List<MutationMessage.Entry> entries;
+    private final Map<Integer, RowChange> decodedChanges = new HashMap<>();
 
     /** The indexes of the changes that select whole keys, by key. The others are in {@link #rangeChangeIndexes}. */
     private final ListMultimap<ByteString, Integer> changeIndexesByKey = ArrayListMultimap.create();
 
     private final List<Integer> rangeChangeIndexes = new ArrayList<>();
-    private final Set<Integer> assignedColumnIndexes = new TreeSet<>();
+
     private final ScanRequest scanRequest;
 
     /** Keeps the compiled condition of a single change, whose IN lists may be long. */
@@ -74,45 +73,29 @@ public final class BoundMutation implements RowMutation {
         this.schema = schema;
         this.types = schema.getColumnTypes();
         this.keyCodec = new KeyCodec(schema);
-        List<Expression> conditions = new ArrayList<>();
-        for (MutationMessage.Change change : message.getChangesList()) {
-            Expression condition = ExpressionCodec.fromMessage(change.getCondition());
-            ScanPlan scan = ScanPlan.create(schema, condition);
-            if (scan.isEmpty()) {
-                continue;
+        this.entries = message.getEntriesList();
+        for (int changeIndex = 0; changeIndex < entries.size(); changeIndex++) {
+            List<ByteString> keys = entries.get(changeIndex).getKeysList();
+            for (ByteString key : keys) {
+                changeIndexesByKey.put(key, changeIndex);
             }
-            List<ByteString> keys = scan.request().getKeysList();
-            keys.forEach(key -> changeIndexesByKey.put(key, changes.size()));
             if (keys.isEmpty()) {
-                rangeChangeIndexes.add(changes.size());
+                rangeChangeIndexes.add(changeIndex);
             }
-            Map<Integer, Expression> assignments = new TreeMap<>();
-            change.getAssignmentsMap()
-                    .forEach((columnIndex, value) -> assignments.put(columnIndex, ExpressionCodec.fromMessage(value)));
-            changes.add(new RowChange(
-                    keys.isEmpty() ? condition : Expressions.combineConjuncts(scan.conjuncts()), assignments));
-            conditions.add(condition);
-            assignedColumnIndexes.addAll(assignments.keySet());
         }
+
         ScanRequest.Builder request = rangeChangeIndexes.isEmpty()
                 ? ScanRequest.newBuilder().addAllKeys(listKeys())
-                : ScanPlan.create(
-                        schema,
-                        Calls.createConnective(
-                                ScalarFunction.OR,
-                                conditions.size() == 1
-                                        ? conditions
-                                        : conditions.stream()
-                                                .map(this::retainKeyConditions)
-                                                .toList()))
-                        .request()
-                        .toBuilder();
+                : ScanPlan.create(schema, uniteConditions()).request().toBuilder();
         IntStream.range(0, types.size()).forEach(request::addColumnIndexes);
         this.scanRequest = request.build();
-        this.conditionEvaluator =
-                changes.size() == 1 && countCalls(changes.getFirst().condition()) <= MAX_FILTER_NODE_COUNT
-                        ? new RowEvaluator(types, _ -> {})
-                        : null;
+        this.conditionEvaluator = entries.size() == 1 && countCalls(getChange(0).condition()) <= MAX_FILTER_NODE_COUNT
+                ? new RowEvaluator(types, _ -> {})
+                : null;
+    }
+
+    private synchronized RowChange getChange(int changeIndex) {
+        return decodedChanges.computeIfAbsent(changeIndex, index -> MutationCodec.decodeChange(entries.get(index)));
     }
 
     private static int countCalls(Expression expression) {
@@ -122,6 +105,33 @@ public final class BoundMutation implements RowMutation {
                                 .mapToInt(BoundMutation::countCalls)
                                 .sum()
                 : 0;
+    }
+
+    /** Returns a condition that holds for every row that a change can match. */
+    private Expression uniteConditions() {
+        if (entries.size() == 1) {
+            return getChange(0).condition();
+        }
+        return Calls.createConnective(
+                ScalarFunction.OR,
+                Stream.concat(
+                                rangeChangeIndexes.stream()
+                                        .map(index -> retainKeyConditions(
+                                                getChange(index).condition())),
+                                changeIndexesByKey.keySet().stream().map(this::createKeyCondition))
+                        .toList());
+    }
+
+    private Expression createKeyCondition(ByteString key) {
+        List<Expression> conjuncts = new ArrayList<>();
+        for (ScalarValue value : keyCodec.decodeKey(key.toByteArray())) {
+            int columnIndex = schema.keyColumnIndexes().get(conjuncts.size());
+            ColumnType type = types.get(columnIndex);
+            Object boxedValue = Values.fromScalar(type.kind() == TypeKind.INT ? ColumnType.BIGINT : type, value);
+            conjuncts.add(Calls.createPredicate(
+                    ScalarFunction.EQUAL, new ColumnReference(columnIndex, type), new Constant(boxedValue, type)));
+        }
+        return Expressions.combineConjuncts(conjuncts);
     }
 
     /** Keeps the conjuncts that select keys exactly, so that the union with other changes still gives key ranges. */
@@ -134,9 +144,11 @@ public final class BoundMutation implements RowMutation {
 
     /** A request without keys would read the whole table, so if no change can match, this returns an arbitrary one. */
     private List<ByteString> listKeys() {
-        if (!changes.isEmpty()) {
+        if (!entries.isEmpty()) {
             return changeIndexesByKey.keySet().stream()
-                    .sorted(ByteString.unsignedLexicographicalComparator())
+                    .map(ByteString::toByteArray)
+                    .sorted(Arrays::compareUnsigned)
+                    .map(ByteString::copyFrom)
                     .toList();
         }
         List<ScalarValue> key = schema.keyColumnIndexes().stream()
@@ -154,12 +166,10 @@ public final class BoundMutation implements RowMutation {
 
     @Override
     public PageFilter createFilter() {
-        if (changes.size() != 1) {
+        if (entries.size() != 1) {
             return PageFilter.NONE;
         }
-        List<Expression> conjuncts = Expressions.splitConjuncts(
-                        changes.getFirst().condition())
-                .stream()
+        List<Expression> conjuncts = Expressions.splitConjuncts(getChange(0).condition()).stream()
                 .filter(conjunct -> !Expressions.canFail(conjunct))
                 .toList();
         Expression condition = Expressions.combineConjuncts(conjuncts);
@@ -170,20 +180,10 @@ public final class BoundMutation implements RowMutation {
 
     @Override
     public long getMaxAssignedBytes() {
-        Map<Integer, Long> sizesByColumnIndex = new HashMap<>();
-        for (RowChange change : changes) {
-            change.assignments()
-                    .forEach((columnIndex, value) ->
-                            sizesByColumnIndex.merge(columnIndex, getMaxTextBytes(value), Math::max));
-        }
-        return sizesByColumnIndex.values().stream().mapToLong(Long::longValue).sum();
-    }
-
-    private static long getMaxTextBytes(Expression value) {
-        if (value instanceof Constant constant) {
-            return constant.value() instanceof String text ? 3L * text.length() : 0;
-        }
-        return value.type().kind() == TypeKind.VARCHAR ? SqlLimits.MAX_VALUE_BYTES : 0;
+        return entries.stream()
+                .mapToLong(MutationMessage.Entry::getMaxAssignedBytes)
+                .max()
+                .orElse(0);
     }
 
     @Override
@@ -197,6 +197,8 @@ public final class BoundMutation implements RowMutation {
         }
         RowBatch rows = result.build();
         // Another column may be one whose NOT NULL ended with a DROP COLUMN that this node has yet to see.
+        Set<Integer> assignedColumnIndexes =
+                entries.isEmpty() ? Set.of() : getChange(0).assignments().keySet();
         assignedColumnIndexes.forEach(
                 columnIndex -> RowValidator.checkColumn(schema, columnIndex, rows, _ -> "UPDATE"));
         return rows;
@@ -210,7 +212,7 @@ public final class BoundMutation implements RowMutation {
         selectCandidates(candidates).forEach((changeIndex, rowIndexes) -> {
             try (MemoryReservation memory = session.createReservation(MemoryUse.STATEMENT)) {
                 RowEvaluator evaluator = new RowEvaluator(types, memory::reserveBytes);
-                RowChange change = changes.get(changeIndex);
+                RowChange change = getChange(changeIndex);
                 RowBatch rows = gatherRows(candidates, versions, rowIndexes);
                 int[] matches = Objects.requireNonNullElse(conditionEvaluator, evaluator)
                         .selectRows(change.condition(), rows);
@@ -227,7 +229,7 @@ public final class BoundMutation implements RowMutation {
                     result.getColumn(columnIndex)
                             .appendValue(version.batch().columns().get(columnIndex), version.rowIndex());
                 }
-                result.finishRow(changes.getFirst().assignments().isEmpty());
+                result.finishRow(getChange(0).assignments().isEmpty());
             }
         }
     }

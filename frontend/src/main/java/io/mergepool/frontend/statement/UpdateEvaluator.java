@@ -8,12 +8,8 @@ import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
-import io.mergepool.protocol.MutationMessage;
 import io.mergepool.query.Session;
-import io.mergepool.query.SqlLimits;
-import io.mergepool.query.expression.ExpressionCodec;
 import io.mergepool.query.plan.PlanNode;
-import io.mergepool.query.plan.RowChange;
 import io.mergepool.query.value.Batches;
 import io.mergepool.query.value.SqlValues;
 import io.mergepool.sql.parse.StatementSyntax;
@@ -60,29 +56,9 @@ public record UpdateEvaluator(Session session, String sql) {
     private ByteString encodeMutation(StatementPlan.Mutation mutation) {
         try (MemoryReservation memory = session.createReservation(MemoryUse.STATEMENT)) {
             PlanNode subqueryPlan = mutation.subqueryPlan();
-            ByteString encodedMutation = ByteString.EMPTY;
-            for (RowChange change :
-                    mutation.changeFactory().apply(subqueryPlan == null ? List.of() : readRows(subqueryPlan, memory))) {
-                MutationMessage.Change.Builder message =
-                        MutationMessage.Change.newBuilder().setCondition(ExpressionCodec.toMessage(change.condition()));
-                change.assignments()
-                        .forEach((columnIndex, value) ->
-                                message.putAssignments(columnIndex, ExpressionCodec.toMessage(value)));
-                MutationMessage part =
-                        MutationMessage.newBuilder().addChanges(message).build();
-                checkSize((long) encodedMutation.size() + part.getSerializedSize());
-                // Concatenated messages are read as one that has the changes of all.
-                encodedMutation = encodedMutation.concat(part.toByteString());
-            }
-            return encodedMutation;
-        }
-    }
-
-    private static void checkSize(long sizeBytes) {
-        if (sizeBytes > SqlLimits.MAX_MUTATION_BYTES) {
-            throw createInvalidArgument(
-                    "The statement with its parameters and subquery results has at least %d bytes; the limit is %d"
-                            .formatted(sizeBytes, SqlLimits.MAX_MUTATION_BYTES));
+            return MutationCodec.encodeChanges(
+                    mutation.table().schema(),
+                    mutation.changeFactory().apply(subqueryPlan == null ? List.of() : readRows(subqueryPlan, memory)));
         }
     }
 
