@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -102,6 +103,9 @@ final class InMemoryQueryRunner implements QueryRunner, QueryCluster {
     }
 
     @Override
+public CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardId> shards) { return CompletableFuture.completedFuture(null); }
+
+@Override
     public List<ShardSnapshot> acquireSnapshots(List<ShardId> shards) {
         Map<Long, SortedMap<Integer, byte[]>> shardRowsByTableId = new HashMap<>();
         return shards.stream()

@@ -32,6 +32,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -204,6 +205,9 @@ final class EngineGroup implements AutoCloseable {
         }
 
         @Override
+public CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardId> shards) { return CompletableFuture.completedFuture(null); }
+
+@Override
         public List<ShardSnapshot> acquireSnapshots(List<ShardId> shards) {
             List<ShardSnapshot> snapshots = shards.stream()
                     .map(shard -> getShards(getTable(shard.getTableId()))

@@ -114,8 +114,7 @@ public final class QueriesCommand implements Callable<Integer> {
             double totalTimeRatio,
             int failedQueryCount,
             double geometricMeanMs,
-            BigDecimal scale,
-            int coreCount,
+            double scale, int coreCount,
             InterferenceTrial.@Nullable Result interference,
             List<String> failures,
             List<QueryComparison.Result> queries) {}
@@ -131,7 +130,8 @@ public final class QueriesCommand implements Callable<Integer> {
                             .formatted(scale, coreCount, roundCount, namePattern));
         }
         Path directory = Files.createTempDirectory(Files.createDirectories(workDirectory), "mergepool-queries-");
-        List<Integer> cpus = CpuSets.listAllowedCpus().stream().limit(coreCount).toList();
+        List<Integer> allowedCpus = CpuSets.listAllowedCpus();
+List<Integer> cpus = allowedCpus.stream().limit(coreCount).toList();
         try (BenchCluster cluster = openCluster(cpus, directory);
                 DuckDb duckDb = new DuckDb(directory.resolve("tables.duckdb"), coreCount);
                 MergepoolClient client = connectTenant(cluster, TENANT_NAME)) {
@@ -147,7 +147,11 @@ public final class QueriesCommand implements Callable<Integer> {
                     comparison.runQuery(client, duckDb, round, scale, round >= warmUpRoundCount);
                 }
             }
-            return reportOptions.publishReport(createReport(
+            if (allowedCpus.size() > cpus.size()) {
+    // The neighbor's client should not wait for the CPUs that the queries fill.
+    CpuSets.setAffinity(ProcessHandle.current(), allowedCpus.subList(cpus.size(), allowedCpus.size()));
+}
+return reportOptions.publishReport(createReport(
                     comparisons.stream().map(QueryComparison::getResult).toList(),
                     interferenceSeconds > 0 ? measureInterference(cluster, client, templates) : null));
         } finally {
@@ -274,10 +278,7 @@ public final class QueriesCommand implements Callable<Integer> {
                 worstRatio,
                 totalRatio,
                 results.size() - timed.size(),
-                computeGeometricMean(timed, QueryComparison.Result::mergepoolMs),
-                scale,
-                coreCount,
-                interference,
+                computeGeometricMean(timed, QueryComparison.Result::mergepoolMs), scale.doubleValue(), coreCount, interference,
                 failures,
                 results);
     }

@@ -1,5 +1,6 @@
 package io.mergepool.node.query;
 
+import com.google.common.base.Suppliers;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.node.catalog.Catalog;
@@ -16,12 +17,16 @@ import io.mergepool.query.execution.QueryCluster;
 import io.mergepool.query.execution.QueryEngine;
 import io.mergepool.shard.ShardHost;
 import io.mergepool.storage.ShardSnapshot;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Gives the query engine this node's shards, the placement and the links to the other members. */
@@ -31,7 +36,10 @@ public final class GroupQueryCluster implements QueryCluster {
     private record Members(CatalogSnapshot snapshot, Map<String, QueryNode> nodesByName) {}
 
     private volatile Members members = new Members(CatalogSnapshot.EMPTY, Map.of());
-    private final QueryNode localNode;
+    /** The queries of one second share a timer, because starting one wakes a thread. */
+private final Supplier<CompletableFuture<Void>> logTimeout = Suppliers.memoizeWithExpiration(GroupQueryCluster::startLogTimeout, Duration.ofSeconds(1));
+
+private final QueryNode localNode;
     private final ShardHost host;
     private final Catalog catalog;
     private final Peers peers;
@@ -100,8 +108,16 @@ public final class GroupQueryCluster implements QueryCluster {
     }
 
     @Override
-    public List<ShardSnapshot> acquireSnapshots(List<ShardId> shards) {
-        Futures.awaitResult(host.awaitAcknowledgedWrites(shards), "read the log of the shards");
+    public CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardId> shards) { return host.awaitAcknowledgedWrites(shards).runAfterEither(logTimeout.get(), () -> {}); }
+
+private static CompletableFuture<Void> startLogTimeout() {
+    return CompletableFuture.runAsync(() -> {
+        throw new MergepoolException(ErrorCode.UNAVAILABLE, "Timed out after %d s: read the log of the shards".formatted(Futures.REQUEST_TIMEOUT.toSeconds()));
+    }, CompletableFuture.delayedExecutor(Futures.REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+}
+
+@Override
+public List<ShardSnapshot> acquireSnapshots(List<ShardId> shards) {
         List<ShardSnapshot> snapshots = new ArrayList<>();
         try {
             shards.forEach(shard -> snapshots.add(host.acquireSnapshot(shard)));

@@ -1,6 +1,7 @@
 package io.mergepool.query.execution;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Collections2;
 import com.google.common.collect.ListMultimap;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -18,6 +19,7 @@ import io.mergepool.storage.ShardSnapshot;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** One node's part of a running query. */
 final class Fragment {
@@ -60,12 +62,13 @@ final class Fragment {
     }
 
     int countShards(int nodeIndex, TableDefinition table) {
-        return (int) shardsOfNodes.get(nodeIndex).stream()
-                .filter(shard -> shard.getTableId() == table.tableId())
-                .count();
+        return Collections2.filter(shardsOfNodes.get(nodeIndex), shard -> shard.getTableId() == table.tableId()).size();
     }
 
-    /** Takes the snapshots and runs {@code plan}, from inside the task group. The coordinator gets all its rows. */
+    /** Completes when {@link #runPlan} may take its snapshots. */
+CompletableFuture<Void> awaitWrites(QueryCluster cluster) { return message.getShardsCount() == 0 ? CompletableFuture.completedFuture(null) : cluster.awaitAcknowledgedWrites(message.getShardsList()); }
+
+/** Takes the snapshots and runs {@code plan}, from inside the task group. The coordinator gets all its rows. */
     Pipeline runPlan(PlanNode plan, QueryCluster cluster) {
         List<ShardSnapshot> snapshots =
                 message.getShardsCount() == 0 ? List.of() : cluster.acquireSnapshots(message.getShardsList());

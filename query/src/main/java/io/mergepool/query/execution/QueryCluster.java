@@ -6,6 +6,7 @@ import io.mergepool.query.TableDefinition;
 import io.mergepool.query.exchange.QueryLink;
 import io.mergepool.storage.ShardSnapshot;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
 /** What the query engine needs from its node and that node's group. Thread-safe. */
@@ -18,7 +19,10 @@ public interface QueryCluster {
     /** Throws NOT_OWNER if this node does not know the table. */
     TableDefinition getTable(long tableId);
 
-    /** Blocks until the snapshots include every acknowledged write. Throws NOT_OWNER if this node lacks a shard. */
+    /** Does not block. Completes when snapshots of {@code shards} will include every write acknowledged before the call. */
+CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardId> shards);
+
+/** Throws NOT_OWNER if this node lacks a shard. */
     List<ShardSnapshot> acquireSnapshots(List<ShardId> shards);
 
     /** Does not block. Queries that move many rows have a link of their own, so that they do not delay lookups. */

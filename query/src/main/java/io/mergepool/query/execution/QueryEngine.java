@@ -31,7 +31,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
@@ -150,7 +149,8 @@ public final class QueryEngine implements AutoCloseable {
                                         .clearShards()
                                         .addAllShards(shards.get(index))));
             }
-            return new ResultBatches(fragment, fragment.exchanges.openResult(fragment.runPlan(plan, cluster)));
+            tasks.awaitFuture(fragment.awaitWrites(cluster));
+return new ResultBatches(fragment, fragment.exchanges.openResult(fragment.runPlan(plan, cluster)));
         });
     }
 
@@ -220,14 +220,12 @@ public final class QueryEngine implements AutoCloseable {
                         ? coordinatorLink
                         : cluster.getLink(message.getNodes(index), true));
         fragment.mailboxes.getLink(Mailboxes.COORDINATOR);
-        // The task group passes a failure on to the coordinator.
-        var _ = CompletableFuture.runAsync(
+        var _ = fragment.awaitWrites(cluster).thenRunAsync(
                 () -> fragment.tasks.callInside(() -> {
                     fragment.runPlan(PlanDecoder.decodePlan(message.getPlan(), cluster::getTable), cluster);
                     var _ = fragment.exchanges.getSendCompletion().thenRun(fragment.tasks::finishGroup);
                     return fragment;
-                }),
-                planExecutor);
+                }), planExecutor).exceptionally(error -> { fragment.tasks.failGroup(error); return null; });
     }
 
     /** Fails every query that has used {@code link}, which must refuse further messages already. */
