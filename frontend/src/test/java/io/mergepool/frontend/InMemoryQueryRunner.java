@@ -103,9 +103,11 @@ final class InMemoryQueryRunner implements QueryRunner, QueryCluster {
     }
 
     @Override
-public CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardId> shards) { return CompletableFuture.completedFuture(null); }
+    public CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardId> shards) {
+        return CompletableFuture.completedFuture(null);
+    }
 
-@Override
+    @Override
     public List<ShardSnapshot> acquireSnapshots(List<ShardId> shards) {
         Map<Long, SortedMap<Integer, byte[]>> shardRowsByTableId = new HashMap<>();
         return shards.stream()

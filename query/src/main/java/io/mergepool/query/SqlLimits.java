@@ -33,11 +33,8 @@ public record SqlLimits(long queryMemoryBytes, Duration queryTimeout, Duration i
         }
     }
 
-    /** Returns the defaults. A statement at its limit fits beside a full backlog. */
+    /** Returns the defaults. */
     public static SqlLimits createDefault() {
-        return new SqlLimits(
-                Math.min(512L << 20, Runtime.getRuntime().maxMemory() / 6),
-                Duration.ofMinutes(5),
-                Duration.ofMinutes(10));
+        return new SqlLimits(Runtime.getRuntime().maxMemory() / 3, Duration.ofMinutes(5), Duration.ofMinutes(10));
     }
 }

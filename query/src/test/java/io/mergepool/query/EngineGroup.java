@@ -205,9 +205,11 @@ final class EngineGroup implements AutoCloseable {
         }
 
         @Override
-public CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardId> shards) { return CompletableFuture.completedFuture(null); }
+        public CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardId> shards) {
+            return CompletableFuture.completedFuture(null);
+        }
 
-@Override
+        @Override
         public List<ShardSnapshot> acquireSnapshots(List<ShardId> shards) {
             List<ShardSnapshot> snapshots = shards.stream()
                     .map(shard -> getShards(getTable(shard.getTableId()))

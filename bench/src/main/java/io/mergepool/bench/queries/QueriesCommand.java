@@ -114,7 +114,8 @@ public final class QueriesCommand implements Callable<Integer> {
             double totalTimeRatio,
             int failedQueryCount,
             double geometricMeanMs,
-            double scale, int coreCount,
+            double scale,
+            int coreCount,
             InterferenceTrial.@Nullable Result interference,
             List<String> failures,
             List<QueryComparison.Result> queries) {}
@@ -131,7 +132,7 @@ public final class QueriesCommand implements Callable<Integer> {
         }
         Path directory = Files.createTempDirectory(Files.createDirectories(workDirectory), "mergepool-queries-");
         List<Integer> allowedCpus = CpuSets.listAllowedCpus();
-List<Integer> cpus = allowedCpus.stream().limit(coreCount).toList();
+        List<Integer> cpus = allowedCpus.stream().limit(coreCount).toList();
         try (BenchCluster cluster = openCluster(cpus, directory);
                 DuckDb duckDb = new DuckDb(directory.resolve("tables.duckdb"), coreCount);
                 MergepoolClient client = connectTenant(cluster, TENANT_NAME)) {
@@ -148,10 +149,10 @@ List<Integer> cpus = allowedCpus.stream().limit(coreCount).toList();
                 }
             }
             if (allowedCpus.size() > cpus.size()) {
-    // The neighbor's client should not wait for the CPUs that the queries fill.
-    CpuSets.setAffinity(ProcessHandle.current(), allowedCpus.subList(cpus.size(), allowedCpus.size()));
-}
-return reportOptions.publishReport(createReport(
+                // The neighbor's client should not wait for the CPUs that the queries fill.
+                CpuSets.setAffinity(ProcessHandle.current(), allowedCpus.subList(cpus.size(), allowedCpus.size()));
+            }
+            return reportOptions.publishReport(createReport(
                     comparisons.stream().map(QueryComparison::getResult).toList(),
                     interferenceSeconds > 0 ? measureInterference(cluster, client, templates) : null));
         } finally {
@@ -278,7 +279,10 @@ return reportOptions.publishReport(createReport(
                 worstRatio,
                 totalRatio,
                 results.size() - timed.size(),
-                computeGeometricMean(timed, QueryComparison.Result::mergepoolMs), scale.doubleValue(), coreCount, interference,
+                computeGeometricMean(timed, QueryComparison.Result::mergepoolMs),
+                scale.doubleValue(),
+                coreCount,
+                interference,
                 failures,
                 results);
     }

@@ -37,9 +37,10 @@ public final class GroupQueryCluster implements QueryCluster {
 
     private volatile Members members = new Members(CatalogSnapshot.EMPTY, Map.of());
     /** The queries of one second share a timer, because starting one wakes a thread. */
-private final Supplier<CompletableFuture<Void>> logTimeout = Suppliers.memoizeWithExpiration(GroupQueryCluster::startLogTimeout, Duration.ofSeconds(1));
+    private final Supplier<CompletableFuture<Void>> logTimeout =
+            Suppliers.memoizeWithExpiration(GroupQueryCluster::startLogTimeout, Duration.ofSeconds(1));
 
-private final QueryNode localNode;
+    private final QueryNode localNode;
     private final ShardHost host;
     private final Catalog catalog;
     private final Peers peers;
@@ -108,16 +109,23 @@ private final QueryNode localNode;
     }
 
     @Override
-    public CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardId> shards) { return host.awaitAcknowledgedWrites(shards).runAfterEither(logTimeout.get(), () -> {}); }
+    public CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardId> shards) {
+        return host.awaitAcknowledgedWrites(shards).runAfterEither(logTimeout.get(), () -> {});
+    }
 
-private static CompletableFuture<Void> startLogTimeout() {
-    return CompletableFuture.runAsync(() -> {
-        throw new MergepoolException(ErrorCode.UNAVAILABLE, "Timed out after %d s: read the log of the shards".formatted(Futures.REQUEST_TIMEOUT.toSeconds()));
-    }, CompletableFuture.delayedExecutor(Futures.REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
-}
+    private static CompletableFuture<Void> startLogTimeout() {
+        return CompletableFuture.runAsync(
+                () -> {
+                    throw new MergepoolException(
+                            ErrorCode.UNAVAILABLE,
+                            "Timed out after %d s: read the log of the shards"
+                                    .formatted(Futures.REQUEST_TIMEOUT.toSeconds()));
+                },
+                CompletableFuture.delayedExecutor(Futures.REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+    }
 
-@Override
-public List<ShardSnapshot> acquireSnapshots(List<ShardId> shards) {
+    @Override
+    public List<ShardSnapshot> acquireSnapshots(List<ShardId> shards) {
         List<ShardSnapshot> snapshots = new ArrayList<>();
         try {
             shards.forEach(shard -> snapshots.add(host.acquireSnapshot(shard)));

@@ -64,7 +64,9 @@ public final class Exchanges {
 
     /** Returns the future of all rows that this node has begun to send. It stays incomplete if the query fails. */
     public CompletableFuture<Void> getSendCompletion() {
-        return senders.size() == 1 ? senders.getFirst() : CompletableFuture.allOf(senders.toArray(CompletableFuture[]::new));
+        return senders.size() == 1
+                ? senders.getFirst()
+                : CompletableFuture.allOf(senders.toArray(CompletableFuture[]::new));
     }
 
     /** On a coordinator that has run the whole plan: returns true only if a node's fragment has ended by itself. */

@@ -62,13 +62,18 @@ final class Fragment {
     }
 
     int countShards(int nodeIndex, TableDefinition table) {
-        return Collections2.filter(shardsOfNodes.get(nodeIndex), shard -> shard.getTableId() == table.tableId()).size();
+        return Collections2.filter(shardsOfNodes.get(nodeIndex), shard -> shard.getTableId() == table.tableId())
+                .size();
     }
 
     /** Completes when {@link #runPlan} may take its snapshots. */
-CompletableFuture<Void> awaitWrites(QueryCluster cluster) { return message.getShardsCount() == 0 ? CompletableFuture.completedFuture(null) : cluster.awaitAcknowledgedWrites(message.getShardsList()); }
+    CompletableFuture<Void> awaitWrites(QueryCluster cluster) {
+        return message.getShardsCount() == 0
+                ? CompletableFuture.completedFuture(null)
+                : cluster.awaitAcknowledgedWrites(message.getShardsList());
+    }
 
-/** Takes the snapshots and runs {@code plan}, from inside the task group. The coordinator gets all its rows. */
+    /** Takes the snapshots and runs {@code plan}, from inside the task group. The coordinator gets all its rows. */
     Pipeline runPlan(PlanNode plan, QueryCluster cluster) {
         List<ShardSnapshot> snapshots =
                 message.getShardsCount() == 0 ? List.of() : cluster.acquireSnapshots(message.getShardsList());

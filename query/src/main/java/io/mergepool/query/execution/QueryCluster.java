@@ -20,9 +20,9 @@ public interface QueryCluster {
     TableDefinition getTable(long tableId);
 
     /** Does not block. Completes when snapshots of {@code shards} will include every write acknowledged before the call. */
-CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardId> shards);
+    CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardId> shards);
 
-/** Throws NOT_OWNER if this node lacks a shard. */
+    /** Throws NOT_OWNER if this node lacks a shard. */
     List<ShardSnapshot> acquireSnapshots(List<ShardId> shards);
 
     /** Does not block. Queries that move many rows have a link of their own, so that they do not delay lookups. */

@@ -150,7 +150,7 @@ public final class QueryEngine implements AutoCloseable {
                                         .addAllShards(shards.get(index))));
             }
             tasks.awaitFuture(fragment.awaitWrites(cluster));
-return new ResultBatches(fragment, fragment.exchanges.openResult(fragment.runPlan(plan, cluster)));
+            return new ResultBatches(fragment, fragment.exchanges.openResult(fragment.runPlan(plan, cluster)));
         });
     }
 
@@ -220,12 +220,18 @@ return new ResultBatches(fragment, fragment.exchanges.openResult(fragment.runPla
                         ? coordinatorLink
                         : cluster.getLink(message.getNodes(index), true));
         fragment.mailboxes.getLink(Mailboxes.COORDINATOR);
-        var _ = fragment.awaitWrites(cluster).thenRunAsync(
-                () -> fragment.tasks.callInside(() -> {
-                    fragment.runPlan(PlanDecoder.decodePlan(message.getPlan(), cluster::getTable), cluster);
-                    var _ = fragment.exchanges.getSendCompletion().thenRun(fragment.tasks::finishGroup);
-                    return fragment;
-                }), planExecutor).exceptionally(error -> { fragment.tasks.failGroup(error); return null; });
+        var _ = fragment.awaitWrites(cluster)
+                .thenRunAsync(
+                        () -> fragment.tasks.callInside(() -> {
+                            fragment.runPlan(PlanDecoder.decodePlan(message.getPlan(), cluster::getTable), cluster);
+                            var _ = fragment.exchanges.getSendCompletion().thenRun(fragment.tasks::finishGroup);
+                            return fragment;
+                        }),
+                        planExecutor)
+                .exceptionally(error -> {
+                    fragment.tasks.failGroup(error);
+                    return null;
+                });
     }
 
     /** Fails every query that has used {@code link}, which must refuse further messages already. */

@@ -152,7 +152,7 @@ final class FileScanner implements RowSource {
         private ColumnPage getWholePage() {
             if (wholePage == null) {
                 context.reservePageBytes(file.reader.getPageLogicalBytes(pageIndex));
-wholePage = loader.getPage(columnIndex, pageIndex, shouldCache ? context.pageCache : null);
+                wholePage = loader.getPage(columnIndex, pageIndex, shouldCache ? context.pageCache : null);
             }
             return wholePage;
         }
@@ -181,11 +181,15 @@ wholePage = loader.getPage(columnIndex, pageIndex, shouldCache ? context.pageCac
     /** Returns a new vector with the first {@code count} of {@code ascendingRowIndexes}. */
     ColumnVector readRows(int columnIndex, int[] ascendingRowIndexes, int count) {
         int pageIndex = count == 0 || file.pageCache == null ? -1 : findPageOfRow(ascendingRowIndexes[0]);
-ColumnPage cachedPage = pageIndex >= 0 && ascendingRowIndexes[count - 1] < getPageStartRow(pageIndex + 1) ? loader.findCachedPage(columnIndex, pageIndex) : null;
-if (cachedPage == null) { return file.readRows(columnIndex, ascendingRowIndexes, count); }
-int pageStartRow = getPageStartRow(pageIndex);
-int[] rowsInPage = new int[count];
-Arrays.setAll(rowsInPage, index -> ascendingRowIndexes[index] - pageStartRow);
-return cachedPage.gatherRows(rowsInPage, count, new ScanBuffers());
+        ColumnPage cachedPage = pageIndex >= 0 && ascendingRowIndexes[count - 1] < getPageStartRow(pageIndex + 1)
+                ? loader.findCachedPage(columnIndex, pageIndex)
+                : null;
+        if (cachedPage == null) {
+            return file.readRows(columnIndex, ascendingRowIndexes, count);
+        }
+        int pageStartRow = getPageStartRow(pageIndex);
+        int[] rowsInPage = new int[count];
+        Arrays.setAll(rowsInPage, index -> ascendingRowIndexes[index] - pageStartRow);
+        return cachedPage.gatherRows(rowsInPage, count, new ScanBuffers());
     }
 }

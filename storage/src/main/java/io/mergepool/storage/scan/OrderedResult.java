@@ -88,8 +88,8 @@ final class OrderedResult extends ResultIterator {
         batchFileRows.forEach(
                 source -> source.scanner.file.prefetcher.prefetchRows(columnIndexes, source.rowIndexes, source.count));
         batchFileRows.clear();
-// The reader may still hold the previous batch.
-context.reservePageBytes(2 * sizeBytes);
+        // The reader may still hold the previous batch.
+        context.reservePageBytes(2 * sizeBytes);
         return rows.getRowCount() == 0 && skippedCount == MAX_SKIPPED_WINDOW_COUNT
                 ? new RowBatchBuilder(columnTypes, 0).build()
                 : rows.buildBatch(columnIndexes.size());

@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 /** The filter and the buffers of one thread's part of a scan. */
 public final class ScanContext {
     /** A page whose values add up to more than this has a dictionary, and is not expanded. */
-private static final int MAX_PAGE_BYTES = 4 << 20;
+    private static final int MAX_PAGE_BYTES = 4 << 20;
 
-final ScanRequest request;
+    final ScanRequest request;
     final PageFilter filter;
 
     /** The columns that a scan reads for a row before it goes on to the next window. */
@@ -26,7 +26,7 @@ final ScanRequest request;
     private final boolean cachesProjection;
     private final LongConsumer reserveBytes;
     private final Map<Integer, ScanBuffers> decodeBuffersByColumn = new HashMap<>();
-private long reservedPageBytes;
+    private long reservedPageBytes;
 
     /**
      * @param cachesProjection whether the page cache takes the projected columns besides the filtered ones. An export must not fill it
@@ -52,15 +52,15 @@ private long reservedPageBytes;
     }
 
     /** Reserves for the largest page or batch that the scan has held. */
-void reservePageBytes(long sizeBytes) {
-    long addedBytes = Math.min(MAX_PAGE_BYTES, sizeBytes) - reservedPageBytes;
-    if (addedBytes > 0) {
-        reserveBytes.accept(addedBytes);
-        reservedPageBytes += addedBytes;
+    void reservePageBytes(long sizeBytes) {
+        long addedBytes = Math.min(MAX_PAGE_BYTES, sizeBytes) - reservedPageBytes;
+        if (addedBytes > 0) {
+            reserveBytes.accept(addedBytes);
+            reservedPageBytes += addedBytes;
+        }
     }
-}
 
-boolean shouldCacheColumn(int columnIndex) {
+    boolean shouldCacheColumn(int columnIndex) {
         return cachesProjection || filter.getColumnIndexes().contains(columnIndex);
     }
 
