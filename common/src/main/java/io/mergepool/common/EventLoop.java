@@ -26,4 +26,12 @@ public interface EventLoop extends Executor {
     }
 
     Timer schedule(Duration delay, Runnable task);
+
+    /**
+     * Like {@link #execute}, but may run {@code task} on the calling thread if no other task is running, and so ahead of
+     * queued ones. For short tasks, it saves waking the loop's thread.
+     */
+    default void executeUnordered(Runnable task) {
+        execute(task);
+    }
 }

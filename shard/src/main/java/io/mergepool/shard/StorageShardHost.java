@@ -41,6 +41,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -86,8 +87,12 @@ public final class StorageShardHost implements ShardHost {
 
     /** Runs {@code task} on the event loop. Only a MergepoolException is the caller's error. */
     private <T> CompletableFuture<T> submitTask(Consumer<CompletableFuture<T>> task) {
+        return submitTask(context.loop, task);
+    }
+
+    private <T> CompletableFuture<T> submitTask(Executor executor, Consumer<CompletableFuture<T>> task) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        context.loop.execute(() -> {
+        executor.execute(() -> {
             try {
                 context.checkActive();
                 task.accept(result);
@@ -290,12 +295,15 @@ public final class StorageShardHost implements ShardHost {
 
     @Override
     public CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardId> shardIds) {
-        return submitTask(result -> HostContext.forwardOutcome(
-                shards.awaitTransitions(shardIds)
-                        .thenCompose(_ -> ShardLog.awaitAcknowledgedWrites(shardIds.stream()
-                                .map(shard -> shards.getServingShard(shard).getLog())
-                                .toList())),
-                result));
+        return submitTask(
+                context.loop::executeUnordered,
+                result -> HostContext.forwardOutcome(
+                        shards.awaitTransitions(shardIds)
+                                .thenCompose(_ -> ShardLog.awaitAcknowledgedWrites(shardIds.stream()
+                                        .map(shard ->
+                                                shards.getServingShard(shard).getLog())
+                                        .toList())),
+                        result));
     }
 
     private <T> CompletableFuture<T> callAfterAcknowledgedWrites(ShardId shard, Supplier<CompletableFuture<T>> call) {

@@ -31,9 +31,11 @@ import java.util.concurrent.TimeUnit;
 public final class NetworkThreads {
     /** These threads move messages and decode small ingests. Fewer of them find more work at each wake-up. */
     private static final int CPU_COUNT_PER_THREAD = 4;
+    /** The leader of a log stream receives and sends the rows of eight nodes, which is too much for one thread. */
+    private static final int MIN_THREAD_COUNT = 3;
 
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
-            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CPU_COUNT_PER_THREAD),
+            Math.max(MIN_THREAD_COUNT, Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CPU_COUNT_PER_THREAD)),
             new DefaultThreadFactory("network", true),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
 

@@ -48,6 +48,8 @@ final class SlotPipeline {
     private static final long MAX_UNCOMMITTED_BYTES = 64L << 20;
     /** Bounds the memory that an entry takes beyond its rows. */
     private static final long ENTRY_OVERHEAD_BYTES = 128;
+    /** Many small requests shorten the slots as a few large ones do. */
+    private static final long MIN_BUDGET_BYTES_PER_REQUEST = 14 << 10;
 
     private static final int MIN_CHECKPOINT_SLOT_COUNT = 16;
     private static final int MAX_CHECKPOINT_SLOT_COUNT = 128;
@@ -206,7 +208,9 @@ final class SlotPipeline {
     private void sendSlot(Slot slot) {
         byte[] body = StoredMessages.encodeMessage(slot.content);
         sentSlots.add(slot);
-        budget.recordSlot(body.length, uploader.getMedianLatency());
+        budget.recordSlot(
+                Math.max(body.length, slot.commitHandlers.size() * MIN_BUDGET_BYTES_PER_REQUEST),
+                uploader.getMedianLatency());
         slot.sendNanos = term.loop.getNanoTime();
         term.handleResult(uploader.uploadSlot(term.getStream().getSlotKey(slot.number), body), isStored -> {
             if (!isStored) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * Fetches one stream's sections for the shards of this node, one request at a time. It fetches for all shards
@@ -34,6 +35,7 @@ final class StreamFollower {
     private final SequencedSet<ShardLog> shards = new LinkedHashSet<>();
     private final Set<ShardLog> waitingShards = new LinkedHashSet<>();
     private boolean isFullFetchDue;
+    private boolean hasDeferredFullFetch;
     private boolean isFullFetchScheduled;
     private boolean isFetching;
     private long committedEndSlot;
@@ -93,7 +95,9 @@ final class StreamFollower {
     }
 
     void startFetch() {
-        Collection<ShardLog> selectedShards = isFullFetchDue ? shards : waitingShards;
+        // Waiting shards go first, but only once, so that constant reads do not starve the others.
+        boolean isFull = isFullFetchDue && (waitingShards.isEmpty() || hasDeferredFullFetch);
+        Collection<ShardLog> selectedShards = isFull ? shards : waitingShards;
         if (isFetching || selectedShards.isEmpty()) {
             return;
         }
@@ -101,28 +105,40 @@ final class StreamFollower {
         LogFetch.Builder fetch = LogFetch.newBuilder();
         List<ShardFetch> shardFetches = new ArrayList<>(selectedShards.size());
         for (ShardLog shard : selectedShards) {
-            FetchPosition position = shard.createPosition(isFullFetchDue);
+            FetchPosition position = shard.createPosition(isFull);
             List<CompletableFuture<Void>> reads = shard.listWaitingReads();
             fetch.addPositions(position).setIsForRead(fetch.getIsForRead() || !reads.isEmpty());
             shardFetches.add(new ShardFetch(shard, position.getAttachment(), reads));
         }
-        if (isFullFetchDue) {
+        if (isFull) {
             // A response is filled in the order of the positions, so each shard is first in turn.
             shards.add(shards.removeFirst());
         }
-        isFullFetchDue = false;
+        isFullFetchDue &= !isFull;
+        hasDeferredFullFetch = isFullFetchDue;
         waitingShards.clear();
-        context.handleResult(
-                connection.callLeader(LogRequest.newBuilder().setFetch(fetch)),
-                response -> {
-                    handleResponse(shardFetches, response);
-                    isFetching = false;
-                    startFetch();
-                },
-                _ -> {
-                    isFetching = false;
-                    scheduleFullFetch();
-                });
+        CompletableFuture<LogResponse> call =
+                connection.callLeader(LogRequest.newBuilder().setFetch(fetch));
+        if (call.isDone()) {
+            finishFetch(shardFetches, call);
+        } else {
+            Executor executor = fetch.getIsForRead() ? context.loop::executeUnordered : context.loop;
+            var _ = call.whenComplete((_, _) -> executor.execute(() -> finishFetch(shardFetches, call)));
+        }
+    }
+
+    private void finishFetch(List<ShardFetch> shardFetches, CompletableFuture<LogResponse> call) {
+        if (context.termination.isDone()) {
+            return;
+        }
+        if (call.isCompletedExceptionally()) {
+            isFetching = false;
+            scheduleFullFetch();
+            return;
+        }
+        handleResponse(shardFetches, call.resultNow());
+        isFetching = false;
+        startFetch();
     }
 
     private void handleResponse(List<ShardFetch> shardFetches, LogResponse response) {

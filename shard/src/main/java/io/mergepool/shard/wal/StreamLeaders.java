@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -35,7 +36,9 @@ final class StreamLeaders {
     }
 
     CompletableFuture<LogResponse> handleRequest(LogRequest request) {
-        return callOnLoop(result -> {
+        // An owner's appends must stay in order, and the response to a periodic fetch takes long to encode.
+        boolean isShort = request.hasDirectAppend() || request.getFetch().getIsForRead();
+        return callOnLoop(isShort ? loop::executeUnordered : loop, result -> {
             StreamLeader leader = leadersByStream.get(request.getStreamIndex());
             if (leader == null) {
                 result.completeExceptionally(LeaderTerm.createNotLeaderError(host, request.getStreamIndex()));
@@ -47,7 +50,7 @@ final class StreamLeaders {
 
     /** Tries to replace the leader of {@code observed}, and returns the record as it is afterwards. */
     CompletableFuture<StreamRecord> claimStream(int streamIndex, StoredStream observed) {
-        return callOnLoop(result -> {
+        return callOnLoop(loop, result -> {
             if (isStopping) {
                 result.complete(observed.record());
                 return;
@@ -63,7 +66,7 @@ final class StreamLeaders {
 
     /** Resigns from every stream and claims no other. */
     CompletableFuture<Void> resignStreams() {
-        return callOnLoop(result -> {
+        return callOnLoop(loop, result -> {
             isStopping = true;
             HostContext.forwardOutcome(
                     HostContext.combineFutures(List.copyOf(leadersByStream.values()).stream()
@@ -73,11 +76,11 @@ final class StreamLeaders {
         });
     }
 
-    private <T> CompletableFuture<T> callOnLoop(Consumer<CompletableFuture<T>> task) {
+    private static <T> CompletableFuture<T> callOnLoop(Executor executor, Consumer<CompletableFuture<T>> task) {
         CompletableFuture<T> result = new CompletableFuture<>();
         // Another thread that touches a future may run its callbacks, so the caller gets a copy.
         CompletableFuture<T> copy = result.copy();
-        loop.execute(() -> task.accept(result));
+        executor.execute(() -> task.accept(result));
         return copy;
     }
 }
