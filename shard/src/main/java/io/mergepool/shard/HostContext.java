@@ -1,5 +1,6 @@
 package io.mergepool.shard;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.EventLoop;
 import io.mergepool.common.MergepoolException;
@@ -12,6 +13,7 @@ import java.util.Collection;
 import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -29,6 +31,9 @@ public final class HostContext {
     public final LedgerBlockCache ledgerBlocks;
     public final TenantPermits mutationScanPermits = new TenantPermits(this, MUTATION_SCANS_PER_TENANT);
     public final TenantPermits mutationPartPermits = new TenantPermits(this, MUTATION_PARTS_PER_TENANT);
+    /** Runs background work of all shards one task at a time, so that it takes at most one core from requests. */
+    public final Executor serialBackground;
+
     /** Completes with true if another node has fenced this one. No callback or timer runs afterwards. */
     public final CompletableFuture<Boolean> termination = new CompletableFuture<>();
 
@@ -38,6 +43,7 @@ public final class HostContext {
         this.configuration = configuration;
         this.environment = environment;
         this.loop = environment.loop();
+        this.serialBackground = MoreExecutors.newSequentialExecutor(environment.background());
         this.store = new RetryingStore(environment.store(), loop, environment.random());
         this.metrics = new HostMetrics(environment.meterRegistry());
         this.ledgerBlocks = new LedgerBlockCache(environment.store(), environment.memory());

@@ -33,7 +33,7 @@ public final class KeySearchSchedule {
         int minWriteCount = context.hasElapsed(lastSearchNanos, MAX_DELAY) ? 1 : MIN_WRITE_COUNT;
         if (search.isDone() && shard.isServing() && shard.getTable().getUnsearchedWriteCount() >= minWriteCount) {
             lastSearchNanos = context.loop.getNanoTime();
-            search = CompletableFuture.runAsync(this::searchWrites, context.environment.background());
+            search = CompletableFuture.runAsync(this::searchWrites, context.serialBackground);
             // The writes stay unsearched, and the next install or scan reports a lasting error.
             context.handleResult(
                     search,
