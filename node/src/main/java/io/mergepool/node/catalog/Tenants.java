@@ -77,8 +77,7 @@ public final class Tenants {
         return !peers.publishUpdate((_, builder) -> findTenant(builder, tenantName)
                         .filter(tenant -> tenant.getFirstPolicyVersion() <= deletion.getPolicyVersion())
                         .ifPresent(tenant -> {
-                            builder.removeTenants(
-                                    builder.getTenantsBuilderList().indexOf(tenant));
+                            builder.removeTenants(builder.getTenantsList().indexOf(tenant.build()));
                             builder.getTablesBuilderList().stream()
                                     .filter(table -> table.getTenantName().equals(tenantName))
                                     .forEach(table -> table.setIsDropping(true));
