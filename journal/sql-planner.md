@@ -26,7 +26,7 @@ in every run made the plan cache useless.
 ## Decisions
 
 - **Plan each execution.** Parameters and `now()` are constants, so `n * ?` has the type of its value, and the engine knows
-  no parameters. Only syntax trees are cached. Owners receive an `UPDATE` as expressions and no longer parse SQL.
+  no parameters. Owners receive an `UPDATE` as expressions and no longer parse SQL.
 - **Columns have identifiers until the last pass.** Most of the converter's errors were shifted column indexes.
 - **Every subquery becomes a join.** Correlated conditions are lifted where that is possible. Otherwise the subquery is
   computed for the distinct outer values, which evaluates the outer relation again; one that could differ between two
@@ -47,7 +47,8 @@ in every run made the plan cache useless.
 | A greedy join order is cheap at any size | 900 scalar subqueries took 17 s to plan | 64 candidates a step; 256 inputs at most |
 | A column's range bounds its distinct values well | Order keys are sparse, so TPC-H 18 applied its semi join last, to 6M rows | The first column of a composite key repeats at least 4 times |
 | Two join keys are independent | TPC-H 20 was estimated at 5 rows | A whole primary key or group key matches one row |
-| Owners can compile and decode a mutation as they need it | An `UPDATE` with a subquery of 100,000 keys took 75 s (0.1.0: 1.6 s), and a batch of 20,000 updates 1.6 s (0.4 s) | The condition is compiled once, and a shard decodes only the changes for its keys |
+| Owners can compile and decode a mutation as they need it | An `UPDATE` with a subquery of 100,000 keys took 75 s (0.1.0: 1.6 s), and a batch of 20,000 updates 1.6 s (0.4 s) | The condition is compiled once, and a shard decodes only the changes for its keys: 0.9 s and 0.7 s |
+| Planning a lookup costs too little to matter | It was a tenth of a node's CPU at 780 queries a second | `QueryTemplate` binds only `WHERE` again: 0.9 to 1.2 µs instead of 5.9 to 9.9, in three alternating runs |
 | `INTERVAL '1.5' DAY` is 36 hours | Both reference databases give one day | Truncate |
 | DuckDB can judge all generated queries | It refused 202 of 1,200 and differed from PostgreSQL in 2, where we agreed with PostgreSQL | The committed generator omits those forms |
 

@@ -107,6 +107,12 @@ class AlterTableTest {
     @Test
     void renamesTableAndRefusesConflicts() {
         client.execute("INSERT INTO t VALUES ('a', 1, 2)");
+        client.execute("ALTER TABLE t ADD x INT");
+        assertThat(client.queryRows("SELECT * FROM t WHERE k = ?", 1).getFirst())
+                .hasSize(4);
+        client.execute("ALTER TABLE t DROP x");
+        assertThat(client.queryRows("SELECT * FROM t WHERE k = ?", 1).getFirst())
+                .hasSize(3);
         Map.of(
                         "t ADD N INT", "already has a column N",
                         "t ADD _seq INT", "reserved",

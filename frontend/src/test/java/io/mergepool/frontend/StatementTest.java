@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.mergepool.query.SqlLimits;
 import java.math.BigDecimal;
 import java.sql.PreparedStatement;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -218,6 +219,34 @@ class StatementTest {
                         server.executeUpdate(
                                 "DELETE FROM pairs WHERE (a, b) IN (SELECT a, b + 3 FROM pairs WHERE b % 2 = 0) AND EXISTS (SELECT 1 FROM t) AND b > ALL (SELECT k FROM t)"))
                 .isEqualTo(1498);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '~', textBlock = """
+            SELECT * FROM t AS u WHERE u.k >= ? ORDER BY k LIMIT 2 OFFSET 1
+            SELECT s, count(*) FROM t WHERE k / ? <> 1 GROUP BY s HAVING s <> 'a' AND count(*) > 0 ORDER BY s
+            SELECT k + ? FROM t WHERE k > 0 ORDER BY k
+            SELECT (SELECT count(*) FROM t) FROM t WHERE k > ? GROUP BY ()
+            SELECT k FROM t WHERE k > ? AND k IN (SELECT max(k) FROM t)
+            SELECT avg(k) FROM t WHERE k > ? GROUP BY ROLLUP (s) ORDER BY 1
+            """)
+    void repeatsQueryWithOtherParametersAsWithLiterals(String sql) throws Exception {
+        for (Object value : Arrays.asList(2L, -2L, new BigDecimal("2.5"), null, 1L << 40)) {
+            assertThat(server.queryText(sql, value))
+                    .as("%s", value)
+                    .isEqualTo(server.queryText(sql.replace("?", String.valueOf(value))));
+        }
+    }
+
+    @Test
+    void plansRepeatedQueryForRecreatedTable() throws Exception {
+        for (String columns : List.of("k INT PRIMARY KEY, v INT", "v INT, k INT PRIMARY KEY")) {
+            server.executeUpdate("CREATE TABLE recreated (" + columns + ")");
+            server.executeUpdate("INSERT INTO recreated (k, v) VALUES (1, 2)");
+            assertThat(server.queryText("SELECT v FROM recreated WHERE k = ?", 1L))
+                    .isEqualTo("2");
+            server.executeUpdate("DROP TABLE recreated");
+        }
     }
 
     @Test

@@ -20,6 +20,7 @@ import io.mergepool.protocol.MutationMessage;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.query.Session;
 import io.mergepool.query.TableDefinition;
+import io.mergepool.sql.bind.QueryTemplate;
 import io.mergepool.sql.bind.StatementPlanner;
 import io.mergepool.sql.parse.ParsedStatement;
 import io.mergepool.sql.parse.SqlParser;
@@ -29,14 +30,16 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Plans each execution of a statement. It caches what depends on no table: syntax trees and result encoders. */
+/** Plans each execution of a statement. It caches syntax trees, result encoders and each {@link QueryTemplate}. */
 public final class StatementCache {
     private static final long MAX_TOTAL_WEIGHT = 1 << 20;
     private static final int ENTRY_WEIGHT = 64;
+    private static final int COLUMN_WEIGHT = 4;
 
     /** An estimate for the tokens, the syntax tree and the plan. */
     private static final long PLANNING_BYTES_PER_CHARACTER = 64;
@@ -55,6 +58,16 @@ public final class StatementCache {
                     ENTRY_WEIGHT + encoder.getSchemaMessage().size())
             .executor(Runnable::run)
             .build();
+
+    private final Cache<TemplateKey, Optional<QueryTemplate>> templates = Caffeine.newBuilder()
+            .maximumWeight(MAX_TOTAL_WEIGHT)
+            .weigher((TemplateKey key, Optional<QueryTemplate> template) -> ENTRY_WEIGHT
+                    + key.sql().length()
+                    + COLUMN_WEIGHT * template.map(QueryTemplate::countColumns).orElse(0))
+            .executor(Runnable::run)
+            .build();
+
+    private record TemplateKey(String tenantName, String sql) {}
 
     ParsedStatement parseStatement(Session session, String sql) {
         ParsedStatement statement = statementsBySql.getIfPresent(sql);
@@ -82,11 +95,30 @@ public final class StatementCache {
 
     private StatementPlan planStatement(Session session, String sql, List<@Nullable Object[]> parameterRows) {
         ParsedStatement statement = parseStatement(session, sql);
-        Instant startTime = Instant.now().truncatedTo(ChronoUnit.MICROS);
         return callWithMemory(
                 session,
                 sql,
-                () -> StatementPlanner.planStatement(statement, new SessionCatalog(session), parameterRows, startTime));
+                () -> StatementPlanner.planStatement(
+                        statement, new SessionCatalog(session), parameterRows, readCurrentTime()));
+    }
+
+    private StatementPlan.Query planQuery(Session session, String sql, @Nullable Object[] parameters) {
+        TemplateKey key = new TemplateKey(session.tenantName(), sql);
+        SessionCatalog catalog = new SessionCatalog(session);
+        Optional<QueryTemplate> template = templates.getIfPresent(key);
+        if (template != null && template.isPresent() && template.get().isCurrent(catalog)) {
+            return callWithMemory(session, sql, () -> template.get().planQuery(catalog, parameters, readCurrentTime()));
+        }
+        StatementPlan.Query plan =
+                (StatementPlan.Query) planStatement(session, sql, Collections.singletonList(parameters));
+        if (parameters.length > 0 && (template == null || template.isPresent())) {
+            templates.put(key, QueryTemplate.tryCreate(parseStatement(session, sql), catalog, parameters));
+        }
+        return plan;
+    }
+
+    private static Instant readCurrentTime() {
+        return Instant.now().truncatedTo(ChronoUnit.MICROS);
     }
 
     private static <T> T callWithMemory(Session session, String sql, Supplier<T> step) {
@@ -101,8 +133,7 @@ public final class StatementCache {
     /** Applies {@code action} to the plan, and once more to a new plan if a table turns out to have been dropped. */
     <T> T runQuery(
             Session session, String sql, @Nullable Object[] parameters, Function<StatementPlan.Query, T> action) {
-        Supplier<T> attempt = () ->
-                action.apply((StatementPlan.Query) planStatement(session, sql, Collections.singletonList(parameters)));
+        Supplier<T> attempt = () -> action.apply(planQuery(session, sql, parameters));
         try {
             return attempt.get();
         } catch (RuntimeException error) {

@@ -40,6 +40,7 @@ final class BindContext {
     private final boolean hasBoundParameters;
     private @Nullable Object[] parameters = {};
     private boolean hasScan;
+    private boolean hasReadParameter;
     private int timeReadCount;
     private int queryCount;
     private long nodeCount;
@@ -64,7 +65,12 @@ final class BindContext {
         queryCount = 0;
     }
 
+    boolean hasReadParameter() {
+        return hasReadParameter;
+    }
+
     Operand getParameter(int index) {
+        hasReadParameter = true;
         Object value = parameters[index];
         return value == null || value instanceof String || value instanceof Double
                 ? new Operand.Untyped(value, index)

@@ -107,7 +107,7 @@ public final class StatementPlanner {
         };
     }
 
-    private static StatementPlan.Query planQuery(BindContext context, QuerySyntax syntax) {
+    static StatementPlan.Query planQuery(BindContext context, QuerySyntax syntax) {
         BoundQuery query = bindQuery(context, syntax);
         return new StatementPlan.Query(
                 listColumns(context, query), context.createPlan(query.relation(), query.resolveOutputs(context)));
