@@ -70,7 +70,7 @@ public final class BatchWriter implements AutoCloseable {
         appendRow(values, false);
     }
 
-    /** Adds a tombstone. {@code key} maps the name of each primary key column to its value. */
+    /** Adds a tombstone. {@code key} maps the name of each primary key column, and of a version column, to its value. */
     public void deleteRow(Map<String, ?> key) {
         @Nullable Object[] values = new Object[columns.size()];
         key.forEach((columnName, value) -> values[findColumnIndex(columnName)] = value);

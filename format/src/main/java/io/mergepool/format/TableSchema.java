@@ -8,15 +8,21 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.ColumnMessage;
 import io.mergepool.protocol.SchemaMessage;
 import io.mergepool.protocol.TypeKind;
+import io.mergepool.protocol.Versioning;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** A table's user columns, primary key and partition column. Names are unique without regard to case. */
-public record TableSchema(List<Column> columns, List<Integer> keyColumnIndexes, OptionalInt partitionColumnIndex) {
+/** A table's user columns, primary key, partition column and version column. Names are unique without regard to case. */
+public record TableSchema(
+        List<Column> columns,
+        List<Integer> keyColumnIndexes,
+        OptionalInt partitionColumnIndex,
+        @Nullable Versioning versioning) {
     public static final String SEQUENCE_COLUMN_NAME = "_seq";
     public static final String DELETED_COLUMN_NAME = "_deleted";
     public static final int MAX_COLUMN_COUNT = 1024;
@@ -45,6 +51,24 @@ public record TableSchema(List<Column> columns, List<Integer> keyColumnIndexes, 
         checkValid(
                 partitionColumnIndex.isEmpty() || keyColumnIndexes.contains(partitionColumnIndex.getAsInt()),
                 "The PARTITION BY column must be part of the PRIMARY KEY");
+        if (versioning != null) {
+            Column column = columns.get(versioning.getColumnIndex());
+            checkValid(
+                    !keyColumnIndexes.contains(versioning.getColumnIndex())
+                            && !column.isNullable()
+                            && Set.of(TypeKind.INT, TypeKind.BIGINT, TypeKind.TIMESTAMP)
+                                    .contains(column.type().kind()),
+                    "The version_column " + column.name()
+                            + " must be an INT, BIGINT or TIMESTAMP outside the PRIMARY KEY");
+        }
+    }
+
+    public TableSchema(List<Column> columns, List<Integer> keyColumnIndexes, OptionalInt partitionColumnIndex) {
+        this(columns, keyColumnIndexes, partitionColumnIndex, null);
+    }
+
+    public boolean isVersionColumn(int columnIndex) {
+        return versioning != null && versioning.getColumnIndex() == columnIndex;
     }
 
     private static void checkValid(boolean isValid, String message) {
@@ -77,7 +101,8 @@ public record TableSchema(List<Column> columns, List<Integer> keyColumnIndexes, 
                 message.getKeyColumnIndexesList(),
                 message.hasPartitionColumnIndex()
                         ? OptionalInt.of(message.getPartitionColumnIndex())
-                        : OptionalInt.empty()));
+                        : OptionalInt.empty(),
+                message.hasVersioning() ? message.getVersioning() : null));
     }
 
     public SchemaMessage toMessage() {
@@ -91,6 +116,9 @@ public record TableSchema(List<Column> columns, List<Integer> keyColumnIndexes, 
                     .setIsNullable(column.isNullable()));
         }
         partitionColumnIndex.ifPresent(message::setPartitionColumnIndex);
+        if (versioning != null) {
+            message.setVersioning(versioning);
+        }
         return message.build();
     }
 }

@@ -3,6 +3,7 @@ package io.mergepool.node;
 import static io.mergepool.node.TestGroup.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergepool.client.BatchWriter;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.protocol.AdminServiceGrpc;
@@ -11,6 +12,7 @@ import io.mergepool.protocol.TenantUpdate;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -22,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** TRUNCATE, DROP PARTITION, retention and the deletion of a tenant. */
+/** TRUNCATE, DROP PARTITION, retention, versioned deletes and the deletion of a tenant. */
 @Timeout(120)
 class RowRemovalTest {
     @TempDir
@@ -123,6 +125,34 @@ class RowRemovalTest {
         group.getAdmin().callAdmin(AdminServiceGrpc.getDeleteTenantMethod(), deletion);
 
         assertThat(countRows(successor)).isZero();
+    }
+
+    @Test
+    void lateChangeNeitherOverwritesNorRevivesARow() {
+        MergepoolClient client = group.connect(node, group.createTenant("feed"));
+        client.execute("CREATE TABLE t (k INT PRIMARY KEY, v BIGINT, n INT) WITH (version_column = v)");
+        client.execute("INSERT INTO t VALUES (1, 5, 0), (2, 5, 0), (3, 5, 0), (1, 4, 9)");
+        client.execute("DELETE FROM t WHERE k >= 2");
+        client.execute("UPDATE t SET n = 1");
+        try (BatchWriter writer = new BatchWriter(client, "t")) {
+            writer.deleteRow(Map.of("k", 1, "v", 4L));
+            writer.deleteRow(Map.of("k", 4, "v", 4L));
+        }
+        client.execute("ALTER TABLE t ADD COLUMN extra INT");
+        client.execute("INSERT INTO t (k, v, n) VALUES (1, 3, 9), (2, 5, 9), (3, 6, 2), (4, 3, 9)");
+
+        assertThat(client.queryRows("SELECT k, n FROM t ORDER BY k")).containsExactly(List.of(1, 1), List.of(3, 2));
+        for (String sql : List.of(
+                "UPDATE t SET v = 1",
+                "ALTER TABLE t DROP COLUMN v",
+                "INSERT INTO t (k) VALUES (1)",
+                "CREATE TABLE u (k INT PRIMARY KEY) WITH (version_column = 'k')")) {
+            assertFails(ErrorCode.INVALID_ARGUMENT, () -> client.execute(sql));
+        }
+        try (BatchWriter writer = new BatchWriter(client, "t")) {
+            writer.deleteRow(Map.of("k", 1));
+            assertFails(ErrorCode.INVALID_ARGUMENT, writer::flush);
+        }
     }
 
     private static void insertRows(MergepoolClient client, String... partitions) {

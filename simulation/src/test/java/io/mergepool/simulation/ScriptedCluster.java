@@ -142,10 +142,11 @@ final class ScriptedCluster {
     }
 
     ScriptedCluster(BacklogBound bound) {
-        cluster = new SimulatedCluster(
-                simulator,
-                TestTable.createTable(TestTable.Layout.PARTITIONED_BY_FIRST_KEY),
-                name -> createConfiguration(name, bound));
+        this(bound, TestTable.createTable(TestTable.Layout.PARTITIONED_BY_FIRST_KEY));
+    }
+
+    ScriptedCluster(BacklogBound bound, TestTable table) {
+        cluster = new SimulatedCluster(simulator, table, name -> createConfiguration(name, bound));
         owner = startNode("first");
         createShard(SHARD, "tenant");
     }

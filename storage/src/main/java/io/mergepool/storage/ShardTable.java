@@ -331,7 +331,8 @@ public final class ShardTable implements AutoCloseable {
      * @param pause is called between short steps, while no lock is held
      */
     public void clusterRows(ClusteringPolicy policy, long endSequence, Runnable pause) {
-        while (true) {
+        // Clustering keeps no values of tombstones, and a VersionFilter reads theirs.
+        while (schema.versioning() == null) {
             Memtable source = state.memoryRows();
             ClusteringJob job =
                     source.sequences.intersectRange(0, unclusterableEndSequence).getRangeCount() > 0

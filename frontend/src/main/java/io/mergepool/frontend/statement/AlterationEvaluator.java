@@ -51,6 +51,9 @@ final class AlterationEvaluator {
                 if (table.schema().keyColumnIndexes().contains(columnIndex)) {
                     throw createInvalidArgument("Key column " + drop.name() + " cannot be dropped");
                 }
+                if (table.schema().isVersionColumn(columnIndex)) {
+                    throw createInvalidArgument("Version column " + drop.name() + " cannot be dropped");
+                }
                 alteration.setDroppedColumnIndex(columnIndex);
             }
             case AlterationSyntax.RenameColumn rename ->

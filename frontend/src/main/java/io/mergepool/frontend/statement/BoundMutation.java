@@ -268,13 +268,14 @@ public final class BoundMutation implements RowMutation {
         return rows.build();
     }
 
-    /** A tombstone has only its key. */
+    /** A tombstone has only its key and its version. */
     private List<Expression> listNewValues(RowChange change) {
         List<Expression> values = new ArrayList<>();
         for (ColumnType type : types) {
             int columnIndex = values.size();
-            boolean isCleared =
-                    change.assignments().isEmpty() && !schema.keyColumnIndexes().contains(columnIndex);
+            boolean isCleared = change.assignments().isEmpty()
+                    && !schema.keyColumnIndexes().contains(columnIndex)
+                    && !schema.isVersionColumn(columnIndex);
             values.add(
                     isCleared
                             ? new Constant(null, type)

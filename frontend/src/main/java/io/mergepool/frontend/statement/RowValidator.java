@@ -27,11 +27,16 @@ public final class RowValidator {
         if (!column.isNullable() && vector.nulls() != null) {
             boolean isKey = schema.keyColumnIndexes().contains(columnIndex);
             for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
-                if (vector.isNull(rowIndex) && (isKey || !rows.isTombstone(rowIndex))) {
+                if (vector.isNull(rowIndex)
+                        && (isKey || schema.isVersionColumn(columnIndex) || !rows.isTombstone(rowIndex))) {
                     throw createInvalidArgument("%s: %s %s cannot be NULL or absent"
                             .formatted(
                                     describeRow.apply(rowIndex),
-                                    isKey ? "key column" : "NOT NULL column",
+                                    isKey
+                                            ? "key column"
+                                            : schema.isVersionColumn(columnIndex)
+                                                    ? "version column"
+                                                    : "NOT NULL column",
                                     column.name()));
                 }
             }

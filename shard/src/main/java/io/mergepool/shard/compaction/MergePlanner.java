@@ -40,7 +40,7 @@ public final class MergePlanner {
     private final OwnedShard shard;
     private final ShardJobs jobs;
     private final Backlog backlog;
-    private final MergePolicy policy;
+
     private final Map<String, Long> flushNanosByDeltaName = new HashMap<>();
     /** A moving average. */
     private long deltaMergeRowCount;
@@ -57,15 +57,21 @@ public final class MergePlanner {
         this.shard = shard;
         this.jobs = jobs;
         this.backlog = backlog;
-        this.policy = new MergePolicy(
-                configuration, shard.getSchema().partitionColumnIndex().isPresent());
+
         this.lastPlanningNanos = context.loop.getNanoTime();
         this.lastRunPlanningNanos = lastPlanningNanos;
         this.resumeNanos = lastPlanningNanos;
     }
 
+    private MergePolicy createPolicy() {
+        return new MergePolicy(
+                configuration,
+                shard.getSchema().partitionColumnIndex().isPresent(),
+                TombstoneRetention.getRetainedSequence(shard.getManifest()));
+    }
+
     public int countExtraRuns() {
-        return policy.countExtraRuns(shard.getManifest().getFilesList());
+        return createPolicy().countExtraRuns(shard.getManifest().getFilesList());
     }
 
     void handleTick() {
@@ -101,21 +107,22 @@ public final class MergePlanner {
         // A delta merge that has not started takes the newer deltas when it does.
         if (countJobs(true) < MAX_DELTA_JOB_COUNT
                 && jobs.getJobs().stream().noneMatch(job -> job.isDeltaMerge() && job.specification == null)) {
-            policy.selectDeltaMerge(captureState()).ifPresent(jobs::addJob);
+            createPolicy().selectDeltaMerge(captureState()).ifPresent(jobs::addJob);
         }
         if (includesRuns && countJobs(false) < MAX_RUN_JOB_COUNT) {
             lastRunPlanningNanos = lastPlanningNanos;
-            addRunJobs(policy.selectRunMerges(captureState()));
+            addRunJobs(createPolicy().selectRunMerges(captureState()));
             Set<String> unindexedNames = shard.getTable().getUnindexedFileNames();
             if (!unindexedNames.isEmpty()) {
-                addRunJobs(policy.selectRewrites(captureState(), MergePolicy.Trigger.MISSING_INDEX, unindexedNames));
+                addRunJobs(createPolicy()
+                        .selectRewrites(captureState(), MergePolicy.Trigger.MISSING_INDEX, unindexedNames));
             }
             Set<String> partlyDroppedNames = KeyRanges.getNames(shard.getManifest().getFilesList().stream()
                     .filter(file -> file.getDroppedPartitionsCount() > 0)
                     .toList());
             if (!partlyDroppedNames.isEmpty()) {
-                addRunJobs(policy.selectRewrites(
-                        captureState(), MergePolicy.Trigger.DROPPED_PARTITION, partlyDroppedNames));
+                addRunJobs(createPolicy()
+                        .selectRewrites(captureState(), MergePolicy.Trigger.DROPPED_PARTITION, partlyDroppedNames));
             }
         }
     }
@@ -137,11 +144,11 @@ public final class MergePlanner {
     /** Lets {@code job} grow one last time and returns its specification. */
     MergeSpecification fixInputs(MergeJob job) {
         if (job.isDeltaMerge()) {
-            job.inputs = policy.extendDeltaMerge(captureState(), job.inputs);
+            job.inputs = createPolicy().extendDeltaMerge(captureState(), job.inputs);
             long rowCount = KeyRanges.sumRows(KeyRanges.selectFiles(job.inputs, FileKind.DELTA));
             deltaMergeRowCount = deltaMergeRowCount == 0 ? rowCount : (3 * deltaMergeRowCount + rowCount) / 4;
         }
-        return policy.createSpecification(shard.getManifest(), job.trigger, job.inputs);
+        return createPolicy().createSpecification(shard.getManifest(), job.trigger, job.inputs);
     }
 
     /** Reduces a quarantined job to the inputs that its failure names, if any, so that the others keep merging. */
@@ -152,7 +159,7 @@ public final class MergePlanner {
         if (!damagedInputs.isEmpty() && damagedInputs.size() < job.inputs.size()) {
             job.inputs = damagedInputs;
             job.checkpoint = Checkpoint.getDefaultInstance();
-            job.specification = policy.createSpecification(shard.getManifest(), job.trigger, damagedInputs);
+            job.specification = createPolicy().createSpecification(shard.getManifest(), job.trigger, damagedInputs);
             shard.getCollector().requestSweep();
         }
     }
@@ -168,7 +175,7 @@ public final class MergePlanner {
     public ShardCompaction requestCompaction(boolean isFull, long targetSequence) {
         Manifest manifest = shard.getManifest();
         if (manifest.getFlushedSequence() >= targetSequence
-                && policy.isCompacted(manifest.getFilesList(), targetSequence, isFull)) {
+                && createPolicy().isCompacted(manifest.getFilesList(), targetSequence, isFull)) {
             return new ShardCompaction(targetSequence, true, "");
         }
         deltaTargetSequence = Math.max(deltaTargetSequence, targetSequence);
@@ -189,7 +196,7 @@ public final class MergePlanner {
         // A request that cannot complete would suspend the other merges of its ranges.
         if (fullTargetSequence > 0
                 && (findQuarantinedJob(true, fullTargetSequence).isPresent()
-                        || (isTargetFlushed && policy.isCompacted(files, fullTargetSequence, true)))) {
+                        || (isTargetFlushed && createPolicy().isCompacted(files, fullTargetSequence, true)))) {
             fullTargetSequence = 0;
         }
         Set<String> busyNames = jobs.getJobFileNames();

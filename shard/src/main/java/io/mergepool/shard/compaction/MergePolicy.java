@@ -1,5 +1,6 @@
 package io.mergepool.shard.compaction;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
@@ -101,8 +102,15 @@ final class MergePolicy {
 
     private final MergePolicyConfiguration configuration;
     private final boolean isPartitioned;
+    private final long retainedSequence;
 
     MergePolicy(MergePolicyConfiguration configuration, boolean isPartitioned) {
+        this(configuration, isPartitioned, Long.MAX_VALUE);
+    }
+
+    /** @param retainedSequence tombstones from this sequence on are kept */
+    MergePolicy(MergePolicyConfiguration configuration, boolean isPartitioned, long retainedSequence) {
+        this.retainedSequence = retainedSequence;
         this.configuration = configuration;
         this.isPartitioned = isPartitioned;
     }
@@ -211,7 +219,7 @@ final class MergePolicy {
             return Optional.of(new Plan(Trigger.IDLE, files));
         }
         List<FileMetadata> baseFiles = KeyRanges.selectFiles(state.files(), FileKind.BASE);
-        if (ReclaimableSpace.estimate(state, baseFiles)
+        if (ReclaimableSpace.estimate(state, baseFiles, retainedSequence)
                 .reachesRatio(OVERDUE_RATIO_FACTOR * configuration.maxDeadRowRatio())) {
             return Optional.of(new Plan(Trigger.DEAD_ROWS, files));
         }
@@ -232,7 +240,7 @@ final class MergePolicy {
         if (!state.areFree(range)) {
             return selectTier(runs, tierRunCount);
         }
-        ReclaimableSpace space = ReclaimableSpace.estimate(state, range);
+        ReclaimableSpace space = ReclaimableSpace.estimate(state, range, retainedSequence);
         // Rewriting most of the small runs shortly before the whole range is merged would gain little.
         boolean isWholeMergeNear =
                 space.reachesRatio(configuration.maxDeadRowRatio() / 2) && runs.size() <= 2 * tierRunCount;
@@ -349,7 +357,8 @@ final class MergePolicy {
         return MergeSpecification.newBuilder()
                 .setSchema(manifest.getSchema())
                 .addAllInputs(inputs)
-                .setDropTombstonesBelowSequence(isOldestRun ? Math.min(tombstoneLimit, maxSequence + 1) : 0)
+                .setDropTombstonesBelowSequence(
+                        isOldestRun ? Longs.min(tombstoneLimit, maxSequence + 1, retainedSequence) : 0)
                 .setSplitByPartition(isPartitioned && isOldestRun)
                 .setTargetFileBytes(configuration.targetFileBytes())
                 .addAllSplitKeys(splitKeys)
@@ -387,7 +396,7 @@ final class MergePolicy {
                 .toList();
         return selected.isEmpty()
                         || (isSingleSplitRun(selected)
-                                && ReclaimableSpace.countDroppableTombstones(files, selected) == 0)
+                                && ReclaimableSpace.countDroppableTombstones(files, selected, retainedSequence) == 0)
                 ? List.of()
                 : selected;
     }

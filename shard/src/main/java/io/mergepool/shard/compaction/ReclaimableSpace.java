@@ -11,7 +11,7 @@ import java.util.List;
  * @param byteFraction the same for their estimated bytes
  */
 record ReclaimableSpace(long smallRunRowCount, long rowCount, double rowFraction, double byteFraction) {
-    static ReclaimableSpace estimate(MergePolicy.ShardState state, List<FileMetadata> inputs) {
+    static ReclaimableSpace estimate(MergePolicy.ShardState state, List<FileMetadata> inputs, long retainedSequence) {
         long totalRowCount = KeyRanges.sumRows(inputs);
         long smallRunRowCount =
                 totalRowCount - KeyRanges.sumRows(KeyRanges.groupByRun(inputs).getLast());
@@ -27,7 +27,7 @@ record ReclaimableSpace(long smallRunRowCount, long rowCount, double rowFraction
         }
         // A merge removes a dead row only if its successor is an input too, and one run holds each key at most once.
         long supersededRowCount = Math.clamp(deadRowCount, 0, smallRunRowCount);
-        long rowCount = supersededRowCount + countDroppableTombstones(state.files(), inputs);
+        long rowCount = supersededRowCount + countDroppableTombstones(state.files(), inputs, retainedSequence);
         double removedFraction =
                 (double) rowCount / (double) Math.max(1, Math.max(0, deadRowCount) + KeyRanges.sumTombstones(inputs));
         return new ReclaimableSpace(
@@ -38,11 +38,11 @@ record ReclaimableSpace(long smallRunRowCount, long rowCount, double rowFraction
     }
 
     /** Counts only tombstones that a merge of {@code inputs} is certain to drop, so that triggers cannot loop. */
-    static long countDroppableTombstones(List<FileMetadata> files, List<FileMetadata> inputs) {
+    static long countDroppableTombstones(List<FileMetadata> files, List<FileMetadata> inputs, long retainedSequence) {
         if (KeyRanges.sumTombstones(inputs) == 0) {
             return 0;
         }
-        long tombstoneLimit = KeyRanges.computeTombstoneLimit(files, inputs);
+        long tombstoneLimit = Math.min(retainedSequence, KeyRanges.computeTombstoneLimit(files, inputs));
         return KeyRanges.sumTombstones(inputs.stream()
                 .filter(file -> file.getMaxSequence() < tombstoneLimit)
                 .toList());

@@ -123,7 +123,9 @@ public final class LogApplier implements ShardLog.Subscriber {
 
     @Override
     public boolean acceptsDirectAppends() {
-        return shard.isLoaded() && !shard.getLedger().canRefuse();
+        return shard.isLoaded()
+                && !shard.getLedger().canRefuse()
+                && shard.getSchema().versioning() == null;
     }
 
     @Override

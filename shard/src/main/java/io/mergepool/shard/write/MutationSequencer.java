@@ -87,12 +87,15 @@ public final class MutationSequencer {
     private final Set<Statement> activeStatements = new LinkedHashSet<>();
     private final Map<RequestLookup, CompletableFuture<RequestOutcome>> ledgerWaiters = new LinkedHashMap<>();
     private final Deque<DeferredRequest> deferredRequests = new ArrayDeque<>();
-    private @Nullable Statement exclusiveStatement;
+    private final VersionedWrites versionedWrites;
+    /** The statement, or versionedWrites, for which all other requests wait. */
+    private @Nullable Object exclusiveRequest;
 
     public MutationSequencer(HostContext context, OwnedShard shard, ShardWriter writer) {
         this.context = context;
         this.shard = shard;
         this.writer = writer;
+        this.versionedWrites = new VersionedWrites(context, shard);
         this.keyCodec = new KeyCodec(shard.getSchema());
     }
 
@@ -102,7 +105,12 @@ public final class MutationSequencer {
 
     private void submitWrite(ShardWriter.Write write, @Nullable RequestLookup lookup) {
         findProgress(lookup, write.completion(), _ -> {
-            if (exclusiveStatement == null) {
+            if (shard.getSchema().versioning() != null) {
+                if (!writer.refuseWrite(write.completion()) && checkCapacity(write.completion())) {
+                    versionedWrites.addWrite(write);
+                    filterVersionedWrites();
+                }
+            } else if (exclusiveRequest == null) {
                 admitWrite(write);
             } else if (checkCapacity(write.completion())) {
                 deferredRequests.add(new DeferredRequest(() -> submitWrite(write, lookup), write.completion()));
@@ -190,7 +198,8 @@ public final class MutationSequencer {
     }
 
     private boolean checkCapacity(CompletableFuture<RequestOutcome> completion) {
-        if (deferredRequests.size() + unansweredStatements.size() < MAX_WAITING_REQUEST_COUNT) {
+        if (deferredRequests.size() + versionedWrites.getWaitingCount() + unansweredStatements.size()
+                < MAX_WAITING_REQUEST_COUNT) {
             return true;
         }
         completion.completeExceptionally(new MergepoolException(
@@ -233,7 +242,7 @@ public final class MutationSequencer {
     private void startEvaluation(Statement statement, CompletableFuture<Void> scanEnd) {
         findProgress(statement.lookup, statement.completion, progress -> {
             statement.progress = progress;
-            if (exclusiveStatement != null) {
+            if (exclusiveRequest != null) {
                 scanEnd.complete(null);
                 deferredRequests.add(new DeferredRequest(() -> scheduleEvaluation(statement), statement.completion));
             } else if (progress != null && !statement.hasPartPermit) {
@@ -242,7 +251,7 @@ public final class MutationSequencer {
             } else if (!writer.refuseWrite(statement.completion)) {
                 activeStatements.add(statement);
                 if (statement.conflictCount >= MAX_OPTIMISTIC_EVALUATION_COUNT) {
-                    exclusiveStatement = statement;
+                    exclusiveRequest = statement;
                     writer.runAfterWrites(() -> evaluateStatement(statement, scanEnd));
                 } else {
                     statement.concurrentWrites.addAll(writer.getWritesInFlight());
@@ -327,7 +336,7 @@ public final class MutationSequencer {
             });
         } else if (hasConflict(changes, writes)) {
             repeatEvaluation(statement);
-        } else if (exclusiveStatement != null && exclusiveStatement != statement) {
+        } else if (exclusiveRequest != null && exclusiveRequest != statement) {
             deferredRequests.add(
                     new DeferredRequest(() -> validateChanges(statement, changes, true), statement.completion));
         } else {
@@ -370,15 +379,31 @@ public final class MutationSequencer {
     private void endEvaluation(Statement statement) {
         activeStatements.remove(statement);
         statement.concurrentWrites.clear();
-        if (exclusiveStatement == statement) {
-            exclusiveStatement = null;
-            while (exclusiveStatement == null && !deferredRequests.isEmpty()) {
-                deferredRequests.removeFirst().task().run();
-            }
+        if (exclusiveRequest == statement) {
+            endExclusion();
         }
     }
 
+    private void filterVersionedWrites() {
+        if (exclusiveRequest == null && versionedWrites.getWaitingCount() > 0) {
+            exclusiveRequest = versionedWrites;
+            writer.runAfterWrites(() -> versionedWrites.filterWrites(writes -> {
+                writes.forEach(this::admitWrite);
+                endExclusion();
+            }));
+        }
+    }
+
+    private void endExclusion() {
+        exclusiveRequest = null;
+        while (exclusiveRequest == null && !deferredRequests.isEmpty()) {
+            deferredRequests.removeFirst().task().run();
+        }
+        filterVersionedWrites();
+    }
+
     public void failRequests(MergepoolException error) {
+        versionedWrites.failWrites(error);
         unansweredStatements.forEach(statement -> statement.completion.completeExceptionally(error));
         ledgerWaiters.values().forEach(completion -> completion.completeExceptionally(error));
         deferredRequests.forEach(request -> request.completion().completeExceptionally(error));

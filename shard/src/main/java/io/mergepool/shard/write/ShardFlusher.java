@@ -11,6 +11,7 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.compaction.KeyRanges;
+import io.mergepool.shard.compaction.TombstoneRetention;
 import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.ownership.OwnedShard;
 import io.mergepool.shard.ownership.StoredManifest;
@@ -269,7 +270,7 @@ public final class ShardFlusher {
         shard.getManifestWriter()
                 .editManifest(
                         manifest -> StoredManifest.setNextSlot(
-                                LedgerStates.setLedger(addFile.apply(manifest), ledger),
+                                TombstoneRetention.recordFlush(LedgerStates.setLedger(addFile.apply(manifest), ledger)),
                                 flushingCommits.getLast().position().endSlot()),
                         () -> {
                             shard.getCollector()

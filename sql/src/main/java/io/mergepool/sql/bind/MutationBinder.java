@@ -52,6 +52,9 @@ final class MutationBinder {
                         .formatted(table.schema().columns().get(columnIndex).name()));
             }
         }
+        if (columnIndexes.stream().anyMatch(table.schema()::isVersionColumn)) {
+            throw createInvalidArgument("The version column cannot be updated; insert the row with a higher version");
+        }
         // These are the statement's first columns, so their identifiers equal their indexes in the table.
         scan = BoundTable.createScan(table, context);
         List<Scope.Field> fields = scan.createFields(Objects.requireNonNullElse(syntax.alias(), table.name()));

@@ -5,17 +5,26 @@ import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
+import io.mergepool.protocol.Versioning;
 import io.mergepool.query.value.ColumnNames;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Parses CREATE TABLE into a validated schema. */
 final class CreateTableParser {
+    private static final int DEFAULT_TOMBSTONE_RETENTION_DAYS = 7;
 
     private final TokenStream tokens;
     private final List<Column> columns = new ArrayList<>();
     private List<String> keyNames = List.of();
+    private OptionalInt shardCount = OptionalInt.empty();
+    private int retentionDays;
+    private @Nullable Versioning versioning;
 
     CreateTableParser(TokenStream tokens) {
         this.tokens = tokens;
@@ -37,8 +46,6 @@ final class CreateTableParser {
             columns.set(columnIndex, new Column(column.name(), column.type(), false));
         }
         OptionalInt partitionColumnIndex = OptionalInt.empty();
-        OptionalInt shardCount = OptionalInt.empty();
-        int retentionDays = 0;
         boolean hasOptions = false;
         while (true) {
             if (partitionColumnIndex.isEmpty() && tokens.acceptText("PARTITION", "BY")) {
@@ -49,21 +56,50 @@ final class CreateTableParser {
                 partitionColumnIndex = OptionalInt.of(findColumn("PARTITION BY", names.getFirst()));
             } else if (!hasOptions && tokens.acceptText("WITH")) {
                 hasOptions = true;
-                tokens.expectText("(");
-                do {
-                    if (retentionDays == 0 && tokens.isAt("RETENTION_DAYS")) {
-                        retentionDays = PartitionParser.parseRetentionDays(tokens);
-                    } else if (shardCount.isEmpty() && tokens.acceptText("SHARD_COUNT", "=")) {
-                        shardCount = OptionalInt.of(tokens.parseInteger());
-                    } else {
-                        throw tokens.createSyntaxError("shard_count or retention_days, once each");
-                    }
-                } while (tokens.acceptText(","));
-                tokens.expectText(")");
+                parseOptions();
             } else {
-                TableSchema schema = new TableSchema(columns, keyColumnIndexes, partitionColumnIndex);
+                TableSchema schema = new TableSchema(columns, keyColumnIndexes, partitionColumnIndex, versioning);
                 return new StatementSyntax.CreateTable(tableName, schema, shardCount, retentionDays, ignoresExisting);
             }
+        }
+    }
+
+    private void parseOptions() {
+        Set<String> optionNames = new HashSet<>();
+        int versionIndex = -1;
+        int tombstoneRetentionDays = DEFAULT_TOMBSTONE_RETENTION_DAYS;
+        tokens.expectText("(");
+        do {
+            if (!optionNames.add(tokens.peekToken().keyword())) {
+                throw tokens.createSyntaxError("each option once");
+            } else if (tokens.isAt("RETENTION_DAYS")) {
+                retentionDays = PartitionParser.parseRetentionDays(tokens);
+            } else if (tokens.acceptText("SHARD_COUNT", "=")) {
+                shardCount = OptionalInt.of(tokens.parseInteger());
+            } else if (tokens.acceptText("VERSION_COLUMN", "=")) {
+                versionIndex = findColumn(
+                        "version_column",
+                        tokens.peekToken().kind() == Token.Kind.STRING
+                                ? tokens.readToken().text()
+                                : tokens.parseName());
+            } else if (tokens.acceptText("TOMBSTONE_RETENTION_DAYS", "=")) {
+                tombstoneRetentionDays = tokens.parseInteger();
+            } else {
+                throw tokens.createSyntaxError(
+                        "shard_count, retention_days, version_column or tombstone_retention_days");
+            }
+        } while (tokens.acceptText(","));
+        tokens.expectText(")");
+        if (optionNames.contains("TOMBSTONE_RETENTION_DAYS") && (versionIndex < 0 || tombstoneRetentionDays < 1)) {
+            throw createInvalidArgument("tombstone_retention_days needs a version_column and a value of 1 or more");
+        }
+        if (versionIndex >= 0) {
+            Column column = columns.get(versionIndex);
+            columns.set(versionIndex, new Column(column.name(), column.type(), false));
+            versioning = Versioning.newBuilder()
+                    .setColumnIndex(versionIndex)
+                    .setTombstoneRetentionSeconds(TimeUnit.DAYS.toSeconds(tombstoneRetentionDays))
+                    .build();
         }
     }
 

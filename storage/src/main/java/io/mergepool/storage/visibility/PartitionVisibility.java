@@ -10,8 +10,10 @@ import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.protocol.PartitionRange;
+import io.mergepool.protocol.Versioning;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.file.BaseFile;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -23,16 +25,24 @@ import java.util.stream.IntStream;
 public final class PartitionVisibility {
     private PartitionVisibility() {}
 
-    /** Returns the rows of delta files with those of {@code dropped} partitions turned into tombstones. */
+    /** Returns the rows of delta files with those of {@code dropped} partitions turned into tombstones without a version. */
     public static RowBatch markDroppedRows(
             TableSchema schema, DroppedPartitions dropped, RowBatch rows, long firstSequence) {
         ColumnVector column = rows.columns().get(schema.partitionColumnIndex().orElseThrow());
+        boolean[] droppedFlags = new boolean[rows.rowCount()];
         boolean[] tombstones = new boolean[rows.rowCount()];
         for (int rowIndex = 0; rowIndex < tombstones.length; rowIndex++) {
-            tombstones[rowIndex] =
-                    rows.isTombstone(rowIndex) || dropped.containsRow(column, rowIndex, firstSequence + rowIndex);
+            droppedFlags[rowIndex] = dropped.containsRow(column, rowIndex, firstSequence + rowIndex);
+            tombstones[rowIndex] = droppedFlags[rowIndex] || rows.isTombstone(rowIndex);
         }
-        return new RowBatch(rows.rowCount(), rows.columns(), tombstones);
+        List<ColumnVector> columns = new ArrayList<>(rows.columns());
+        Versioning versioning = schema.versioning();
+        if (versioning != null) {
+            columns.set(
+                    versioning.getColumnIndex(),
+                    new LongVector(((LongVector) columns.get(versioning.getColumnIndex())).values(), droppedFlags));
+        }
+        return new RowBatch(rows.rowCount(), columns, tombstones);
     }
 
     /** Returns the rows of one page, relative to its start, that the file's partition tombstones delete. */
