@@ -78,7 +78,9 @@ batches. Searching later helps twice: the keys share pages, and reads, which wai
 longer wait for searches. It costs range scans about 0.07 cores, because they look their rows up in the memtable, and an
 aggregate first searches what is left, which raised its median from about 30 to 60 ms on this loaded node.
 
-@@HEAP@@
+These runs also had ZGC stalls of up to 50 ms, 8 to 780 a run, in the preload and at the start of the sale. The heap was half of the node's
+memory limit, from when mapped files counted toward it. With 65% and a soft limit at four fifths of the heap, the next run had none.
+
 ## Opening a shard
 
 We first planned to restore the bitmaps and then resolve the later writes before serving. That fails: a few seconds of random

@@ -54,10 +54,13 @@ final class JvmOptions {
         return options;
     }
 
-    /** The last value of an option wins, except that the JVM refuses two collectors. */
+    /** The last value of an option wins, except that the JVM refuses two collectors, and a soft heap limit above -Xmx. */
     private static void overrideOptions(List<String> options, List<String> overrides) {
         if (overrides.stream().anyMatch(JvmOptions::isCollectorOption)) {
             options.removeIf(JvmOptions::isCollectorOption);
+        }
+        if (overrides.stream().anyMatch(option -> option.startsWith("-Xmx") || option.startsWith("-XX:MaxHeapSize="))) {
+            options.removeIf(option -> option.startsWith("-XX:SoftMaxHeapSize="));
         }
         options.addAll(overrides);
     }
@@ -87,13 +90,20 @@ final class JvmOptions {
                     case SCHEDULER -> 1024;
                     case BLOB_SERVER -> 1536;
                 };
-        // What remains is for memory-mapped files and native codecs, which count as resident too.
+        // What remains is for native codecs and the page cache.
         return switch (role) {
-            case STORAGE_NODE -> formatMemoryOptions(usableMib, 50, 15);
+            case STORAGE_NODE -> formatNodeMemoryOptions(usableMib, limitMib == 0 ? 50 : 65);
             case EXECUTOR -> formatMemoryOptions(usableMib, 65, 20);
             case SCHEDULER -> formatMemoryOptions(usableMib, 70, 20);
             case BLOB_SERVER -> formatMemoryOptions(usableMib, 40, 50);
         };
+    }
+
+    /** Without the soft limit, ZGC lets a quiet node's heap fill to 93%, and a surge of writes then stalls allocations. */
+    private static List<String> formatNodeMemoryOptions(int usableMib, int heapPercent) {
+        List<String> options = new ArrayList<>(formatMemoryOptions(usableMib, heapPercent, 15));
+        options.add("-XX:SoftMaxHeapSize=" + usableMib * heapPercent / 100 * 4 / 5 + "m");
+        return options;
     }
 
     private static List<String> formatMemoryOptions(int usableMib, int heapPercent, int directPercent) {

@@ -75,6 +75,20 @@ class LocalClusterTest {
     }
 
     @Test
+    void dropsTheSoftHeapLimitIfTheHeapSizeIsOverridden() {
+        ClusterConfiguration configuration = DEFAULTS.toBuilder()
+                .updateRole(
+                        Role.STORAGE_NODE,
+                        settings -> new RoleSettings(settings.cpuIndexes(), 0, List.of("-Xmx256m"), List.of()))
+                .build();
+
+        assertThat(JvmOptions.createOptions(DEFAULTS, Role.STORAGE_NODE))
+                .anyMatch(option -> option.contains("SoftMax"));
+        assertThat(JvmOptions.createOptions(configuration, Role.STORAGE_NODE))
+                .noneMatch(option -> option.contains("SoftMax"));
+    }
+
+    @Test
     void reportsOutputOfProcessThatExitsAtStart() throws IOException {
         LocalCluster cluster = LocalCluster.configure(directory, DEFAULTS);
         cluster.setCommandRewriter((_, _) -> List.of("sh", "-c", "echo Cannot bind; exit 1"));
