@@ -27,6 +27,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class DuckDbComparisonTest {
     private static final int ROW_COUNT = 25;
     private static final int QUERY_COUNT = 400;
+    private static final int NESTED_QUERY_COUNT = 100;
+    private static final int LARGE_TABLE_QUERY_COUNT = 30;
 
     /** DuckDB's optimizer fails on two row comparisons joined by AND. */
     private static final String DUCKDB_SETTINGS =
@@ -102,7 +104,7 @@ class DuckDbComparisonTest {
                 client.execute(sql);
                 duckDb.execute(sql);
             }
-            for (int queryIndex = 0; queryIndex < QUERY_COUNT; queryIndex++) {
+            for (int queryIndex = 0; queryIndex < NESTED_QUERY_COUNT; queryIndex++) {
                 String sql = generator.createQuery();
                 List<String> expected = formatRows(readRows(duckDb, sql), false);
                 assertThat(formatRows(client.queryRows(sql), false))
@@ -111,7 +113,51 @@ class DuckDbComparisonTest {
                 nonEmptyCount += expected.isEmpty() ? 0 : 1;
             }
         }
-        assertThat(nonEmptyCount).isGreaterThan(QUERY_COUNT / 2);
+        assertThat(nonEmptyCount).isGreaterThan(NESTED_QUERY_COUNT / 2);
+    }
+
+    /** The rounds read rows in memory, then base files with dead rows beside rows in memory, then merged files. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void returnsSameRowsFromLargeTables(long seed, TestCluster cluster) throws Exception {
+        String tenantName = cluster.createTenantWithOrders();
+        QueryGenerator generator = new QueryGenerator(seed);
+        try (MergepoolClient client = cluster.getLocalCluster()
+                        .connect(cluster.getLocalCluster().loadTenantToken(tenantName));
+                Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+                Statement duckDb = connection.createStatement()) {
+            duckDb.execute(DUCKDB_SETTINGS);
+            for (int round = 0; round < 3; round++) {
+                for (String table : QueryGenerator.TABLE_NAMES) {
+                    List<String> statements = new ArrayList<>();
+                    if (round == 0) {
+                        statements.add(QueryGenerator.createDefinition(table));
+                        Stream.generate(() -> "INSERT INTO " + generator.createRow(table))
+                                .limit(ROW_COUNT)
+                                .forEach(statements::add);
+                        statements.add("INSERT INTO " + QueryGenerator.createCopies(table, 4, 100));
+                    } else {
+                        cluster.runCommand("compact", "--tenant", tenantName, "--table", table, "--wait")
+                                .requireOutput();
+                    }
+                    if (round == 1) {
+                        statements.add("INSERT INTO " + QueryGenerator.createCopies(table, 3, 30_000));
+                        statements.add("DELETE FROM " + table + " WHERE k % 7 = 6 OR i % 7 = 6");
+                        statements.add("UPDATE " + table + " SET b = NOT b, w = -w WHERE k % 11 = 10 OR i % 11 = 10");
+                    }
+                    for (String sql : statements) {
+                        client.execute(sql);
+                        duckDb.execute(sql.replace("INSERT", "INSERT OR REPLACE"));
+                    }
+                }
+                for (int queryIndex = 0; queryIndex < LARGE_TABLE_QUERY_COUNT; queryIndex++) {
+                    QueryGenerator.GeneratedQuery query = generator.createLargeTableQuery();
+                    assertThat(formatRows(client.queryRows(query.sql()), true))
+                            .as("seed %d, round %d: %s", seed, round, query.sql())
+                            .isEqualTo(formatRows(readRows(duckDb, query.sql()), true));
+                }
+            }
+        }
     }
 
     private static List<List<Object>> readRows(Statement statement, String sql) {

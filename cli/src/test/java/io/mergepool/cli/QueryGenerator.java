@@ -135,6 +135,37 @@ final class QueryGenerator {
                 + ")";
     }
 
+    /** Returns the part of an INSERT after INTO that adds 10^digitCount copies of a table's first rows, with keys from {@code firstKey}. */
+    static String createCopies(String table, int digitCount, int firstKey) {
+        String key = "%d + row_number() OVER (ORDER BY %s)".formatted(firstKey, KEYS.get(table));
+        String numberedColumn = isKey(table, findColumn("k")) ? "k" : "i";
+        return "%1$s SELECT %2$s FROM (SELECT * FROM %1$s ORDER BY %3$s, %4$s LIMIT 8) AS original%5$s"
+                .formatted(
+                        table,
+                        joinText(
+                                COLUMNS.stream()
+                                        .map(column -> column.name().equals(numberedColumn) ? key : column.name()),
+                                ", "),
+                        numberedColumn,
+                        KEYS.get(table),
+                        joinText(
+                                IntStream.range(0, digitCount)
+                                        .mapToObj(index ->
+                                                ", (VALUES (0), (1), (2), (3), (4), (5), (6), (7), (8), (9)) AS digits"
+                                                        + index),
+                                ""));
+    }
+
+    /** Returns a query whose work is linear in the size of its tables and whose result is small. */
+    GeneratedQuery createLargeTableQuery() {
+        return Stream.generate(this::createQuery)
+                .filter(query -> query.sql().contains("LIMIT")
+                        && !query.sql().contains("JOIN")
+                        && !query.sql().contains("(SELECT"))
+                .findFirst()
+                .orElseThrow();
+    }
+
     String createModification() {
         String table = pickOne(TABLE_NAMES);
         List<String> scope = List.of(table);
