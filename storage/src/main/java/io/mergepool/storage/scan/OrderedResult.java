@@ -9,6 +9,7 @@ import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.storage.ShardSnapshot;
+import io.mergepool.storage.cache.ConcurrencyLimit;
 import io.mergepool.storage.column.ColumnPage;
 import io.mergepool.storage.file.BaseFile;
 import io.mergepool.storage.file.SortedRun;
@@ -32,7 +33,10 @@ final class OrderedResult extends ResultIterator {
     /** The unclustered rows that count as one window. */
     private static final int CHUNK_WINDOW_ROW_COUNT = 64;
 
+    private static final ConcurrencyLimit COLD_SCAN_LIMIT = new ConcurrencyLimit(1);
+
     private final List<ShardSnapshot> snapshots;
+    private final boolean isCold;
     private final Iterator<KeyBounds> remainingBounds;
     private final ScanContext context;
     private final List<Integer> columnIndexes;
@@ -46,6 +50,7 @@ final class OrderedResult extends ResultIterator {
         super(context.request.getRowLimit(), closeInputs);
         ScanRequest request = context.request;
         this.snapshots = snapshots;
+        this.isCold = snapshots.stream().anyMatch(OrderedResult::isCold);
         this.remainingBounds = KeyBounds.fromRequest(request).iterator();
         this.context = context;
         this.columnIndexes = request.getColumnIndexesList();
@@ -67,6 +72,25 @@ final class OrderedResult extends ResultIterator {
     @Override
     @Nullable
     RowBatch computeBatch(long maxRowCount) {
+        if (!isCold) {
+            return mergeRows(maxRowCount);
+        }
+        COLD_SCAN_LIMIT.acquirePermit();
+        try {
+            return mergeRows(maxRowCount);
+        } finally {
+            COLD_SCAN_LIMIT.releasePermit();
+        }
+    }
+
+    /** Tests the middle file of each run. */
+    private static boolean isCold(ShardSnapshot snapshot) {
+        return snapshot.fileSet.runs.stream()
+                .map(run -> run.files.get(run.files.size() / 2))
+                .anyMatch(file -> !file.unresolvedPages.isEmpty() || !file.prefetcher.isLocal());
+    }
+
+    private @Nullable RowBatch mergeRows(long maxRowCount) {
         InterleavedRows rows = new InterleavedRows();
         long sizeBytes = 0;
         int skippedCount = 0;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnBuilder;
+import io.mergepool.storage.cache.ConcurrencyLimit;
 import io.mergepool.storage.file.BaseFile;
 import io.mergepool.storage.index.KeyIndexCursor;
 import io.mergepool.storage.index.KeyResolver.SkippedSearch;
@@ -30,6 +31,8 @@ public final class VisibilityResolver {
 
     /** A read of this many rows is probably followed by one of the next page. */
     private static final int MIN_SEQUENTIAL_ROW_COUNT = 1024;
+
+    private static final ConcurrencyLimit WHOLE_FILE_LIMIT = new ConcurrencyLimit(0.25);
 
     private ChangeLogEntry lastChange;
     private int unresolvedPageCount;
@@ -89,7 +92,14 @@ public final class VisibilityResolver {
         files.stream()
                 .filter(file -> !file.unresolvedPages.isEmpty())
                 .sorted(Comparator.comparingLong(file -> file.metadata.getSizeBytes()))
-                .forEach(file -> resolvePages(file, 0, file.reader.getPageCount(), READAHEAD_PAGE_COUNT, lastSequence));
+                .forEach(file -> {
+                    WHOLE_FILE_LIMIT.acquirePermit();
+                    try {
+                        resolvePages(file, 0, file.reader.getPageCount(), READAHEAD_PAGE_COUNT, lastSequence);
+                    } finally {
+                        WHOLE_FILE_LIMIT.releasePermit();
+                    }
+                });
     }
 
     /** Like {@link #resolveFiles}, for the rows [startRow, endRow) of one file. */
