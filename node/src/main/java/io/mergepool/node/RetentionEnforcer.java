@@ -1,7 +1,9 @@
 package io.mergepool.node;
 
 import io.mergepool.common.Backoff;
+import io.mergepool.common.ErrorCode;
 import io.mergepool.common.EventLoop;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.key.PartitionRanges;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,11 +104,17 @@ final class RetentionEnforcer {
                                 + CHECK_INTERVALS.computeLimit(repeatCount).toNanos()));
     }
 
-    /** Uses the current catalog and the group's earliest clock, so that one node whose clock is ahead deletes nothing. */
+    /** Uses the current catalog and the earliest clock of a majority, so that one node whose clock is ahead deletes nothing. */
     private void dropExpiredPartitions(ShardId shard) {
-        long nowMillis = Futures.awaitResult(peers.readStatuses(), "read the clocks of the group").stream()
-                .mapToLong(NodeStatus::getEpochMillis)
-                .reduce(loop.getEpochMillis(), Math::min);
+        Collection<NodeStatus> statuses = Futures.awaitResult(peers.readStatuses(), "read the clocks of the group");
+        int memberCount = catalog.getSnapshot().getMessage().getMembersCount();
+        if (2 * statuses.size() <= memberCount) {
+            throw new MergepoolException(
+                    ErrorCode.UNAVAILABLE,
+                    "Only %d of %d members report their clock".formatted(statuses.size(), memberCount));
+        }
+        long nowMillis =
+                statuses.stream().mapToLong(NodeStatus::getEpochMillis).reduce(loop.getEpochMillis(), Math::min);
         Futures.awaitResult(catalog.refreshSnapshot(), "read the catalog")
                 .findTable(shard.getTableId())
                 .filter(table -> table.entry().getRetentionDays() > 0)

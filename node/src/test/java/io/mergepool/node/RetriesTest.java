@@ -239,6 +239,19 @@ class RetriesTest {
     }
 
     @Test
+    void lateRepeatLeavesARecreatedTableAlone() {
+        List<String> statements = List.of("DELETE FROM t WHERE k IN (SELECT k FROM t)", "TRUNCATE t");
+        statements.forEach(sql -> first.executeWithId("p", 1, sql));
+        first.execute("DROP TABLE t");
+        first.execute("CREATE TABLE t (k BIGINT PRIMARY KEY, n INT)");
+        first.execute("INSERT INTO t VALUES (1, 1)");
+
+        statements.forEach(sql -> assertFails(ErrorCode.NOT_FOUND, () -> second.executeWithId("p", 1, sql)));
+
+        assertTotals(1, 1);
+    }
+
+    @Test
     void repeatedDefinitionsLeaveLaterTablesAlone() {
         String create = "CREATE TABLE u (k BIGINT PRIMARY KEY)";
         for (MergepoolClient client : List.of(first, second)) {

@@ -54,7 +54,7 @@ class VersionColumnTest {
         SplittableRandom random = new SplittableRandom(seed);
         List<ScriptedCluster.Attempt> attempts = new ArrayList<>();
         for (int step = 0; step < 80; step++) {
-            long maxVersion = 8 + step / 2;
+            long maxVersion = 8L + step / 2;
             Stream.generate(() -> sendChanges(Stream.generate(() -> new Change(
                                     random.nextInt(40), maxVersion - random.nextInt(8), random.nextInt(3) == 0))
                             .limit(4)

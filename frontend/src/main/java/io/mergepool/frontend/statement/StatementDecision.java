@@ -24,6 +24,7 @@ final class StatementDecision {
     private final @Nullable RequestId requestId;
     private @Nullable StoredRecord stored;
     private boolean isRead;
+    private boolean isOwnCommit;
     private boolean isObsolete;
 
     StatementDecision(StatementStore store, String tenantName, @Nullable RequestId requestId) {
@@ -49,9 +50,13 @@ final class StatementDecision {
         return stored == null || stored.record().hasAbort() || isObsolete ? null : stored.record();
     }
 
-    /** Allows a new evaluation to replace the committed one, whose table is dropped with all that it changed. */
-    void markObsolete() {
-        isObsolete = stored != null;
+    /**
+     * Allows a new evaluation after this attempt has found its table dropped. Returns false if another attempt committed the
+     * statement, because a late repeat must not change a new table of the same name.
+     */
+    boolean tryMarkObsolete() {
+        isObsolete = isOwnCommit;
+        return isOwnCommit || stored == null || stored.record().hasAbort();
     }
 
     /** Returns {@code proposal} or the evaluation that another attempt committed first. Throws the error of an abort. */
@@ -60,7 +65,8 @@ final class StatementDecision {
         if (winner == null) {
             winner = replaceRecord(proposal);
         }
-        if (!winner.getAttemptId().equals(proposal.getAttemptId())) {
+        isOwnCommit = winner.getAttemptId().equals(proposal.getAttemptId());
+        if (!isOwnCommit) {
             store.deleteParts(proposal.getInsert());
         }
         if (winner.hasAbort()) {

@@ -72,7 +72,9 @@ public final class UpdateExecution implements AutoCloseable {
                 if (!MergepoolException.hasCode(error, ErrorCode.NOT_FOUND) || planCount == MAX_PLAN_COUNT) {
                     throw error;
                 }
-                decision.markObsolete();
+                if (!decision.tryMarkObsolete()) {
+                    throw error;
+                }
             }
         }
     }
