@@ -103,7 +103,7 @@ final class EngineGroup implements AutoCloseable {
         List<ColumnType> types = plan.getColumnTypes();
         List<Object[]> rows = new ArrayList<>();
         try (BatchIterator batches = members.get(nodeIndex).engine.executeQuery(plan, options)) {
-            while (batches.readBatch() instanceof RowBatch batch) {
+            for (RowBatch batch = batches.readBatch(); batch != null; batch = batches.readBatch()) {
                 IntStream.range(0, types.size())
                         .forEach(column -> assertThat(batch.columns().get(column) instanceof BytesVector)
                                 .isEqualTo(types.get(column).isBytes()));

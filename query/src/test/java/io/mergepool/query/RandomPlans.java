@@ -264,7 +264,7 @@ final class RandomPlans {
     }
 
     private AggregateCall createAggregateCall(List<ColumnType> types, boolean allowsDistinct, int kindCount) {
-        AggregateCall.Kind kind = AggregateCall.Kind.values()[random.nextInt(kindCount)];
+        AggregateCall.Kind kind = List.of(AggregateCall.Kind.values()).get(random.nextInt(kindCount));
         int argument = selectColumn(types, type -> switch (kind) {
             case COUNT -> random.nextInt(10) == 0;
             case SUM, AVG -> Casts.isNumeric(type);
@@ -341,7 +341,7 @@ final class RandomPlans {
                 .forEach(column -> keys.add(new JoinKey(column, column, random.nextBoolean())));
         Expression condition = random.nextBoolean()
                 ? Expression.TRUE
-                : createExpression(Stream.concat(TYPES.stream(), TYPES.stream()).toList(), ColumnType.BOOLEAN, 2);
+                : createExpression(Stream.of(TYPES, TYPES).flatMap(List::stream).toList(), ColumnType.BOOLEAN, 2);
         return new PlanNode.Join(
                 selectValue(JoinKind.values()), left, right, keys, condition, selectValue(1.0, 1e9), 1e4);
     }
@@ -376,7 +376,7 @@ final class RandomPlans {
                     WindowCall.Kind kind = random.nextBoolean()
                             ? WindowCall.Kind.AGGREGATE
                             : hasTies
-                                    ? WindowCall.Kind.values()[random.nextInt(1, 5)]
+                                    ? List.of(WindowCall.Kind.values()).get(random.nextInt(1, 5))
                                     : selectValue(WindowCall.Kind.values());
                     int value = random.nextInt(TYPES.size());
                     AggregateCall aggregate = kind == WindowCall.Kind.AGGREGATE

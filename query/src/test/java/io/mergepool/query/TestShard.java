@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 
 /** A shard whose rows a test moves through the storage states: memory, clustered runs and base files. */
 final class TestShard implements FileCache {
+    @SuppressWarnings("ArrayRecordComponent") // Versions are never compared.
     private record Version(Object[] row, long sequence, boolean isTombstone) {}
 
     final ShardTable table;

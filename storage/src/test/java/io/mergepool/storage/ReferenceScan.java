@@ -73,7 +73,7 @@ public final class ReferenceScan {
                         .forEach(row -> actual.add(normalizeRow(row)));
             }
         }
-        List<List<Object>> expected = evaluateRequest(schema, request, rows);
+        List<List<Object>> expected = evaluateRequest(request, rows);
         int expectedCount =
                 (int) Math.min(expected.size(), request.getRowLimit() == 0 ? Long.MAX_VALUE : request.getRowLimit());
         assertThat(actual.size()).as(request::toString).isEqualTo(expectedCount);
@@ -86,8 +86,7 @@ public final class ReferenceScan {
         }
     }
 
-    private static List<List<Object>> evaluateRequest(
-            TableSchema schema, ScanRequest request, Map<ByteString, List<Object>> rows) {
+    private static List<List<Object>> evaluateRequest(ScanRequest request, Map<ByteString, List<Object>> rows) {
         return rows.entrySet().stream()
                 .filter(entry -> matchesKey(request, entry.getKey()))
                 .map(entry -> normalizeRow(request.getColumnIndexesList().stream()
