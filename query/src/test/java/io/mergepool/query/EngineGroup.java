@@ -103,7 +103,8 @@ final class EngineGroup implements AutoCloseable {
         List<ColumnType> types = plan.getColumnTypes();
         List<Object[]> rows = new ArrayList<>();
         try (BatchIterator batches = members.get(nodeIndex).engine.executeQuery(plan, options)) {
-            for (RowBatch batch = batches.readBatch(); batch != null; batch = batches.readBatch()) {
+            for (RowBatch nextBatch = batches.readBatch(); nextBatch != null; nextBatch = batches.readBatch()) {
+                RowBatch batch = nextBatch;
                 IntStream.range(0, types.size())
                         .forEach(column -> assertThat(batch.columns().get(column) instanceof BytesVector)
                                 .isEqualTo(types.get(column).isBytes()));

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
@@ -49,12 +50,19 @@ public final class QueryEngine implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(QueryEngine.class);
 
     private static final int MAX_LISTED_SQL_LENGTH = 1000;
+    private static final int MAX_BLOCKED_LOOKUP_COUNT = 10_000;
 
     private record Registration(Fragment fragment, @Nullable QueryOptions options, long startNanos) {}
 
     private final QueryCluster cluster;
     private final MemoryManager memory;
     private final Executor planExecutor;
+    /**
+     * Runs other nodes' lookups and range scans, and adds threads only for those that block. One read of the log releases
+     * many of them at once, and starting a thread for each would delay the thread that applies the log.
+     */
+    private final ForkJoinPool lookupPool;
+
     private final TaskScheduler scheduler;
     private final QueryCaches caches;
     private final QueryMetrics metrics;
@@ -70,6 +78,7 @@ public final class QueryEngine implements AutoCloseable {
         this.cluster = cluster;
         this.memory = memory;
         this.planExecutor = planExecutor;
+        this.lookupPool = TaskScheduler.createPool("lookup", threadCount, MAX_BLOCKED_LOOKUP_COUNT);
         this.scheduler = new TaskScheduler(threadCount);
         this.caches = new QueryCaches(new ColumnPageCache(memory), new SummaryCache(memory));
         this.metrics = new QueryMetrics(registry, registrationsByQueryId::size);
@@ -119,6 +128,7 @@ public final class QueryEngine implements AutoCloseable {
         message.addAllNodes(nodes)
                 .addAllShards(shards.getFirst())
                 .setTenantName(options.tenantName())
+                .setOnlyCopiesRows(scanPlans.onlyCopiesRows(plan))
                 .setMemoryLimitBytes(options.memoryLimitBytes());
         Fragment fragment = registerFragment(
                 ThreadLocalRandom.current().nextLong(),
@@ -227,7 +237,7 @@ public final class QueryEngine implements AutoCloseable {
                             var _ = fragment.exchanges.getSendCompletion().thenRun(fragment.tasks::finishGroup);
                             return fragment;
                         }),
-                        planExecutor)
+                        message.getOnlyCopiesRows() ? lookupPool : planExecutor)
                 .exceptionally(error -> {
                     fragment.tasks.failGroup(error);
                     return null;
@@ -278,6 +288,7 @@ public final class QueryEngine implements AutoCloseable {
                 .values()
                 .forEach(registration -> registration.fragment.tasks.failGroup(
                         new MergepoolException(ErrorCode.UNAVAILABLE, "The storage node is stopping")));
+        lookupPool.shutdown();
         scheduler.close();
     }
 }

@@ -1,7 +1,9 @@
 package io.mergepool.query.execution;
 
+import com.google.common.collect.Iterables;
 import io.mergepool.protocol.QueryNode;
 import io.mergepool.protocol.ShardId;
+import io.mergepool.query.expression.Expression;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.scan.ScanPlan;
 import java.util.ArrayList;
@@ -42,6 +44,19 @@ final class ScanPlans {
             when sort.rowLimit() <= MAX_FEW_ROW_COUNT && PlanExecutor.findScan(sort.input()) != null -> true;
             default ->
                 plan.getInputs().size() == 1 && movesFewRows(plan.getInputs().getFirst());
+        };
+    }
+
+    /** Returns whether {@code plan} selects rows by key, and orders or limits them, without evaluating an expression. */
+    boolean onlyCopiesRows(PlanNode plan) {
+        return switch (plan) {
+            case PlanNode.Scan scan -> getPlan(scan).conjuncts().isEmpty();
+            case PlanNode.Project project ->
+                Iterables.all(project.expressions(), Expression.ColumnReference.class::isInstance)
+                        && onlyCopiesRows(project.input());
+            case PlanNode.Sort sort -> onlyCopiesRows(sort.input());
+            case PlanNode.Limit limit -> onlyCopiesRows(limit.input());
+            default -> false;
         };
     }
 

@@ -55,22 +55,27 @@ public final class TaskScheduler implements AutoCloseable {
     private double currentVirtualTime;
 
     public TaskScheduler(int threadCount) {
-        pool = new ForkJoinPool(
+        pool = createPool("query", threadCount, MAX_BLOCKED_THREAD_COUNT);
+    }
+
+    /** Returns a FIFO pool that replaces up to {@code maxBlockedCount} threads while they wait for a future. */
+    public static ForkJoinPool createPool(String name, int threadCount, int maxBlockedCount) {
+        return new ForkJoinPool(
                 threadCount,
-                TaskScheduler::createThread,
+                pool -> createThread(pool, name),
                 null,
                 true,
                 threadCount,
-                threadCount + MAX_BLOCKED_THREAD_COUNT,
+                threadCount + maxBlockedCount,
                 threadCount,
                 _ -> true,
                 1,
                 TimeUnit.MINUTES);
     }
 
-    private static ForkJoinWorkerThread createThread(ForkJoinPool pool) {
+    private static ForkJoinWorkerThread createThread(ForkJoinPool pool, String name) {
         ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
-        thread.setName("query-" + thread.threadId());
+        thread.setName(name + "-" + thread.threadId());
         return thread;
     }
 

@@ -129,7 +129,8 @@ class KernelTest {
                     ColumnType.BIGINT,
                     Collections.nCopies(2, ColumnType.TIMESTAMP),
                     times,
-                    new Expression.Constant(List.of(TimeField.values()).get(random.nextInt(10)).name(), ColumnType.VARCHAR));
+                    new Expression.Constant(
+                            List.of(TimeField.values()).get(random.nextInt(10)).name(), ColumnType.VARCHAR));
         }
     }
 
