@@ -40,7 +40,9 @@ import org.jspecify.annotations.Nullable;
  * since the snapshot was taken. Reading the bits of a base file may wait for its key index.
  */
 public final class ShardSnapshot implements AutoCloseable {
-    private static final int OVERLAY_BLOCK_BITS = 11;
+    /** Small, because each random write to a large shard starts a block. */
+    private static final int OVERLAY_BLOCK_BITS = 7;
+
     private static final int OVERLAY_BLOCK_WORD_COUNT = 1 << (OVERLAY_BLOCK_BITS - 6);
 
     /** Looking up this many file rows in the memtable costs about as much as searching one write in the files. */
@@ -325,7 +327,7 @@ public final class ShardSnapshot implements AutoCloseable {
     /** Releases the change log entries that the snapshot has not yet read, and returns the heap size of its overlay. */
     synchronized long applyChangeLog() {
         updateOverlay();
-        return overlay.size() * (64L + OVERLAY_BLOCK_WORD_COUNT * Long.BYTES);
+        return overlay.size() * (88L + OVERLAY_BLOCK_WORD_COUNT * Long.BYTES);
     }
 
     /** Calls {@code handler}, which must cause {@link #close} without blocking, if the node needs the snapshot's memory. */

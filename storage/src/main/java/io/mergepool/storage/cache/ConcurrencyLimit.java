@@ -38,6 +38,10 @@ public final class ConcurrencyLimit {
         }
     }
 
+    public int getWaitingThreadCount() {
+        return permits.getQueueLength();
+    }
+
     public void releasePermit() {
         permits.release();
     }

@@ -1,5 +1,7 @@
 package io.mergepool.storage.scan;
 
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
@@ -17,6 +19,7 @@ import io.mergepool.storage.index.KeyIndexCursor;
 import io.mergepool.storage.memtable.ClusteredRows;
 import io.mergepool.storage.memtable.ClusteredRun;
 import io.mergepool.storage.memtable.MemoryChunk;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -35,6 +38,9 @@ final class OrderedResult extends ResultIterator {
 
     private static final ConcurrencyLimit COLD_SCAN_LIMIT = new ConcurrencyLimit(1);
 
+    /** A waiting scan holds a thread, and snapshots that grow with every write. */
+    private static final int MAX_WAITING_COLD_SCAN_COUNT = 16;
+
     private final List<ShardSnapshot> snapshots;
     private final boolean isCold;
     private final Iterator<KeyBounds> remainingBounds;
@@ -44,6 +50,7 @@ final class OrderedResult extends ResultIterator {
     /** The sources in base files of the batch that is being built. */
     private final List<FileRows> batchFileRows = new ArrayList<>();
 
+    private boolean isAdmitted;
     private CursorHeap<RowCursor> heap = new CursorHeap<>(List.of());
 
     OrderedResult(List<ShardSnapshot> snapshots, ScanContext context, Runnable closeInputs) {
@@ -75,6 +82,15 @@ final class OrderedResult extends ResultIterator {
         if (!isCold) {
             return mergeRows(maxRowCount);
         }
+        if (!isAdmitted && COLD_SCAN_LIMIT.getWaitingThreadCount() >= MAX_WAITING_COLD_SCAN_COUNT) {
+            throw new MergepoolException(
+                    ErrorCode.RETRY_LATER,
+                    "%d range scans already wait for files that this node has not cached"
+                            .formatted(MAX_WAITING_COLD_SCAN_COUNT),
+                    null,
+                    Duration.ofSeconds(1));
+        }
+        isAdmitted = true;
         COLD_SCAN_LIMIT.acquirePermit();
         try {
             return mergeRows(maxRowCount);
