@@ -77,9 +77,7 @@ class LocalClusterTest {
     @Test
     void dropsTheSoftHeapLimitIfTheHeapSizeIsOverridden() {
         ClusterConfiguration configuration = DEFAULTS.toBuilder()
-                .updateRole(
-                        Role.STORAGE_NODE,
-                        settings -> new RoleSettings(settings.cpuIndexes(), 0, List.of("-Xmx256m"), List.of()))
+                .updateRole(Role.STORAGE_NODE, settings -> settings.addJvmOptions("-Xmx256m"))
                 .build();
 
         assertThat(JvmOptions.createOptions(DEFAULTS, Role.STORAGE_NODE))

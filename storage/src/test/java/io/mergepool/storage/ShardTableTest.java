@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.format.RandomAccessSource;
+import io.mergepool.format.index.KeyIndexPage;
+import io.mergepool.format.parquet.BaseFileReader;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.ScanRequest;
@@ -86,6 +89,28 @@ final class ShardTableTest {
         shard.installMerge(shard.mergeFiles(List.of(shard.writeDeltaFile(IntStream.of(4), true)), _ -> false));
 
         assertThatThrownBy(shard.table::verifyVisibility).hasMessageContaining("Wrong visibility");
+    }
+
+    @Test
+    void verificationFindsTheIntactKeyIndexOfAnotherFile() {
+        shard.writeDeltaFile(IntStream.of(1), false);
+        compactShard();
+        FileMetadata file = shard.liveFiles.getFirst();
+        FileMetadata other = shard.mergeFiles(List.of(shard.writeDeltaFile(IntStream.of(2), false)), _ -> true)
+                .outputs()
+                .getFirst();
+        byte[] otherContent = shard.cache.readFile(other);
+        KeyIndexPage page = BaseFileReader.open(RandomAccessSource.wrap(otherContent), shard.definition.schema)
+                .getKeyIndexPage(0);
+
+        System.arraycopy(
+                otherContent,
+                (int) page.offset(),
+                shard.cache.readFile(file),
+                (int) file.getKeyIndexOffset(),
+                page.length());
+
+        assertFailsWith(ErrorCode.CORRUPT_DATA, "differs from the key of row 0", shard.table::verifyVisibility);
     }
 
     @Test
