@@ -11,7 +11,11 @@ from typing import Any
 from model import KEY_STRIDE, Event, State, WriterHistory, create_payload
 
 MAX_EXAMPLE_COUNT = 5
-REQUIRED_COUNTS = ("acknowledged_writes", "checked_rows", "final_scans")
+# By the kind of a record's header.
+REQUIRED_COUNTS = {
+    "header": ("acknowledged_writes", "checked_rows", "final_scans"),
+    "statements_header": ("requests_ok", "finished_statement_records"),
+}
 
 
 @functools.lru_cache(maxsize=500_000)
@@ -22,7 +26,7 @@ def get_payload_checksum(tenant: str, key: int, version: int, payload_length: in
 class Checker:
     def __init__(self, header: Event) -> None:
         self.header = header
-        self.is_single_shard: bool = header["shard_count"] == 1
+        self.is_single_shard: bool = header.get("shard_count") == 1
         self.histories: dict[int, WriterHistory] = defaultdict(WriterHistory)
         self.counts: Counter[str] = Counter()
         self.violation_counts: Counter[str] = Counter()
@@ -155,10 +159,17 @@ class Checker:
 
     def check_request(self, event: Event) -> None:
         kind = event["kind"]
+        if kind == "end":
+            self.counts["finished_statement_records"] += 1
+            return
+        if kind == "attempts":
+            self.counts["scenario_operations"] += 1
+            self.counts.update({f"requests_{outcome}": count for outcome, count in event["outcomes"].items()})
+            return
         if kind == "probe":
             self.counts[f"probe_{event['name']}"] += 1
             if event["actual"] != event["expected"]:
-                self.add_violation(event["name"], event, "actual differs from expected")
+                self.add_violation(event["name"], event, f"expected={event['expected']}, actual={event['actual']}")
             return
         self.check_outcome(event)
         is_success = event["outcome"] == "ok"
@@ -186,9 +197,9 @@ def check_events(read_events: Callable[[], Iterator[Event]]) -> dict[str, Any]:
     checker.increment_starts.sort()
     checker.increment_ends.sort()
     for event in read_events():
-        if event["kind"] not in ("header", "write"):
+        if event["kind"] not in (*REQUIRED_COUNTS, "write"):
             checker.check_request(event)
-    for name in REQUIRED_COUNTS:
+    for name in REQUIRED_COUNTS[checker.header["kind"]]:
         if not checker.counts[name]:
             checker.violation_counts[f"no_{name}"] += 1
     return {

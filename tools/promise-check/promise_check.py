@@ -18,6 +18,7 @@ from model import Event
 from monitor import Monitor, open_bucket
 from monitor_checker import MAX_GAP_SECONDS, MonitorChecker
 from recorder import Recorder
+from scenarios import SCENARIOS, repeat_scenario
 from workload import PROFILES, Workload
 
 
@@ -45,6 +46,14 @@ def record_load(arguments: argparse.Namespace) -> int:
     workload.create_tables()
     workload.run_load()
     recorder.record_final_state()
+    return 0
+
+
+def record_scenarios(arguments: argparse.Namespace) -> int:
+    recorder, is_stopped = start_record(arguments, {"kind": "statements_header"})
+    scenarios = [SCENARIOS[name] for name in arguments.scenario or SCENARIOS]
+    recorder.run_tasks([partial(repeat_scenario, scenario, recorder, is_stopped) for scenario in scenarios])
+    recorder.record_event({"kind": "end"})
     return 0
 
 
@@ -100,6 +109,10 @@ def parse_arguments() -> argparse.Namespace:
     load.add_argument("--other-tenant", required=True, help="a tenant of another load, whose tables must be invisible")
     load.add_argument("--profile", choices=PROFILES, default="sharded")
     load.set_defaults(run_command=record_load)
+
+    statements = commands.add_parser("statements", parents=[new_record], help="run and record statement scenarios")
+    statements.add_argument("--scenario", nargs="+", choices=SCENARIOS, help="one thread for each; default: all")
+    statements.set_defaults(run_command=record_scenarios)
 
     monitor = commands.add_parser("monitor", parents=[new_record], help="probe a tenant while its load runs")
     monitor.add_argument("--executable", type=Path, required=True, help="the mergepool command")
