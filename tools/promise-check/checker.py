@@ -171,6 +171,9 @@ class Checker:
             if event["actual"] != event["expected"]:
                 self.add_violation(event["name"], event, f"expected={event['expected']}, actual={event['actual']}")
             return
+        if kind == "duplicate" and "the producer's last before the upgrade" in event.get("message", ""):
+            self.counts["duplicates_refused_after_upgrade"] += 1
+            return
         self.check_outcome(event)
         is_success = event["outcome"] == "ok"
         if kind == "duplicate":

@@ -7,7 +7,7 @@ import time
 import traceback
 import zlib
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pyarrow
@@ -171,7 +171,10 @@ class Recorder:
                 self.record_probe("client_thread_completes", None, traceback.format_exc())
 
         with ThreadPoolExecutor(len(tasks)) as pool:
-            pool.map(run_task, tasks)
+            futures = [pool.submit(run_task, task) for task in tasks]
+            # Signal handlers run on this thread, but a signal that another thread receives does not wake it.
+            while wait(futures, timeout=0.5).not_done:
+                pass
 
     def record_final_state(self) -> None:
         """Reads every key through every node, and records a failure if a node does not answer."""

@@ -10,7 +10,16 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow
-from recorder import LONG_WRITE_TIMEOUT_SECONDS, RETRY_TIMEOUT_SECONDS, Recorder, repeat_action, run_request
+from connection import Connection
+from model import Event
+from recorder import (
+    LONG_WRITE_TIMEOUT_SECONDS,
+    RETRY_TIMEOUT_SECONDS,
+    WRITE_TIMEOUT_SECONDS,
+    Recorder,
+    repeat_action,
+    run_request,
+)
 from reference_scenario import check_definitions, check_writes
 from statement_client import StatementClient, ViolationError
 
@@ -174,6 +183,41 @@ def check_concurrent_alteration(client: StatementClient, is_stopped: threading.E
                 client.execute_statement(f"ALTER TABLE {table} DROP COLUMN added")
 
 
+def check_reused_names(client: StatementClient, is_stopped: threading.Event) -> None:
+    """Once a name has a new table or column, no node reads or writes the old one, even while it is partitioned."""
+    definition = "(id BIGINT PRIMARY KEY, amount BIGINT)"
+    with create_table(client, "reused", definition, 1) as table, ThreadPoolExecutor(len(client.connections)) as pool:
+
+        def send_once(connection: Connection, sql: str) -> Event:
+            attempt = run_request(connection, lambda node: node.run_statement(sql, WRITE_TIMEOUT_SECONDS))
+            client.recent_requests.append(f"{time.time():.3f} {sql} {attempt}")
+            return attempt
+
+        replacements = {
+            "column": (f"ALTER TABLE {table} DROP COLUMN amount", f"ALTER TABLE {table} ADD COLUMN amount BIGINT"),
+            "table": (
+                f"DROP TABLE IF EXISTS {table}_old",
+                f"ALTER TABLE {table} RENAME TO {table}_old",
+                f"CREATE TABLE {table} {definition} WITH (shard_count = 1)",
+            ),
+        }
+        rows: list[list[int]] = []
+        for step in count_steps(30, is_stopped):
+            kind = random.choice(list(replacements))
+            for sql in replacements[kind]:
+                client.execute_statement(sql)
+            query = f"SELECT id, amount FROM {table}"
+            for attempt in list(pool.map(send_once, client.connections, itertools.repeat(query))):
+                if attempt["outcome"] == "ok":
+                    client.check_value(f"read_of_reused_{kind}", [], [row for row in rows if row in attempt["result"]])
+            rows = [[index, step] for index in range(len(client.connections))]
+            statements = [f"INSERT INTO {table} VALUES {tuple(row)}" for row in rows]
+            attempts = pool.map(send_once, client.connections, statements)
+            rows = [row for row, attempt in zip(rows, attempts, strict=True) if attempt["outcome"] == "ok"]
+            actual_rows = client.run_query(query)
+            client.check_value(f"write_to_reused_{kind}", [], [row for row in rows if row not in actual_rows])
+
+
 def check_retention(client: StatementClient, is_stopped: threading.Event) -> None:
     """Shortening the retention period removes the expired days and no other. No row is within 4 days of a limit."""
     today = datetime.datetime.now(datetime.UTC).date()
@@ -201,6 +245,7 @@ SCENARIOS: dict[str, Scenario] = {
     "definitions": check_definitions,
     "concurrent-removal": check_concurrent_removal,
     "concurrent-alteration": check_concurrent_alteration,
+    "reused-names": check_reused_names,
     "retention": check_retention,
 }
 
