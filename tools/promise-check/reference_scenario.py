@@ -162,7 +162,6 @@ class ReferenceScenario:
         self.removed_name_count += 1
         self.optional_columns = []
         self.execute_definition(f"DROP TABLE {self.table_name}")
-        self.table_name += "n"
         self.create_table()
 
     def truncate_table(self) -> None:
@@ -239,5 +238,5 @@ def check_writes(client: StatementClient, is_stopped: threading.Event) -> None:
 def check_definitions(client: StatementClient, is_stopped: threading.Event) -> None:
     scenario = ReferenceScenario(client)
     weights = {scenario.alter_column: 2, scenario.drop_partition: 2, scenario.truncate_table: 0.4}
-    weights |= {scenario.rename_table: 0.2, scenario.recreate_table: 0.1}
+    weights |= {scenario.rename_table: 0.2, scenario.recreate_table: 0.2}
     scenario.run_steps(scenario.get_write_weights() | weights, is_stopped)

@@ -15,7 +15,6 @@ from model import Event
 from recorder import (
     LONG_WRITE_TIMEOUT_SECONDS,
     RETRY_TIMEOUT_SECONDS,
-    WRITE_TIMEOUT_SECONDS,
     Recorder,
     repeat_action,
     run_request,
@@ -29,10 +28,14 @@ Scenario = Callable[[StatementClient, threading.Event], None]
 
 
 @contextlib.contextmanager
-def create_table(client: StatementClient, prefix: str, definition: str, shard_count: int) -> Iterator[str]:
+def create_table(
+    client: StatementClient, prefix: str, definition: str, shard_count: int, options: str = ""
+) -> Iterator[str]:
     """Yields the table's name. After a violation the table is kept for inspection."""
     table_name = f"{prefix}_{client.round_id}"
-    client.execute_statement(f"CREATE TABLE IF NOT EXISTS {table_name} {definition} WITH (shard_count = {shard_count})")
+    client.execute_statement(
+        f"CREATE TABLE IF NOT EXISTS {table_name} {definition} WITH (shard_count = {shard_count}{options})"
+    )
     yield table_name
     client.execute_statement(f"DROP TABLE IF EXISTS {table_name}")
 
@@ -189,7 +192,7 @@ def check_reused_names(client: StatementClient, is_stopped: threading.Event) -> 
     with create_table(client, "reused", definition, 1) as table, ThreadPoolExecutor(len(client.connections)) as pool:
 
         def send_once(connection: Connection, sql: str) -> Event:
-            attempt = run_request(connection, lambda node: node.run_statement(sql, WRITE_TIMEOUT_SECONDS))
+            attempt = run_request(connection, lambda node: node.run_statement(sql, timeout_seconds=1))
             client.recent_requests.append(f"{time.time():.3f} {sql} {attempt}")
             return attempt
 
@@ -205,7 +208,9 @@ def check_reused_names(client: StatementClient, is_stopped: threading.Event) -> 
         for step in count_steps(30, is_stopped):
             kind = random.choice(list(replacements))
             for sql in replacements[kind]:
-                client.execute_statement(sql)
+                # A long timeout on a partitioned node would last until the partition ends.
+                request = client.create_statement(sql)
+                client.complete_request(sql, lambda node, limit, request=request: request(node, limit / 8), 1)
             query = f"SELECT id, amount FROM {table}"
             for attempt in list(pool.map(send_once, client.connections, itertools.repeat(query))):
                 if attempt["outcome"] == "ok":
@@ -236,6 +241,42 @@ def check_retention(client: StatementClient, is_stopped: threading.Event) -> Non
             client.check_query("retention", sql, [(age, 200) for age in set(ages) if age < retention_days])
 
 
+def check_versions(client: StatementClient, is_stopped: threading.Event) -> None:
+    """Concurrent batches arrive in any order. For each key the highest version wins, and a tombstone wins a tie."""
+    key = random.choice(("part, id", "id, part"))
+    definition = f"(part INT, id BIGINT, revision BIGINT, amount BIGINT, PRIMARY KEY ({key})) PARTITION BY (part)"
+    # (part, id) -> (version, is_deleted)
+    states: dict[tuple[int, int], tuple[int, bool]] = {}
+    with (
+        create_table(client, "versioned", definition, random.choice((1, 3)), ", version_column = revision") as table,
+        ThreadPoolExecutor() as pool,
+    ):
+
+        def write_rows(rows: list[tuple[int, int, int, bool]]) -> None:
+            columns = dict(zip(("part", "id", "revision", "_deleted"), zip(*rows, strict=True), strict=True))
+            client.ingest_rows(table, columns | {"amount": columns["revision"]})
+
+        def draw_row(step: int) -> tuple[int, int, int, bool]:
+            version = step - int(step * random.random() ** 2)
+            return random.randrange(3), int(3000 * random.random() ** 2), version, random.random() < 0.3
+
+        for step in count_steps(300, is_stopped):
+            batches = [[draw_row(step) for _ in range(random.choice((5, 400)))] for _ in range(3)]
+            list(pool.map(write_rows, batches))
+            for row in itertools.chain(*batches):
+                states[row[:2]] = max(states.get(row[:2], row[2:]), row[2:])
+            if step % 7 == 0:
+                client.execute_statement(f"DELETE FROM {table} WHERE id % 10 = {step % 10}")
+                states |= {key: (state[0], True) for key, state in states.items() if key[1] % 10 == step % 10}
+            if step % 23 == 0:
+                client.execute_statement(f"ALTER TABLE {table} DROP PARTITION (part = {step % 2})")
+                states = {key: state for key, state in states.items() if key[0] != step % 2}
+            if step % 31 == 0:
+                client.execute_statement(f"ALTER TABLE {table} ADD COLUMN added_{step} VARCHAR")
+            rows = [(*key, version, version) for key, (version, is_deleted) in states.items() if not is_deleted]
+            client.check_query("version_column", f"SELECT part, id, revision, amount FROM {table}", rows)
+
+
 SCENARIOS: dict[str, Scenario] = {
     "writes": check_writes,
     "time-keys": check_time_keys,
@@ -246,6 +287,7 @@ SCENARIOS: dict[str, Scenario] = {
     "concurrent-removal": check_concurrent_removal,
     "concurrent-alteration": check_concurrent_alteration,
     "reused-names": check_reused_names,
+    "versions": check_versions,
     "retention": check_retention,
 }
 

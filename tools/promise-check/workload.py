@@ -11,9 +11,11 @@ from model import KEY_STRIDE, Event
 from recorder import QUERY_TIMEOUT_SECONDS, Recorder, repeat_action, run_request
 
 # A single-shard table allows the exact snapshot check. The wide one exceeds the stream's flow control window.
+# The large one has several runs and stored visibility bitmaps.
 PROFILES: dict[str, Event] = {
     "single": {"shard_count": 1, "writer_count": 2, "key_count": 3000, "payload_length": 32, "max_batch_rows": 120},
     "sharded": {"shard_count": 8, "writer_count": 3, "key_count": 20_000, "payload_length": 64, "max_batch_rows": 400},
+    "large": {"shard_count": 1, "writer_count": 2, "key_count": 300_000, "payload_length": 16, "max_batch_rows": 1500},
     "wide": {"shard_count": 1, "writer_count": 1, "key_count": 60_000, "payload_length": 1024, "max_batch_rows": 300},
 }
 INCREMENT_WRITER_COUNT = 3
