@@ -19,6 +19,7 @@ from monitor import Monitor, open_bucket
 from monitor_checker import MAX_GAP_SECONDS, MonitorChecker
 from recorder import Recorder
 from scenarios import SCENARIOS, repeat_scenario
+from tenant_scenario import check_tenant_deletion
 from workload import PROFILES, Workload
 
 
@@ -52,6 +53,8 @@ def record_load(arguments: argparse.Namespace) -> int:
 def record_scenarios(arguments: argparse.Namespace) -> int:
     recorder, is_stopped = start_record(arguments, {"kind": "statements_header"})
     scenarios = [SCENARIOS[name] for name in arguments.scenario or SCENARIOS]
+    if arguments.admin_token_file:
+        scenarios.append(partial(check_tenant_deletion, arguments.executable, arguments.admin_token_file))
     recorder.run_tasks([partial(repeat_scenario, scenario, recorder, is_stopped) for scenario in scenarios])
     recorder.record_event({"kind": "end"})
     return 0
@@ -112,6 +115,8 @@ def parse_arguments() -> argparse.Namespace:
 
     statements = commands.add_parser("statements", parents=[new_record], help="run and record statement scenarios")
     statements.add_argument("--scenario", nargs="+", choices=SCENARIOS, help="one thread for each; default: all")
+    statements.add_argument("--admin-token-file", type=Path, help="adds a scenario that creates and deletes tenants")
+    statements.add_argument("--executable", type=Path, default="bin/mergepool", help="the mergepool command")
     statements.set_defaults(run_command=record_scenarios)
 
     monitor = commands.add_parser("monitor", parents=[new_record], help="probe a tenant while its load runs")

@@ -6,6 +6,7 @@ import itertools
 import random
 import threading
 import time
+import uuid
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
@@ -295,4 +296,4 @@ SCENARIOS: dict[str, Scenario] = {
 def repeat_scenario(scenario: Scenario, recorder: Recorder, is_stopped: threading.Event) -> None:
     while not is_stopped.wait(1):
         with contextlib.suppress(ViolationError):
-            scenario(StatementClient(recorder, recorder.connections), is_stopped)
+            scenario(StatementClient(recorder, recorder.connections, uuid.uuid4().hex[:8]), is_stopped)

@@ -3,7 +3,6 @@
 import itertools
 import random
 import time
-import uuid
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -43,10 +42,10 @@ def find_difference(expected: Iterable[Sequence], actual: Iterable[Sequence]) ->
 class StatementClient:
     """Thread-safe. One instance serves one round of a scenario."""
 
-    def __init__(self, recorder: Recorder, connections: list[Connection]) -> None:
+    def __init__(self, recorder: Recorder, connections: list[Connection], round_id: str) -> None:
         self.recorder = recorder
         self.connections = connections
-        self.round_id = uuid.uuid4().hex[:8]
+        self.round_id = round_id
         self.batch_numbers = itertools.count(1)
         self.recent_requests: deque[str] = deque(maxlen=200)
 
