@@ -252,6 +252,23 @@ class RetriesTest {
     }
 
     @Test
+    void recognizesARepeatAfterItsColumnIsDroppedAndAdded() {
+        BigIntVector keys = new BigIntVector("k", first.getAllocator());
+        BigIntVector values = new BigIntVector("n", first.getAllocator());
+        keys.setSafe(0, 500);
+        values.setSafe(0, 7);
+        try (VectorSchemaRoot rows = VectorSchemaRoot.of(keys, values)) {
+            rows.setRowCount(1);
+            first.ingest("t", rows, "p", 1);
+            Stream.of("DELETE FROM t", "ALTER TABLE t DROP COLUMN n", "ALTER TABLE t ADD COLUMN n INT")
+                    .forEach(first::execute);
+            second.ingest("t", rows, "p", 1);
+        }
+
+        assertTotals(0, 0);
+    }
+
+    @Test
     void repeatedDefinitionsLeaveLaterTablesAlone() {
         String create = "CREATE TABLE u (k BIGINT PRIMARY KEY)";
         for (MergepoolClient client : List.of(first, second)) {

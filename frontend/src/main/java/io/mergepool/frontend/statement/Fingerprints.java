@@ -2,6 +2,7 @@ package io.mergepool.frontend.statement;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import io.mergepool.format.Column;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.encoding.Bytes;
@@ -10,7 +11,9 @@ import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.query.value.SqlValues;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,21 +35,25 @@ public final class Fingerprints {
         return requestId.toBuilder().setFingerprint(hasher.hash().asLong()).build();
     }
 
-    /** The result depends on the values and their order, and not on dictionaries or on the content of NULL positions. */
-    static RequestId identifyRows(RequestId requestId, RowBatch rows) {
+    /**
+     * The result depends on the columns' names and on their values in order. It does not depend on dictionaries, on the positions
+     * of the columns or on those that are all NULL, so ALTER TABLE does not change it.
+     */
+    static RequestId identifyRows(RequestId requestId, List<Column> columns, RowBatch rows) {
         long hash = addWord(SEED, rows.rowCount());
-        // A repeat after ADD COLUMN has further columns, which are NULL.
-        int columnCount = rows.columns().size();
-        while (columnCount > 0
-                && RowBatches.countFlags(rows.columns().get(columnCount - 1).nulls(), rows.rowCount())
-                        == rows.rowCount()) {
-            columnCount--;
-        }
-        for (ColumnVector column : rows.columns().subList(0, columnCount)) {
-            hash = switch (column) {
-                case LongVector longs -> hashLongs(longs, rows.rowCount(), hash);
-                case BytesVector bytes -> hashBytes(bytes, rows.rowCount(), hash);
-            };
+        for (int columnIndex = 0; columnIndex < rows.columns().size(); columnIndex++) {
+            ColumnVector column = rows.columns().get(columnIndex);
+            if (RowBatches.countFlags(column.nulls(), rows.rowCount()) < rows.rowCount()) {
+                byte[] name =
+                        columns.get(columnIndex).name().toLowerCase(Locale.ROOT).getBytes(StandardCharsets.UTF_8);
+                long seed = addBytes(SEED, name, 0, name.length);
+                hash += addWord(
+                        SEED,
+                        switch (column) {
+                            case LongVector longs -> hashLongs(longs, rows.rowCount(), seed);
+                            case BytesVector bytes -> hashBytes(bytes, rows.rowCount(), seed);
+                        });
+            }
         }
         for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
             hash = rows.isTombstone(rowIndex) ? addWord(hash, rowIndex) : hash;

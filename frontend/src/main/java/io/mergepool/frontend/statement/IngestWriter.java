@@ -85,7 +85,12 @@ public final class IngestWriter implements AutoCloseable {
             return CompletableFuture.completedFuture(null);
         }
         RowBatch rows = takePendingRows();
-        return session.writeRows(table, rows, requestId == null ? null : Fingerprints.identifyRows(requestId, rows));
+        return session.writeRows(
+                table,
+                rows,
+                requestId == null
+                        ? null
+                        : Fingerprints.identifyRows(requestId, table.schema().columns(), rows));
     }
 
     private RowBatch takePendingRows() {

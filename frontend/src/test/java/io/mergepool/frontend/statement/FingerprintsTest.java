@@ -2,6 +2,7 @@ package io.mergepool.frontend.statement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
@@ -23,7 +24,11 @@ class FingerprintsTest {
     }
 
     private static long hashRows(RowBatch rows) {
-        return Fingerprints.identifyRows(ID, rows).getFingerprint();
+        return Fingerprints.identifyRows(
+                        ID,
+                        List.of(new Column("n", ColumnType.BIGINT, true), new Column("s", ColumnType.VARCHAR, true)),
+                        rows)
+                .getFingerprint();
     }
 
     @Test
@@ -56,7 +61,7 @@ class FingerprintsTest {
                         .appendUpsert(null, null)
                         .build()))
                 .isEqualTo(hashRows(dictionaryRows))
-                .isEqualTo(-3421705103845162342L);
+                .isEqualTo(-2265489140031774294L);
     }
 
     @Test
