@@ -56,7 +56,7 @@ public interface ShardHost {
     /**
      * Reads another node's lease now, and revokes it if that is due.
      *
-     * @param isStopped whether the node's process appears to have ended. The lease is then revoked as soon as it has
+     * @param isStopped whether the node's process appears to have ended or paused. The lease is then revoked as soon as it has
      *     expired, before the silence timeout. A wrong value costs availability, never safety
      */
     CompletableFuture<Void> checkLease(String nodeId, boolean isStopped);

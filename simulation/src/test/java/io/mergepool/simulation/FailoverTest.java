@@ -35,8 +35,8 @@ class FailoverTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, 1500, 3300", "false, 1500, 3300"})
-    void revokesLeaseOnceHolderNoLongerTrustsIt(boolean isStopped, long minMillis, long maxMillis) {
+    @CsvSource({"true, 1500, 3300", "false, 4100, 5900"})
+    void revokesLeaseEarlierOnlyIfHolderHasStopped(boolean isStopped, long minMillis, long maxMillis) {
         script.owner.process.pause(false);
         long startNanos = simulator.loop.getNanoTime();
 

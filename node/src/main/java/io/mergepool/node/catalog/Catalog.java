@@ -75,6 +75,15 @@ public final class Catalog implements AutoCloseable {
                 .whenComplete((_, _) -> changeWaiters.remove(waiter));
     }
 
+    /** Ends the waits as a newer version would. A shard can become available without one. */
+    public void wakeWaiters() {
+        changeWaiters.forEach(waiter -> waiter.complete(true));
+    }
+
+    public int getWaiterCount() {
+        return changeWaiters.size();
+    }
+
     /** Returns a version that includes every update completed before this call. Concurrent calls share one read. */
     public CompletableFuture<CatalogSnapshot> refreshSnapshot() {
         return runOnLoop(_ -> {
@@ -178,7 +187,7 @@ public final class Catalog implements AutoCloseable {
                 storedChecksum = Hashing.crc32c().hashBytes(body).asInt();
                 snapshot = new CatalogSnapshot(message, object.get().etag());
                 changeListeners.forEach(listener -> listener.accept(snapshot));
-                changeWaiters.forEach(waiter -> waiter.complete(true));
+                wakeWaiters();
             }
         }
         return snapshot;

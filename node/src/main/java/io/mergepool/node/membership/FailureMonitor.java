@@ -50,7 +50,7 @@ final class FailureMonitor {
     }
 
     private boolean isSuspected(NodeMember node) {
-        return node.isOverdue() || links.isSilent(node.nodeId()) || isStopped(node);
+        return node.isOverdue() || isStopped(node);
     }
 
     private boolean isStopped(NodeMember node) {
@@ -58,7 +58,9 @@ final class FailureMonitor {
                 .findMember(node.nodeName())
                 .filter(member -> !member.getNodeId().equals(node.nodeId()))
                 .isPresent();
-        return isReplaced || peers.getConnection(node.nodeId(), node.address()).isRefusing();
+        return isReplaced
+                || links.isSilent(node.nodeId())
+                || peers.getConnection(node.nodeId(), node.address()).isRefusing();
     }
 
     private void prefetchShards(String failedNodeId) {

@@ -19,7 +19,6 @@ import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.plan.TableStatistics;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /**
@@ -31,8 +30,10 @@ public final class GroupQueryRunner implements QueryRunner {
     /** By then a new owner has started to open the shard, and holds the query until it serves. */
     private static final Backoff NEW_OWNER_DELAY = Backoff.ofMillis(300, 300);
 
-    /** Limits the node's repeated attempts to about 500 a second, however many queries wait for an owner. */
-    private static final Duration BACKOFF_PER_WAITING_QUERY = Duration.ofMillis(2);
+    /** Each attempt runs on every owner, so the waiting queries together make only about 50 a second. */
+    private static final Duration BACKOFF_PER_WAITING_QUERY = Duration.ofMillis(20);
+
+    private static final int MAX_BACKOFF_QUERY_COUNT = 200;
 
     private static final int MAX_CACHED_TABLE_COUNT = 1000;
 
@@ -43,7 +44,7 @@ public final class GroupQueryRunner implements QueryRunner {
 
     private final QueryEngine engine;
     private final Catalog catalog;
-    private final AtomicInteger waitingQueryCount = new AtomicInteger();
+
     private final Cache<Long, TableStatistics> statisticsByTableId = Caffeine.newBuilder()
             .maximumSize(MAX_CACHED_TABLE_COUNT)
             .expireAfter(Expiry.<Long, TableStatistics>writing((_, statistics) -> Duration.ofMillis(
@@ -73,9 +74,14 @@ public final class GroupQueryRunner implements QueryRunner {
 
     private <T> T runOnOwners(Supplier<T> attempt) {
         long deadlineNanos = System.nanoTime() + Futures.REQUEST_TIMEOUT.toNanos();
+        boolean hasWaitedInFull = false;
         for (int retryIndex = 0; ; retryIndex++) {
             try {
-                return attempt.get();
+                T result = attempt.get();
+                if (hasWaitedInFull) {
+                    catalog.wakeWaiters();
+                }
+                return result;
             } catch (MergepoolException error) {
                 boolean isRetryable = error.getCode() == ErrorCode.NOT_OWNER
                         || (error.getCode() == ErrorCode.UNAVAILABLE
@@ -92,13 +98,13 @@ public final class GroupQueryRunner implements QueryRunner {
                 }
                 // The refresh is not awaited, so the deadline applies even while the store is unreachable.
                 var _ = catalog.refreshSnapshot();
-                Duration delay = BACKOFF.withMinLimit(
-                                BACKOFF_PER_WAITING_QUERY.multipliedBy(waitingQueryCount.getAndIncrement()))
+                Duration delay = BACKOFF.withMinLimit(BACKOFF_PER_WAITING_QUERY.multipliedBy(
+                                Math.min(MAX_BACKOFF_QUERY_COUNT, catalog.getWaiterCount())))
                         .computeDelay(retryIndex, ThreadLocalRandom.current());
-                if (catalog.awaitChange(delay).join()) {
+                hasWaitedInFull = !catalog.awaitChange(delay).join();
+                if (!hasWaitedInFull) {
                     Uninterruptibles.sleepUninterruptibly(NEW_OWNER_DELAY.computeDelay(0, ThreadLocalRandom.current()));
                 }
-                waitingQueryCount.decrementAndGet();
             }
         }
     }

@@ -27,10 +27,14 @@ final class LeaderConnection {
     private static final int TICKS_BEFORE_READING_RECORD = 3;
     /** A refused connection needs no timeout, but one failure may be a single broken stream. */
     private static final int TICKS_PER_FAILED_HEARTBEAT = 2;
-    /** Each recent claim doubles the timeout, so that nodes that cannot reach each other do not alternate quickly. */
-    private static final int MAX_TIMEOUT_DOUBLING_COUNT = 4;
+    /**
+     * On an overloaded group, or between nodes that cannot reach each other, replacing the leader only adds a stall. So the
+     * timeout grows with each change of leader and each silence that ends in a response, and then decays.
+     */
+    private static final double MAX_TIMEOUT_TICK_COUNT = 80;
 
-    private static final int TICKS_TO_FORGET_CLAIMS = 200;
+    private static final double TIMEOUT_PER_SILENCE = 3;
+    private static final double TIMEOUT_DECAY_PER_TICK = 0.996;
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
 
     private final HostContext context;
@@ -42,8 +46,7 @@ final class LeaderConnection {
     private volatile boolean hasResponse;
     private volatile boolean hasFailure;
     private int silentTickCount;
-    private int recentClaimCount;
-    private int ticksSinceClaim;
+    private double timeoutTickCount = LogConfiguration.TICKS_PER_LEADER_TIMEOUT;
     private boolean isFindingLeader;
     private boolean isCheckingLeader;
 
@@ -98,9 +101,8 @@ final class LeaderConnection {
     void handleTick(boolean hasShards) {
         isCheckingLeader &= !hasResponse;
         boolean mayLead = hasShards || isCheckingLeader;
-        if (++ticksSinceClaim == TICKS_TO_FORGET_CLAIMS) {
-            recentClaimCount = 0;
-        }
+        double slowResponseTickCount = hasResponse ? TIMEOUT_PER_SILENCE * silentTickCount : 0;
+        setTimeout(Math.max(TIMEOUT_DECAY_PER_TICK * timeoutTickCount, slowResponseTickCount));
         failCalls(target, call -> context.hasElapsed(call.startNanos(), CALL_TIMEOUT));
         boolean isSilent = !hasResponse && (hasFailure || !target.calls().isEmpty());
         hasResponse = false;
@@ -121,6 +123,10 @@ final class LeaderConnection {
         }
     }
 
+    private void setTimeout(double tickCount) {
+        timeoutTickCount = Math.clamp(tickCount, LogConfiguration.TICKS_PER_LEADER_TIMEOUT, MAX_TIMEOUT_TICK_COUNT);
+    }
+
     /** Reads the stream's record, and claims the stream if {@code mayLead} and its leader has resigned or timed out. */
     void findLeader(boolean mayLead) {
         if (isFindingLeader) {
@@ -131,7 +137,7 @@ final class LeaderConnection {
                 .thenCompose(stream -> {
                     boolean hasTimedOut = !hasResponse
                             && stream.record().getTerm() == target.record().getTerm()
-                            && silentTickCount >= LogConfiguration.TICKS_PER_LEADER_TIMEOUT << recentClaimCount;
+                            && silentTickCount >= (int) timeoutTickCount;
                     return mayLead
                                     && (hasTimedOut
                                             || stream.record().getLeaderId().isEmpty())
@@ -148,9 +154,8 @@ final class LeaderConnection {
                 && record.getLeaderId().equals(previous.record().getLeaderId())) {
             return;
         }
-        if (record.getLeaderId().equals(context.nodeId)) {
-            recentClaimCount = Math.min(MAX_TIMEOUT_DOUBLING_COUNT, recentClaimCount + 1);
-            ticksSinceClaim = 0;
+        if (previous.record().getTerm() > 0) {
+            setTimeout(2 * timeoutTickCount);
         }
         silentTickCount = 0;
         target = createTarget(record);

@@ -35,7 +35,7 @@ final class SectionDelivery {
     private static final int MAX_READ_SLOT_COUNT = 48;
     private static final long TARGET_READ_BYTES = 24L << 20;
     /** In leader timeouts. */
-    private static final double OWNER_TIMEOUT = 1.5;
+    private static final double OWNER_TIMEOUT = 2.5;
 
     private final LeaderTerm term;
     private final Map<ShardId, StreamShard> shards;
@@ -44,6 +44,7 @@ final class SectionDelivery {
     private final Map<StreamShard, Long> replaySlots = new LinkedHashMap<>();
 
     private long committedEndSlot;
+    private long lastFetchNanos;
     private int readSlotCount = 2;
     private boolean isReading;
 
@@ -52,6 +53,7 @@ final class SectionDelivery {
         this.shards = shards;
         this.maxBufferedBytes = term.host.configuration.backlogBound().maxBytes() / 4;
         this.committedEndSlot = committedEndSlot;
+        this.lastFetchNanos = term.loop.getNanoTime();
         shards.values().forEach(shard -> shard.sections.discardSections(shard.endSlot));
     }
 
@@ -86,6 +88,8 @@ final class SectionDelivery {
 
     private void recordPosition(StreamShard shard, FetchPosition position) {
         shard.lastFetchNanos = term.loop.getNanoTime();
+        lastFetchNanos = shard.lastFetchNanos;
+        shard.lastFetchAttachment = shard.attachment;
         shard.neededSlot = Math.max(shard.neededSlot, position.getNeededSlot());
         shard.sections.discardSections(position.getNextSlot());
         if (position.hasVolumeLimit()) {
@@ -143,14 +147,17 @@ final class SectionDelivery {
     /** Returns the slot to read next for each shard that needs one. Short of memory, only for owners that wait. */
     private Map<StreamShard, Long> findMissingSlots() {
         boolean mayReadAhead = computeBufferedBytes() < maxBufferedBytes * 3 / 4;
+        // If no owner fetches, this node is more likely the slow one.
+        boolean hasOtherOwner = !term.hasElapsed(lastFetchNanos, 1);
         Map<StreamShard, Long> missingSlots = new LinkedHashMap<>();
         for (StreamShard shard : shards.values()) {
             Long replaySlot = replaySlots.get(shard);
             long startSlot = replaySlot == null ? shard.neededSlot : Math.max(replaySlot, shard.neededSlot);
             long missingSlot = shard.findMissingSlot(startSlot);
-            boolean isDue = replaySlot == null
-                    ? mayReadAhead && isOwnerSilent(shard)
-                    : mayReadAhead || missingSlot == startSlot;
+            boolean mayReplaySoon = (hasOtherOwner && isOwnerSilent(shard))
+                    || (!replaySlots.isEmpty() && shard.lastFetchAttachment != shard.attachment);
+            boolean isDue =
+                    replaySlot == null ? mayReadAhead && mayReplaySoon : mayReadAhead || missingSlot == startSlot;
             if (isDue && missingSlot < committedEndSlot) {
                 missingSlots.put(shard, missingSlot);
             }

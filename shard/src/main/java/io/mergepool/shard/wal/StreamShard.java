@@ -24,6 +24,7 @@ final class StreamShard {
     boolean hasCredit;
     long lastCreditNanos;
     long lastFetchNanos;
+    long lastFetchAttachment;
 
     StreamShard(StreamShardState state) {
         id = state.getShard();
