@@ -239,15 +239,18 @@ final class StorageNode implements AutoCloseable {
     }
 
     /** Hands the shards to other nodes and lets requests in flight finish. After a timeout, takeover does the rest. */
-    void stopGracefully() throws InterruptedException {
+    void stopGracefully(Duration gracePeriod) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + gracePeriod.toNanos();
         try {
             Futures.awaitResult(membership.leaveGroup(), SHUTDOWN_STEP_TIMEOUT, "hand over the shards");
             Futures.awaitResult(host.resignStreams(), SHUTDOWN_STEP_TIMEOUT, "hand over the log streams");
             server.shutdown();
             peerService.endStreams();
             queryService.endStreams();
-            server.awaitTermination(SHUTDOWN_STEP_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-            server.shutdownNow();
+            if (!server.awaitTermination(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+                // Clients see a closed socket as UNAVAILABLE, which they retry, and shutdownNow as CANCELLED.
+                networkThreads.closeSockets(SHUTDOWN_STEP_TIMEOUT);
+            }
             Futures.awaitResult(host.stop(), SHUTDOWN_STEP_TIMEOUT, "end the node lease");
         } catch (MergepoolException error) {
             LOGGER.warn("Stopping without a complete handover: {}", error.getMessage());

@@ -119,6 +119,12 @@ public final class StorageNodeCommand implements Callable<Integer> {
     @Mixin
     private StoreOptions storeOptions;
 
+    @Option(
+            names = "--shutdown-grace-seconds",
+            paramLabel = "SECONDS",
+            description = "How long open requests may continue after SIGTERM. Default: ${DEFAULT-VALUE}.")
+    private int shutdownGraceSeconds = 55;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         NodeSettings settings = new NodeSettings(
@@ -152,7 +158,7 @@ public final class StorageNodeCommand implements Callable<Integer> {
         return 0;
     }
 
-    private static void runIncarnation(
+    private void runIncarnation(
             NodeSettings settings,
             ObjectStore store,
             FileCache fileCache,
@@ -170,7 +176,7 @@ public final class StorageNodeCommand implements Callable<Integer> {
             if (node.getTermination().isDone()) {
                 LOGGER.warn("The node lease was revoked; joining again: node={}", settings.nodeName());
             } else {
-                node.stopGracefully();
+                node.stopGracefully(Duration.ofSeconds(shutdownGraceSeconds));
             }
         } finally {
             registry.clear();

@@ -16,6 +16,7 @@ import io.mergepool.protocol.TenantReference;
 import io.mergepool.protocol.TenantUpdate;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -84,7 +85,7 @@ class NodeGroupTest {
         group.startNode("c");
         group.drainNode("a");
         assertThat(listOwners()).doesNotContain("a");
-        secondNode.stopGracefully();
+        secondNode.stopGracefully(Duration.ofSeconds(15));
         isRunning.set(false);
 
         assertThat(updateCount.get()).isPositive();

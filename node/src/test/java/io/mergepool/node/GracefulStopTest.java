@@ -1,0 +1,52 @@
+package io.mergepool.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergepool.client.BatchWriter;
+import io.mergepool.client.MergepoolClient;
+import io.mergepool.client.QueryResult;
+import io.mergepool.common.ErrorCode;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GracefulStopTest {
+    private static final int ROW_COUNT = 40_000;
+
+    @Test
+    void letsOpenScanFinishAndFailsAnotherRetriablyAfterGracePeriod(@TempDir Path directory) throws Exception {
+        try (TestGroup group = new TestGroup(directory)) {
+            StorageNode firstNode = group.startNode("a");
+            StorageNode secondNode = group.startNode("b");
+            group.startNode("c");
+            String token = group.createTenant("shop");
+            MergepoolClient client = group.connect(firstNode, token).withRetryTimeout(Duration.ofMinutes(1));
+            client.execute("CREATE TABLE items (id BIGINT PRIMARY KEY, note VARCHAR)");
+            try (BatchWriter writer = new BatchWriter(client, "items")) {
+                for (long id = 0; id < ROW_COUNT; id++) {
+                    writer.upsertRow(id, id + "x".repeat(1000));
+                }
+            }
+
+            FutureTask<Void> stop = new FutureTask<>(() -> {
+                firstNode.stopGracefully(Duration.ofMinutes(2));
+                return null;
+            });
+            try (QueryResult result = client.query("SELECT * FROM items")) {
+                Thread.ofPlatform().start(stop);
+                while (firstNode.isReady()) {
+                    Thread.sleep(10);
+                }
+                assertThat(result.readRows().size()).isEqualTo(ROW_COUNT);
+            }
+            stop.get();
+
+            try (QueryResult result = group.connect(secondNode, token).query("SELECT * FROM items")) {
+                secondNode.stopGracefully(Duration.ZERO);
+                TestGroup.assertFails(ErrorCode.UNAVAILABLE, result::readRows);
+            }
+        }
+    }
+}
