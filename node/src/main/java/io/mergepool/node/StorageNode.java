@@ -221,6 +221,7 @@ final class StorageNode implements AutoCloseable {
         rowClusterer.start();
         Futures.awaitResult(host.start(), STARTUP_TIMEOUT, "create the node lease in the object store");
         Futures.awaitResult(warmUp, STARTUP_TIMEOUT, "load the SQL planner");
+        catalog.enableLookups(host::isLeaseValid);
         membership.joinGroup();
         LOGGER.info("Joined the group: node_id={} address={}", host.getNodeId(), address);
     }

@@ -28,6 +28,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -35,6 +38,9 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 /** Storage nodes on real sockets and one in-memory bucket, without a pool. Clients do not retry. */
 final class TestGroup implements AutoCloseable {
     final InMemoryObjectStore store = new InMemoryObjectStore();
+    /** The nodes whose requests the store never answers. */
+    final Set<String> disconnectedNodeNames = ConcurrentHashMap.newKeySet();
+
     private final Secrets secrets = Secrets.generate();
     private final List<AutoCloseable> resources = new ArrayList<>();
     private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
@@ -73,7 +79,7 @@ final class TestGroup implements AutoCloseable {
         resources.add(fileCache);
         StorageNode node = new StorageNode(
                 settings,
-                interceptStore(),
+                interceptStore(name),
                 fileCache,
                 MemoryManager.createUnlimited(),
                 new SimpleMeterRegistry(),
@@ -117,8 +123,11 @@ final class TestGroup implements AutoCloseable {
         statementRecordAction.set(action);
     }
 
-    private ObjectStore interceptStore() {
+    private ObjectStore interceptStore(String nodeName) {
         return Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
+            if (disconnectedNodeNames.contains(nodeName) && method.getReturnType() == CompletableFuture.class) {
+                return new CompletableFuture<>();
+            }
             if (method.getName().equals("putIfAbsent")
                     && arguments[0].toString().contains("/statements/")) {
                 Optional.ofNullable(statementRecordAction.getAndSet(null)).ifPresent(Runnable::run);

@@ -22,6 +22,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -35,6 +36,7 @@ public final class Catalog implements AutoCloseable {
     private final EventLoop loop;
     private final RetryingStore store;
     private final List<Consumer<CatalogSnapshot>> changeListeners = new CopyOnWriteArrayList<>();
+    private volatile BooleanSupplier isLeaseValid = () -> false;
     private volatile CatalogSnapshot snapshot = CatalogSnapshot.EMPTY;
     private final Set<CompletableFuture<Boolean>> changeWaiters = ConcurrentHashMap.newKeySet();
 
@@ -98,8 +100,23 @@ public final class Catalog implements AutoCloseable {
         return Futures.awaitResult(refreshSnapshot(), "read the catalog");
     }
 
-    /** Looks {@code lookup} up in the local copy and, if it is absent there, in the current catalog. */
+    /** Call once the node's lease exists. From then on, a change of names waits for this node while the lease is valid. */
+    public void enableLookups(BooleanSupplier leaseCheck) {
+        var _ = readSnapshot();
+        isLeaseValid = leaseCheck;
+    }
+
+    /**
+     * Looks a name or token up in the local copy and, if it is absent there, in the current catalog. Throws UNAVAILABLE
+     * without a valid lease, because the name may then have changed its meaning.
+     */
     <T> Optional<T> findEntry(Function<CatalogSnapshot, Optional<T>> lookup) {
+        if (!isLeaseValid.getAsBoolean()) {
+            throw new MergepoolException(
+                    ErrorCode.UNAVAILABLE,
+                    "The storage node has no valid lease: "
+                            + findStoreRefusal().orElse("it is starting, or cannot reach the object store"));
+        }
         return lookup.apply(snapshot).or(() -> lookup.apply(readSnapshot()));
     }
 

@@ -74,7 +74,7 @@ public final class Tenants {
     /** Removes a tenant and starts to drop its tables. Returns false if the name belongs to a tenant that was created later. */
     public boolean deleteTenant(TenantDeletion deletion) {
         String tenantName = deletion.getTenantName();
-        return !peers.publishUpdate((_, builder) -> findTenant(builder, tenantName)
+        return !peers.publishToAllMembers((_, builder) -> findTenant(builder, tenantName)
                         .filter(tenant -> tenant.getFirstPolicyVersion() <= deletion.getPolicyVersion())
                         .ifPresent(tenant -> {
                             builder.removeTenants(builder.getTenantsList().indexOf(tenant.build()));

@@ -1,0 +1,34 @@
+package io.mergepool.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergepool.client.MergepoolClient;
+import io.mergepool.common.ErrorCode;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StaleCatalogTest {
+    @Test
+    void refusesRequestsOnNodeThatMissedRenameWithoutStore(@TempDir Path directory) throws Exception {
+        try (TestGroup group = new TestGroup(directory)) {
+            StorageNode owner = group.startNode("a");
+            StorageNode staleNode = group.startNode("b");
+            group.drainNode("b");
+            String token = group.createTenant("shop");
+            MergepoolClient client = group.connect(owner, token);
+            MergepoolClient staleClient = group.connect(staleNode, token);
+            client.execute("CREATE TABLE items (id BIGINT PRIMARY KEY)");
+            staleClient.execute("INSERT INTO items VALUES (1)");
+
+            group.disconnectedNodeNames.add("b");
+            client.execute("ALTER TABLE items RENAME TO old_items");
+            client.execute("CREATE TABLE items (id BIGINT PRIMARY KEY)");
+
+            TestGroup.assertFails(ErrorCode.UNAVAILABLE, () -> staleClient.execute("INSERT INTO items VALUES (2)"));
+            TestGroup.assertFails(ErrorCode.UNAVAILABLE, () -> staleClient.queryRows("SELECT * FROM items"));
+            assertThat(client.queryRows("SELECT id FROM old_items")).containsExactly(List.of(1L));
+        }
+    }
+}
