@@ -73,6 +73,7 @@ import org.slf4j.LoggerFactory;
 final class StorageNode implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageNode.class);
     private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration SHUTDOWN_POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration SHUTDOWN_STEP_TIMEOUT = Duration.ofSeconds(15);
 
     private final ExecutorService requestThreads = Executors.newCachedThreadPool(createThreadFactory("request"));
@@ -96,6 +97,7 @@ final class StorageNode implements AutoCloseable {
     private final QueryGrpcService queryService;
     private final Server server;
     private final String address;
+    private volatile boolean isStopping;
 
     /** @param fatalErrorHandler receives a broken invariant, after which the node must not continue */
     StorageNode(
@@ -227,7 +229,7 @@ final class StorageNode implements AutoCloseable {
     }
 
     boolean isReady() {
-        return membership.isReady() && !host.getTermination().isDone();
+        return !isStopping && membership.isReady() && !host.getTermination().isDone();
     }
 
     String getAddress() {
@@ -241,12 +243,16 @@ final class StorageNode implements AutoCloseable {
 
     /** Hands the shards to other nodes and lets requests in flight finish. After a timeout, takeover does the rest. */
     void stopGracefully(Duration gracePeriod) throws InterruptedException {
+        isStopping = true;
         long deadlineNanos = System.nanoTime() + gracePeriod.toNanos();
         try {
             Futures.awaitResult(membership.leaveGroup(), SHUTDOWN_STEP_TIMEOUT, "hand over the shards");
             Futures.awaitResult(host.resignStreams(), SHUTDOWN_STEP_TIMEOUT, "hand over the log streams");
             server.shutdown();
             peerService.endStreams();
+            while (queryEngine.hasRunningQueries() && System.nanoTime() - deadlineNanos < 0) {
+                Thread.sleep(SHUTDOWN_POLL_INTERVAL);
+            }
             queryService.endStreams();
             if (!server.awaitTermination(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
                 // Clients see a closed socket as UNAVAILABLE, which they retry, and shutdownNow as CANCELLED.

@@ -2,10 +2,15 @@ package io.mergepool.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.net.HostAndPort;
 import io.mergepool.client.BatchWriter;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.client.QueryResult;
 import io.mergepool.common.ErrorCode;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.SocketException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.FutureTask;
@@ -34,12 +39,15 @@ class GracefulStopTest {
                 firstNode.stopGracefully(Duration.ofMinutes(2));
                 return null;
             });
-            try (QueryResult result = client.query("SELECT * FROM items")) {
+            try (QueryResult result = client.query("SELECT * FROM items");
+                    QueryResult remoteResult = group.connect(secondNode, token).query("SELECT * FROM items")) {
                 Thread.ofPlatform().start(stop);
-                while (firstNode.isReady()) {
+                while (acceptsConnections(firstNode)) {
                     Thread.sleep(10);
                 }
                 assertThat(result.readRows().size()).isEqualTo(ROW_COUNT);
+                assertThat(remoteResult.readRows().size()).isEqualTo(ROW_COUNT);
+                assertThat(firstNode.isReady()).isFalse();
             }
             stop.get();
 
@@ -47,6 +55,16 @@ class GracefulStopTest {
                 secondNode.stopGracefully(Duration.ZERO);
                 TestGroup.assertFails(ErrorCode.UNAVAILABLE, result::readRows);
             }
+        }
+    }
+
+    private static boolean acceptsConnections(StorageNode node) throws IOException {
+        try (Socket socket = new Socket(
+                InetAddress.getLoopbackAddress(),
+                HostAndPort.fromString(node.getAddress()).getPort())) {
+            return socket.isConnected();
+        } catch (SocketException _) {
+            return false;
         }
     }
 }

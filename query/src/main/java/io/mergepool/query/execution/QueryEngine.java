@@ -282,6 +282,11 @@ public final class QueryEngine implements AutoCloseable {
         return queries.build();
     }
 
+    /** Returns whether this node coordinates a query or runs a fragment of one. */
+    public boolean hasRunningQueries() {
+        return !registrationsByQueryId.isEmpty();
+    }
+
     @Override
     public void close() {
         registrationsByQueryId
