@@ -253,7 +253,9 @@ final class StorageNode implements AutoCloseable {
             while (queryEngine.hasRunningQueries() && System.nanoTime() - deadlineNanos < 0) {
                 Thread.sleep(SHUTDOWN_POLL_INTERVAL);
             }
-            queryService.endStreams();
+            if (!queryEngine.hasRunningQueries()) {
+                queryService.endStreams();
+            }
             if (!server.awaitTermination(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
                 // Clients see a closed socket as UNAVAILABLE, which they retry, and shutdownNow as CANCELLED.
                 networkThreads.closeSockets(SHUTDOWN_STEP_TIMEOUT);

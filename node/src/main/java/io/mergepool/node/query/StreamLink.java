@@ -9,6 +9,7 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.QueryMessage;
 import io.mergepool.query.exchange.QueryLink;
 import io.mergepool.query.execution.QueryEngine;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -51,18 +52,20 @@ final class StreamLink implements QueryLink, StreamObserver<QueryMessage> {
 
     @Override
     public void onError(Throwable cause) {
-        endStream(new MergepoolException(
-                ErrorCode.UNAVAILABLE,
-                "The connection to another node of the query failed: " + cause.getMessage(),
-                cause));
+        endStream(
+                new MergepoolException(
+                        ErrorCode.UNAVAILABLE,
+                        "The connection to another node of the query failed: " + cause.getMessage(),
+                        cause),
+                engine::failLink);
     }
 
     @Override
     public void onCompleted() {
-        endStream(new MergepoolException(ErrorCode.UNAVAILABLE, "A node of the query is stopping"));
+        endStream(new MergepoolException(ErrorCode.UNAVAILABLE, "A node of the query is stopping"), engine::endLink);
     }
 
-    private void endStream(MergepoolException error) {
+    private void endStream(MergepoolException error, BiConsumer<QueryLink, MergepoolException> queryTerminator) {
         StreamObserver<QueryMessage> stream;
         synchronized (this) {
             if (failure != null) {
@@ -72,7 +75,7 @@ final class StreamLink implements QueryLink, StreamObserver<QueryMessage> {
             stream = outbound;
         }
         endListener.accept(this);
-        engine.failLink(this, error);
+        queryTerminator.accept(this, error);
         if (stream != null) {
             stream.onCompleted();
         }

@@ -79,6 +79,14 @@ public final class Mailboxes {
         return IntStream.range(0, links.length()).anyMatch(index -> link.equals(links.get(index)));
     }
 
+    /**
+     * Returns whether this is the coordinator and the node behind {@code link} has started its fragment. If that node then
+     * ends the link in order, the fragment has finished and all its rows have arrived.
+     */
+    public synchronized boolean hasResponseOver(QueryLink link) {
+        return nodeIndex == COORDINATOR && respondingNodes.stream().anyMatch(index -> link.equals(links.get(index)));
+    }
+
     public void sendMessage(int receiverIndex, QueryMessage.Builder content) {
         QueryMessage message =
                 content.setQueryId(queryId).setSenderIndex(nodeIndex).build();

@@ -37,6 +37,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -246,9 +247,18 @@ public final class QueryEngine implements AutoCloseable {
 
     /** Fails every query that has used {@code link}, which must refuse further messages already. */
     public void failLink(QueryLink link, MergepoolException error) {
+        failQueries(mailboxes -> mailboxes.usesLink(link), error);
+    }
+
+    /** Like {@link #failLink} for a node that had no fragment left. Queries that have all its rows continue. */
+    public void endLink(QueryLink link, MergepoolException error) {
+        failQueries(mailboxes -> mailboxes.usesLink(link) && !mailboxes.hasResponseOver(link), error);
+    }
+
+    private void failQueries(Predicate<Mailboxes> isAffected, MergepoolException error) {
         registrationsByQueryId.values().stream()
                 .map(Registration::fragment)
-                .filter(fragment -> fragment.mailboxes.usesLink(link))
+                .filter(fragment -> isAffected.test(fragment.mailboxes))
                 .forEach(fragment -> fragment.tasks.failGroup(error));
     }
 
