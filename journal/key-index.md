@@ -79,7 +79,12 @@ longer wait for searches. It costs range scans about 0.07 cores, because they lo
 aggregate first searches what is left, which raised its median from about 30 to 60 ms on this loaded node.
 
 These runs also had ZGC stalls of up to 50 ms, 8 to 780 a run, in the preload and at the start of the sale. The heap was half of the node's
-memory limit, from when mapped files counted toward it. With 65% and a soft limit at four fifths of the heap, the next run had none.
+memory limit, from when mapped files counted toward it. With 65% and a soft limit at four fifths of the heap, the next four runs had none.
+
+The last step's builds also had other changes, and by itself it did not bring lookups within their limit: p99 was 68 to 92 ms,
+against 75 to 123 ms before. Each tick started the searches of all shards at once. With one search at a time, the one run at
+400,000 rows/s passed, with p99 of 166, 49 and 63 ms for writes, lookups and range scans. At 320,000 rows/s two runs passed,
+with 107 to 114, 22 to 25 and 29 to 33 ms.
 
 ## Opening a shard
 

@@ -100,6 +100,8 @@ Keys with long common parts, such as URLs, still get level 1. Commit `c0f426d` h
 
 ## Our own Huffman encoder
 
+It was later removed; see [key-index.md](key-index.md#merge-speed).
+
 This was first rejected as a second implementation of a compression format, for an estimated 10 ns a row. It was built once
 Zstandard was the largest item of every profile, 31 to 36 of 150 ns. `HuffmanEncoder` writes only the simplest frame that
 RFC 8878 has: one block of literals, with directly stored weights. That form limits it to ASCII; other text, and a JVM without
