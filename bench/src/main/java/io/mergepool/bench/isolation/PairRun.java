@@ -132,8 +132,7 @@ final class PairRun {
     }
 
     /**
-     * Runs with frequent merges and then for one unsampled window with a backlog, so that the code for in-memory rows,
-     * clustered rows, base files and installs is all compiled.
+     * Runs with frequent merges and no backlog, so that a node's first backlog is sampled, as in a real outage.
      */
     private void warmUpArms() throws InterruptedException {
         try (TaskGroup mergeRequests = new TaskGroup()) {
@@ -151,9 +150,6 @@ final class PairRun {
             // Throws the failure of a request.
             mergeRequests.awaitAll(Duration.ZERO);
         }
-        prepareBacklogs(Condition.POOL_KILLED, Collections.max(settings.backlogFractions()));
-        runUnmeasuredLoad(windowSeconds, 1, 1);
-        remainingWindowCount--;
     }
 
     private void runUnmeasuredLoad(double durationSeconds, double writeMultiplier, double queryMultiplier)

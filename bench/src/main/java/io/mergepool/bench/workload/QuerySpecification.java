@@ -71,9 +71,7 @@ public record QuerySpecification(
                 kind.isAggregation()
                         ? fields.getOptionalList("filters", filter -> parseFilter(filter, columns))
                         : List.of(),
-                kind == RequestClass.GROUP_BY
-                        ? TableSpecification.findColumns(fields, "group_columns", columns)
-                        : List.of(),
+                kind.isGroupBy() ? TableSpecification.findColumns(fields, "group_columns", columns) : List.of(),
                 aggregates);
     }
 

@@ -9,10 +9,18 @@ public enum RequestClass {
     RANGE_SCAN,
     SLOW_SCAN,
     AGGREGATE,
-    GROUP_BY;
+    GROUP_BY,
+    /** An AGGREGATE whose filter values do not repeat, so that no cached summary answers it. */
+    UNREPEATED_AGGREGATE,
+    /** The same for a GROUP_BY. */
+    UNREPEATED_GROUP_BY;
 
     public boolean isAggregation() {
-        return this == AGGREGATE || this == GROUP_BY;
+        return this == AGGREGATE || this == UNREPEATED_AGGREGATE || isGroupBy();
+    }
+
+    public boolean isGroupBy() {
+        return this == GROUP_BY || this == UNREPEATED_GROUP_BY;
     }
 
     @Override
