@@ -1,5 +1,6 @@
 package io.mergepool.frontend.flight;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
 import io.grpc.Context;
@@ -10,7 +11,9 @@ import io.grpc.stub.StreamObserver;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
+import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.frontend.arrow.ArrowResultEncoder;
 import io.mergepool.frontend.arrow.ArrowSchemas;
 import io.mergepool.frontend.statement.UpdateServices;
@@ -123,7 +126,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
                 session,
                 updateServices,
                 handle.getSql(),
-                Collections.singletonList(SqlValues.fromMessages(handle.getParametersList())),
+                listParameterRows(handle),
                 CallAuthenticator.getCaller().findRequestId(Map.of()));
         return StatementHandle.newBuilder()
                 .setSql(ROW_COUNT_SQL)
@@ -131,13 +134,24 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
                 .build();
     }
 
-    private ByteString getResultSchema(Session session, StatementHandle handle) {
-        @Nullable Object[] parameters = SqlValues.fromMessages(handle.getParametersList());
+    private static List<@Nullable Object[]> listParameterRows(StatementHandle handle) {
+        return handle.hasParameterRows()
+                ? Lists.transform(
+                        handle.getParameterRows().getRowsList(), row -> SqlValues.fromMessages(row.getValuesList()))
+                : Collections.singletonList(SqlValues.fromMessages(handle.getParametersList()));
+    }
+
+    /** The first row of parameters determines the types. */
+    private List<Column> listResultColumns(Session session, StatementHandle handle) {
+        List<@Nullable Object[]> rows = listParameterRows(handle);
+        boolean isUnbound = rows.isEmpty() || rows.getFirst().length == 0;
         return statements
-                .getEncoder(statements
-                        .describeStatement(session, handle.getSql(), parameters.length == 0 ? null : parameters)
-                        .columns())
-                .getSchemaMessage();
+                .describeStatement(session, handle.getSql(), isUnbound ? null : rows.getFirst())
+                .columns();
+    }
+
+    private ByteString getResultSchema(Session session, StatementHandle handle) {
+        return statements.getEncoder(listResultColumns(session, handle)).getSchemaMessage();
     }
 
     @Override
@@ -183,6 +197,14 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
             StatementHandle query = executeIfUpdate(session, handle);
             ServerCallStreamObserver<Flight.FlightData> stream =
                     (ServerCallStreamObserver<Flight.FlightData>) responses;
+            if (query.hasParameterRows()) {
+                List<Column> columns = listResultColumns(session, query);
+                BatchIterator batches =
+                        statements.runQueries(session, query.getSql(), listParameterRows(query), columns);
+                QueryResult.openResult(batches, statements.getEncoder(columns), stream, idleMonitor)
+                        .startStreaming();
+                return;
+            }
             statements
                     .runQuery(session, query.getSql(), SqlValues.fromMessages(query.getParametersList()), plan -> {
                         ArrowResultEncoder encoder = statements.getEncoder(plan.columns());
@@ -211,6 +233,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
                                 CREATE_ACTION,
                                 CLOSE_ACTION,
                                 LAST_BATCH_NUMBER_ACTION,
+                                SessionActions.GET_OPTIONS_ACTION,
                                 SessionActions.SET_OPTIONS_ACTION,
                                 SessionActions.CLOSE_ACTION)
                         .map(type ->
@@ -226,6 +249,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
             case CLOSE_ACTION -> List.<Flight.Result>of();
             case LAST_BATCH_NUMBER_ACTION ->
                 findLastBatchNumber(FlightMessages.parseMessage(ProducerReference.parser(), action.getBody()));
+            case SessionActions.GET_OPTIONS_ACTION -> List.of(SessionActions.getOptions());
             case SessionActions.SET_OPTIONS_ACTION -> List.of(SessionActions.setOptions(action.getBody()));
             case SessionActions.CLOSE_ACTION -> List.of(SessionActions.closeSession());
             default -> throw FlightMessages.createUnimplemented(action.getType());

@@ -1,7 +1,5 @@
 package io.mergepool.frontend.flight;
 
-import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
-
 import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
@@ -9,6 +7,7 @@ import io.mergepool.frontend.arrow.ArrowStreamDecoder;
 import io.mergepool.frontend.statement.UpdateServices;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
+import io.mergepool.protocol.SqlRows;
 import io.mergepool.protocol.StatementHandle;
 import io.mergepool.query.Session;
 import io.mergepool.query.value.Batches;
@@ -66,15 +65,16 @@ record PutCommands(
 
     private static DoPutPreparedStatementResult bindParameters(
             StatementHandle handle, List<@Nullable Object[]> parameterRows) {
-        if (parameterRows.size() != 1) {
-            throw createInvalidArgument("A query takes one row of parameters; found " + parameterRows.size());
+        StatementHandle.Builder boundHandle = StatementHandle.newBuilder().setSql(handle.getSql());
+        if (parameterRows.size() == 1) {
+            boundHandle.addAllParameters(
+                    SqlValues.toMessage(parameterRows.getFirst()).getValuesList());
+        } else {
+            boundHandle.setParameterRows(SqlRows.newBuilder()
+                    .addAllRows(parameterRows.stream().map(SqlValues::toMessage).toList()));
         }
-        StatementHandle boundHandle = handle.toBuilder()
-                .clearParameters()
-                .addAllParameters(SqlValues.toMessage(parameterRows.getFirst()).getValuesList())
-                .build();
         return DoPutPreparedStatementResult.newBuilder()
-                .setPreparedStatementHandle(boundHandle.toByteString())
+                .setPreparedStatementHandle(boundHandle.build().toByteString())
                 .build();
     }
 

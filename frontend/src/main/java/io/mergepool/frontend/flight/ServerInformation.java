@@ -124,7 +124,7 @@ final class ServerInformation {
                         FlightSql.SqlSupportedCaseSensitivity.SQL_CASE_SENSITIVITY_CASE_INSENSITIVE)
                 .withSqlAllTablesAreSelectable(true)
                 .withSqlNullOrdering(FlightSql.SqlNullOrdering.SQL_NULLS_SORTED_AT_END)
-                .withSqlKeywords(new String[] {"ILIKE", "LIMIT"})
+                .withSqlKeywords("ANTI ASOF ILIKE LIMIT MINUS OFFSET POSITIONAL QUALIFY RETURNING SEMI".split(" "))
                 .withSqlNumericFunctions("ABS CEIL EXP FLOOR LN LOG10 MOD POWER ROUND SIGN SQRT TRUNCATE".split(" "))
                 .withSqlStringFunctions(
                         "CHAR_LENGTH CONCAT LENGTH LOWER LTRIM POSITION REPLACE RTRIM SUBSTRING TRIM UPPER".split(" "))

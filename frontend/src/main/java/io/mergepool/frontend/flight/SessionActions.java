@@ -8,6 +8,7 @@ import org.apache.arrow.flight.impl.Flight;
 
 /** Flight's session actions. A session has no state, so an option can be set only to the one value that it has. */
 final class SessionActions {
+    static final String GET_OPTIONS_ACTION = "GetSessionOptions";
     static final String SET_OPTIONS_ACTION = "SetSessionOptions";
     static final String CLOSE_ACTION = "CloseSession";
 
@@ -15,6 +16,14 @@ final class SessionActions {
             Map.of("catalog", TableNames.CATALOG_NAME, "schema", TableNames.SCHEMA_NAME);
 
     private SessionActions() {}
+
+    static Flight.Result getOptions() {
+        Flight.GetSessionOptionsResult.Builder result = Flight.GetSessionOptionsResult.newBuilder();
+        OPTIONS.forEach((name, value) -> result.putSessionOptions(
+                name,
+                Flight.SessionOptionValue.newBuilder().setStringValue(value).build()));
+        return createResult(result.build());
+    }
 
     static Flight.Result setOptions(ByteString body) {
         Flight.SetSessionOptionsResult.Builder result = Flight.SetSessionOptionsResult.newBuilder();

@@ -1,12 +1,17 @@
 package io.mergepool.frontend.flight;
 
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
+import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.frontend.arrow.ArrowResultEncoder;
 import io.mergepool.frontend.statement.BoundMutation;
 import io.mergepool.frontend.statement.Fingerprints;
@@ -142,6 +147,23 @@ public final class StatementCache {
             }
             return attempt.get();
         }
+    }
+
+    /** Runs a query for each of {@code parameterRows} in turn, as its result is read. Each must have {@code columns}. */
+    BatchIterator runQueries(
+            Session session, String sql, List<@Nullable Object[]> parameterRows, List<Column> columns) {
+        return new ConcatenatedResults(Iterators.transform(
+                parameterRows.iterator(),
+                parameters -> runQuery(session, sql, parameters, plan -> {
+                    if (!plan.columns().equals(columns)) {
+                        throw createInvalidArgument(
+                                "Two rows of parameters give the result types %s and %s; write CAST(? AS type)"
+                                        .formatted(
+                                                Lists.transform(columns, Column::type),
+                                                Lists.transform(plan.columns(), Column::type)));
+                    }
+                    return ConcatenatedResults.startResult(session.executeQuery(plan.plan(), sql));
+                })));
     }
 
     /** Runs a statement that changes a table once for each of {@code parameterRows}, and blocks until that is durable. */

@@ -1,0 +1,69 @@
+package io.mergepool.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.math.BigDecimal;
+import java.util.List;
+import org.apache.arrow.flight.CallOption;
+import org.apache.arrow.flight.GetSessionOptionsRequest;
+import org.apache.arrow.flight.SessionOptionValueFactory;
+import org.apache.arrow.flight.sql.FlightSqlClient;
+import org.apache.arrow.vector.DecimalVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Parts of Flight SQL that the JDBC driver does not use. */
+class FlightSqlProtocolTest {
+    private static final CallOption HEADERS = SqlServerFixture.createHeaders("acme");
+
+    @AutoClose
+    private final SqlServerFixture server = new SqlServerFixture();
+
+    FlightSqlProtocolTest() throws Exception {}
+
+    @Test
+    void runsPreparedQueryForEachRowOfParameters() throws Exception {
+        server.executeUpdate("CREATE TABLE t (k INT PRIMARY KEY)");
+        String query = "SELECT k FROM t WHERE k > ? ORDER BY k DESC";
+
+        assertThat(runWithParameterRows("INSERT INTO t VALUES (?)", 1, 2, 3)).containsExactly(3L);
+        assertThat(runWithParameterRows(query, 7, 1, 3, 2, 7)).containsExactly(3, 2, 3);
+        assertThat(runWithParameterRows(query, 7, 8)).isEmpty();
+    }
+
+    @Test
+    void refusesRowsOfParametersThatGiveDifferentResultTypes() throws Exception {
+        assertThatThrownBy(() -> runWithParameterRows("SELECT ?", 1.5, 1e25)).hasMessageContaining("write CAST");
+        assertThat(runWithParameterRows("SELECT CAST(? AS DOUBLE)", 1.5, 1e25)).containsExactly(1.5, 1e25);
+    }
+
+    @Test
+    void reportsCatalogAsSessionOption() {
+        assertThat(server.sqlClient
+                        .getSessionOptions(new GetSessionOptionsRequest(), HEADERS)
+                        .getSessionOptions())
+                .containsEntry("catalog", SessionOptionValueFactory.makeSessionOptionValue("mergepool"));
+    }
+
+    /** Binds each of {@code values} as one row of parameters, and returns the first column of the result. */
+    private List<Object> runWithParameterRows(String sql, double... values) throws Exception {
+        FlightSqlClient.PreparedStatement statement = server.sqlClient.prepare(sql, HEADERS);
+        try (DecimalVector vector = new DecimalVector("value", server.allocator, 38, 1)) {
+            for (int index = 0; index < values.length; index++) {
+                vector.setSafe(index, BigDecimal.valueOf(values[index]).setScale(1));
+            }
+            vector.setValueCount(values.length);
+            statement.setParameters(VectorSchemaRoot.of(vector));
+            return server
+                    .readRows(
+                            statement.execute(HEADERS).getEndpoints().getFirst().getTicket(), "acme")
+                    .stream()
+                    .map(List::getFirst)
+                    .toList();
+        } finally {
+            statement.close(HEADERS);
+        }
+    }
+}
