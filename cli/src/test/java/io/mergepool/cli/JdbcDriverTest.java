@@ -236,6 +236,20 @@ class JdbcDriverTest {
         }
     }
 
+    @Test
+    void followsJdbcContractForUrlQuotingAndClosedConnection() throws SQLException {
+        assertThat(connection.getMetaData().getURL()).matches("jdbc:mergepool://[^?]+");
+        assertThat(statement.enquoteLiteral("it's")).isEqualTo("'it''s'");
+        assertThatThrownBy(() -> connection.isValid(-1)).isInstanceOf(SQLException.class);
+        assertThatThrownBy(() -> connection.setNetworkTimeout(Runnable::run, 1000))
+                .isInstanceOf(SQLFeatureNotSupportedException.class);
+
+        connection.close();
+
+        assertThat(connection.isValid(0)).isFalse();
+        assertThatThrownBy(connection::createStatement).hasMessage("The connection is closed");
+    }
+
     private Connection openConnection(String scheme, String properties) throws SQLException {
         return DriverManager.getConnection("jdbc:%s://%s?useEncryption=false&token=%s%s"
                 .formatted(

@@ -8,19 +8,27 @@ import java.sql.DatabaseMetaData;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLNonTransientConnectionException;
 import java.sql.Statement;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A connection that is always in auto-commit mode, and refuses every call that assumes otherwise. */
 final class ConnectionHandler extends ProxyHandler<Connection> {
     private static final String TRANSACTIONS = "transactions: every statement commits when it returns";
 
+    private static final Set<String> METHODS_ALLOWED_AFTER_CLOSE =
+            Set.of("abort", "close", "isClosed", "isValid", "setClientInfo");
+
     private final Connection arrowConnection;
+    private final String url;
     private volatile boolean isReadOnly;
 
-    ConnectionHandler(Connection arrowConnection) {
+    /** @param url the driver's URL without its properties, which can hold a token */
+    ConnectionHandler(Connection arrowConnection, String url) {
         super(Connection.class);
         this.arrowConnection = arrowConnection;
+        this.url = url;
     }
 
     PreparedStatement prepareArrowStatement(String sql) throws SQLException {
@@ -30,6 +38,9 @@ final class ConnectionHandler extends ProxyHandler<Connection> {
     @Override
     @Nullable
     Object handleCall(Method method, Object[] arguments) throws Exception {
+        if (arrowConnection.isClosed() && !METHODS_ALLOWED_AFTER_CLOSE.contains(method.getName())) {
+            throw new SQLNonTransientConnectionException("The connection is closed", "08003");
+        }
         return switch (method.getName()) {
             case "createStatement" -> {
                 checkResultSetOptions(arguments, 0);
@@ -44,6 +55,8 @@ final class ConnectionHandler extends ProxyHandler<Connection> {
                 yield new StatementHandler(this, (String) arguments[0]).getProxy();
             }
             case "prepareCall" -> throw createUnsupported("stored procedures");
+            // The Arrow driver stores the timeout without applying it.
+            case "setNetworkTimeout" -> requireValue(arguments[1], 0, "network timeouts; use setQueryTimeout");
             case "commit", "rollback", "setSavepoint", "releaseSavepoint" -> throw createUnsupported(TRANSACTIONS);
             case "setAutoCommit" -> requireValue(arguments[0], true, TRANSACTIONS);
             case "setTransactionIsolation" -> requireValue(arguments[0], Connection.TRANSACTION_NONE, TRANSACTIONS);
@@ -81,7 +94,10 @@ final class ConnectionHandler extends ProxyHandler<Connection> {
         return actual;
     }
 
-    private boolean isValid(int timeoutSeconds) {
+    private boolean isValid(int timeoutSeconds) throws SQLException {
+        if (timeoutSeconds < 0) {
+            throw new SQLException("isValid needs a timeout of 0 or more: " + timeoutSeconds, "HY024");
+        }
         try (Statement statement = getProxy().createStatement()) {
             statement.setQueryTimeout(timeoutSeconds);
             return statement.executeQuery("SELECT 1").next();
@@ -103,7 +119,11 @@ final class ConnectionHandler extends ProxyHandler<Connection> {
         Object handleCall(Method method, Object[] arguments) throws Exception {
             return switch (method.getName()) {
                 case "getConnection" -> ConnectionHandler.this.getProxy();
+                case "getURL" -> url;
                 case "getDriverName" -> "Mergepool JDBC Driver";
+                case "getDriverVersion" -> MergepoolDriver.MAJOR_VERSION + "." + MergepoolDriver.MINOR_VERSION;
+                case "getDriverMajorVersion" -> MergepoolDriver.MAJOR_VERSION;
+                case "getDriverMinorVersion" -> MergepoolDriver.MINOR_VERSION;
                 default -> method.invoke(arrowMetadata, arguments);
             };
         }

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * driver's transport and metadata, and replaces every call in which that one can silently change a value.
  */
 public final class MergepoolDriver implements Driver {
+    static final int MAJOR_VERSION = 0;
+    static final int MINOR_VERSION = 1;
     private static final String URL_PREFIX = "jdbc:mergepool:";
 
     private final Driver arrowDriver = new ArrowFlightJdbcDriver();
@@ -35,12 +37,16 @@ public final class MergepoolDriver implements Driver {
         }
         Properties arrowProperties = new Properties();
         if (properties != null) {
+            // putAll omits the defaults of a Properties object.
+            properties.stringPropertyNames().forEach(name -> arrowProperties.put(name, properties.getProperty(name)));
             arrowProperties.putAll(properties);
         }
         // The Arrow driver sends properties that it does not know as headers.
         arrowProperties.put(TaggedValues.ENCODING_HEADER, TaggedValues.ENCODING_NAME);
         try {
-            return new ConnectionHandler(arrowDriver.connect(toArrowUrl(url), arrowProperties)).getProxy();
+            return new ConnectionHandler(
+                            arrowDriver.connect(toArrowUrl(url), arrowProperties), url.replaceFirst("[?;].*", ""))
+                    .getProxy();
         } catch (SQLException | RuntimeException error) {
             throw SqlExceptions.translateError(error);
         }
@@ -51,7 +57,10 @@ public final class MergepoolDriver implements Driver {
     }
 
     @Override
-    public boolean acceptsURL(String url) {
+    public boolean acceptsURL(@Nullable String url) throws SQLException {
+        if (url == null) {
+            throw new SQLException("The url is null", "08001");
+        }
         return url.startsWith(URL_PREFIX);
     }
 
@@ -62,12 +71,12 @@ public final class MergepoolDriver implements Driver {
 
     @Override
     public int getMajorVersion() {
-        return 0;
+        return MAJOR_VERSION;
     }
 
     @Override
     public int getMinorVersion() {
-        return 1;
+        return MINOR_VERSION;
     }
 
     @Override

@@ -22,6 +22,14 @@ abstract class ProxyHandler<T extends Wrapper> implements InvocationHandler {
         return proxy;
     }
 
+    final Object invokeDefaultMethod(Method method, Object[] arguments) throws SQLException {
+        try {
+            return InvocationHandler.invokeDefault(proxy, method, arguments);
+        } catch (Throwable error) {
+            throw SqlExceptions.translateError(error);
+        }
+    }
+
     abstract @Nullable Object handleCall(Method method, Object[] arguments) throws Exception;
 
     @Override

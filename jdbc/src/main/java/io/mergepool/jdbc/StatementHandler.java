@@ -100,6 +100,7 @@ final class StatementHandler extends ProxyHandler<Statement> {
             case "isPoolable" -> preparedSql != null;
             case "isCloseOnCompletion" -> closesOnCompletion;
             case "getMetaData", "getParameterMetaData" -> method.invoke(getArrowStatement(requireNonNull(preparedSql)));
+            case "enquoteLiteral", "enquoteIdentifier", "isSimpleIdentifier" -> invokeDefaultMethod(method, arguments);
             default -> throw createUnsupported("Statement." + name);
         };
     }
@@ -117,7 +118,7 @@ final class StatementHandler extends ProxyHandler<Statement> {
             case "setQueryTimeout" ->
                 timeoutSeconds = getCount(method, arguments).intValue();
             case "setFetchSize" -> fetchSize = getCount(method, arguments).intValue();
-            // Hints. JDBC escapes are not translated, so the server refuses them.
+            // Hints. The driver passes JDBC escapes to the server unchanged.
             case "setFetchDirection", "setPoolable", "setEscapeProcessing", "clearWarnings" -> {}
             default -> {
                 if (method.getDeclaringClass() != PreparedStatement.class) {
