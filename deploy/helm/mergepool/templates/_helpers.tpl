@@ -36,6 +36,10 @@ app.kubernetes.io/component: {{ .role }}
 {{- $values := .root.Values -}}
 metadata:
   labels: {{- include "mergepool.labels" . | nindent 4 }}
+  {{- if eq .role "executor" }}
+  # Without this, the Cluster Autoscaler never removes the machine of a Pod that has an emptyDir or no workload controller.
+  annotations: {cluster-autoscaler.kubernetes.io/safe-to-evict: "true"}
+  {{- end }}
 spec:
   serviceAccountName: {{ .root.Release.Name }}{{ if eq .role "scheduler" }}-scheduler{{ end }}
   automountServiceAccountToken: {{ eq .role "scheduler" }}

@@ -99,6 +99,8 @@ public final class KubernetesProvider implements ExecutorProvider {
                         .withKind(template.getKind())
                         .withName(templateName)
                         .withUid(template.getMetadata().getUid())
+                        // 'kubectl drain' refuses to evict a Pod that has no controller.
+                        .withController(true)
                         .build())
                 .endMetadata()
                 .withNewSpecLike(template.getTemplate().getSpec())
