@@ -9,6 +9,7 @@ import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.LogSlot;
 import io.mergepool.protocol.StoreLocation;
+import io.mergepool.protocol.StreamRecord;
 import io.mergepool.protocol.TableReference;
 import io.mergepool.protocol.WalObject;
 import io.mergepool.store.ObjectStore;
@@ -16,6 +17,7 @@ import io.mergepool.store.S3ObjectStore;
 import io.mergepool.store.StoreOptions;
 import io.mergepool.store.StoredMessages;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -85,10 +87,19 @@ public final class BucketAudit {
                 .toList();
     }
 
-    /** An idle log stream keeps its record and a checkpoint without rows. */
+    /** An idle log stream keeps its record and one checkpoint without rows, in the record's start slot. */
     private static boolean isStreamState(ObjectStore store, String key) {
-        return key.endsWith("/leader")
-                || store.get(key)
+        if (!key.contains("/slots/")) {
+            return key.endsWith("/leader");
+        }
+        String recordKey = key.substring(0, key.indexOf("/slots/")) + "/leader";
+        boolean isStartSlot = store.get(recordKey)
+                .join()
+                .map(object -> StoredMessages.decodeMessage(recordKey, object.body(), StreamRecord.parser()))
+                .filter(stream -> key.endsWith(HexFormat.of().toHexDigits(stream.getStartSlot())))
+                .isPresent();
+        return isStartSlot
+                && store.get(key)
                         .join()
                         .map(object -> StoredMessages.decodeMessage(key, object.body(), LogSlot.parser())
                                         .getSectionsCount()
