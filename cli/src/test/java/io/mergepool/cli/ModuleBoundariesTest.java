@@ -1,12 +1,15 @@
 package io.mergepool.cli;
 
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noFields;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,7 +20,7 @@ class ModuleBoundariesTest {
             .withImportOption(location -> !location.contains("io/mergepool/protocol/"))
             .importPackages("io.mergepool");
 
-    /** Roles never import each other, and the benchmark's reference copy shares no storage or merge code. */
+    /** Roles never import each other, the planner executes nothing, and the benchmark's reference copy shares no storage or merge code. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             node shard storage query sql frontend | scheduler executor blobserver merge
@@ -25,6 +28,13 @@ class ModuleBoundariesTest {
             executor merge        | node shard storage query sql frontend scheduler blobserver
             blobserver            | node shard storage query sql frontend scheduler executor format merge
             client cluster        | node shard storage query sql frontend scheduler executor blobserver format merge
+            memory format store   | storage shard query sql frontend node merge
+            storage               | shard query sql frontend node
+            shard                 | query sql frontend node
+            query                 | shard sql frontend node store
+            sql                   | storage shard frontend node store memory query.execution query.pipeline query.task query.scan query.evaluator
+            frontend              | shard node
+            node scheduler executor blobserver | bench cluster client jdbc simulation
             bench.run bench.check bench.load bench.workload | node shard storage query sql frontend executor format merge
             """)
     void importsNoForbiddenModule(String modules, String forbiddenModules) {
@@ -34,6 +44,40 @@ class ModuleBoundariesTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage(toPackagePatterns(forbiddenModules))
+                .check(CLASSES);
+    }
+
+    /** {@code layers} starts with the lowest. Packages joined by "+" form one layer and may import each other. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            format     | encoding vector key+batch index parquet
+            storage    | cache column+file+index+memtable+scan+visibility
+            query      | value expression plan vector task evaluator pipeline exchange scan join aggregation sort window execution
+            sql        | parse plan relation optimize bind
+            frontend   | statement arrow flight
+            shard      | ledger wal+ownership+write+compaction+gc
+            node       | catalog+membership+routing+rpc query admin
+            scheduler  | share+session+autoscale relay dashboard
+            blobserver | disk+network+raft replica s3
+            """)
+    void importsNoHigherLayer(String module, String layers) {
+        List<String> packagesByLayer = Arrays.stream(layers.split(" ", -1))
+                .map(layer -> module + "." + layer.replace("+", " " + module + "."))
+                .toList();
+        for (int index = 1; index < packagesByLayer.size(); index++) {
+            importsNoForbiddenModule(
+                    packagesByLayer.get(index - 1),
+                    String.join(" ", packagesByLayer.subList(index, packagesByLayer.size())));
+        }
+    }
+
+    @Test
+    void keepsNoMemoryPoolOrCacheInStaticField() {
+        noFields()
+                .that()
+                .areStatic()
+                .should()
+                .haveRawType(nameMatching(".*\\.(MemoryManager|MemoryReservation|\\w*Cache)"))
                 .check(CLASSES);
     }
 
