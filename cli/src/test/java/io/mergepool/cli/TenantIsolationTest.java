@@ -14,19 +14,25 @@ import io.mergepool.common.Secrets;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.JobServiceGrpc;
 import io.mergepool.protocol.PoolAdminServiceGrpc;
+import io.mergepool.protocol.QueryList;
+import io.mergepool.protocol.QuerySelection;
 import io.mergepool.protocol.TableReference;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 @ExtendWith(TestCluster.Shared.class)
 class TenantIsolationTest {
-    // These accept a tenant's token for its own tables.
-    private static final List<String> TABLE_METHODS = List.of("Compact", "GetManifests", "VerifyTable");
+    // These accept a tenant's token for its own tables and queries.
+    private static final List<String> TENANT_METHODS =
+            List.of("Compact", "GetManifests", "VerifyTable", "SelectQueries");
 
     private final TestCluster cluster;
     private final LocalCluster processes;
@@ -92,6 +98,38 @@ class TenantIsolationTest {
     }
 
     @Test
+    void listsAndCancelsOnlyTheTenantsOwnQueries() throws Exception {
+        String sql = "SELECT max(a.k * b.k + c.k * d.k) FROM numbers a, numbers b, numbers c, numbers d";
+        QuerySelection cancellation =
+                QuerySelection.newBuilder().setCancels(true).build();
+        try (MergepoolClient owner = processes.connect(processes.loadTenantToken(ownerName));
+                MergepoolClient other = processes.connect(processes.loadTenantToken(otherName))) {
+            owner.execute("CREATE TABLE numbers (k INT PRIMARY KEY)");
+            owner.execute(IntStream.range(0, 2000)
+                    .mapToObj(key -> "(" + key + ")")
+                    .collect(Collectors.joining(", ", "INSERT INTO numbers VALUES ", "")));
+            CompletableFuture<?> result =
+                    CompletableFuture.supplyAsync(() -> owner.queryRows(sql), Thread.ofPlatform()::start);
+            TestCluster.waitUntil(
+                    "the query runs",
+                    () -> selectQueries(owner, QuerySelection.getDefaultInstance())
+                                    .getQueriesCount()
+                            > 0);
+
+            assertThat(selectQueries(other, cancellation).getQueriesList()).isEmpty();
+            assertRefused(() -> selectQueries(
+                    other, cancellation.toBuilder().setTenantName(ownerName).build()));
+
+            assertThat(selectQueries(owner, cancellation).getQueriesList()).isNotEmpty();
+            assertThatThrownBy(result::join).hasMessageContaining("query cancel");
+        }
+    }
+
+    private static QueryList selectQueries(MergepoolClient client, QuerySelection selection) {
+        return client.callAdmin(AdminServiceGrpc.getSelectQueriesMethod(), selection);
+    }
+
+    @Test
     void keepsSecretsOutOfLogsAndProcessArguments() throws IOException {
         Secrets secrets = processes.getSecrets();
         String[] secretValues = {
@@ -115,7 +153,7 @@ class TenantIsolationTest {
 
     private static void assertAllMethodsRefused(MergepoolClient client, ServiceDescriptor service) {
         assertThat(service.getMethods())
-                .filteredOn(method -> !TABLE_METHODS.contains(method.getBareMethodName()))
+                .filteredOn(method -> !TENANT_METHODS.contains(method.getBareMethodName()))
                 .isNotEmpty()
                 .allSatisfy(method -> assertRefused(() -> callWithEmptyRequest(client, method)));
     }

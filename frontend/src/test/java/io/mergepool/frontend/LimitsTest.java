@@ -55,6 +55,26 @@ class LimitsTest {
                 assertThatThrownBy(() -> server.queryRows(sql), sql)
                         .hasMessageContaining("memory limit of " + MEMORY_LIMIT_BYTES + " bytes");
             }
+            assertThat(server.queryText("SELECT length(max(s || k)) FROM t")).isEqualTo("2004");
+        }
+    }
+
+    @Test
+    void appliesSmallMemoryLimitToQueriesOfIntegerKeys() throws Exception {
+        try (SqlServerFixture server = startServer(1 << 20, LONG_TIMEOUT, LONG_TIMEOUT)) {
+            String keys =
+                    "WITH u AS (SELECT k * 100003 + d AS k FROM t, (VALUES (0), (1), (2), (3), (4), (5)) AS v (d)) ";
+            for (String sql : List.of(
+                    "SELECT k + 1 FROM t GROUP BY k + 1",
+                    "SELECT count(DISTINCT k) FROM t",
+                    "SELECT k FROM t UNION SELECT k FROM t",
+                    keys + "SELECT k FROM u ORDER BY k DESC",
+                    keys + "SELECT count(*) FROM u a JOIN u b ON a.k = b.k",
+                    keys + "SELECT count(*) FROM u WHERE k IN (SELECT k FROM u)")) {
+                assertThatThrownBy(() -> server.queryRows(sql), sql)
+                        .hasMessageContaining("memory limit of 1048576 bytes");
+            }
+            assertThat(server.queryText(keys + "SELECT max(k) FROM u")).isEqualTo("1999960002");
             assertThat(server.queryText("SELECT k FROM t ORDER BY -k LIMIT 2")).isEqualTo("19999;19998");
             assertThat(server.queryText(
                             "SELECT count(*) FROM (VALUES (1), (2)) AS v (k) LEFT JOIN t ON t.k % 10 = v.k"))

@@ -93,6 +93,20 @@ class PushdownTest {
     }
 
     @Test
+    void appliesFiltersBeforeGroupingAndLimit() throws Exception {
+        runQuery(
+                "a|2;b|3", "SELECT s, max(i) FROM t WHERE n IS NULL OR n IS NULL AND b OR i < 3 GROUP BY s ORDER BY s");
+        assertThat(runQuery(
+                                "a|2",
+                                "SELECT s, count(*) FROM t WHERE i < 3.5 AND b IS NOT NULL GROUP BY s HAVING count(*) > 1")
+                        .conjuncts())
+                .hasSize(2);
+        assertThat(runQuery("3", "SELECT i FROM t WHERE s LIKE 'b%' AND i > 1 ORDER BY d, k LIMIT 1")
+                        .conjuncts())
+                .hasSize(2);
+    }
+
+    @Test
     void skipsScanThatCannotMatch() throws Exception {
         assertThat(server.queryText("SELECT count(*), sum(n) FROM t WHERE d = ? AND k = 1", (Object) null))
                 .isEqualTo("0|null");

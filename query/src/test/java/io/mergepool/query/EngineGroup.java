@@ -39,6 +39,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -50,6 +51,7 @@ final class EngineGroup implements AutoCloseable {
 
     final List<Member> members = new ArrayList<>();
     final AtomicInteger messageCount = new AtomicInteger();
+    final AtomicLong messageBytes = new AtomicLong();
 
     /** Runs on a node after it has taken its snapshots. */
     volatile Runnable snapshotListener = () -> {};
@@ -158,6 +160,7 @@ final class EngineGroup implements AutoCloseable {
                 throw failure;
             }
             messageCount.incrementAndGet();
+            messageBytes.addAndGet(message.getSerializedSize());
             delivery.execute(() -> {
                 if (failure == null) {
                     otherEnd.owner.engine.receiveMessage(message, otherEnd);

@@ -235,6 +235,29 @@ class QueryLifecycleTest {
     }
 
     @Test
+    void aggregatesAndLimitsOnTheOwners() {
+        PlanNode rows = new PlanNode.Scan(TABLE, RandomPlans.ALL_COLUMNS, Expression.TRUE);
+        List<AggregateCall> counts = RandomPlans.ALL_COLUMNS.stream()
+                .map(column -> new AggregateCall(AggregateCall.Kind.COUNT, column, false, -1, 0, ColumnType.BIGINT))
+                .toList();
+        List<SortKey> keyOrder = List.of(new SortKey(0, false, false), new SortKey(1, false, false));
+        long tableBytes = measureMessageBytes(rows);
+
+        assertThat(measureMessageBytes(new PlanNode.Aggregate(rows, List.of(), counts)))
+                .isLessThan(tableBytes / 50);
+        // The limit is a tenth of the table. Owners that each sent that many rows would send three tenths.
+        assertThat(measureMessageBytes(new PlanNode.Sort(rows, keyOrder, ROW_COUNT_OF_TABLE / 10)))
+                .isLessThan(tableBytes / 5);
+    }
+
+    private static long measureMessageBytes(PlanNode plan) {
+        GROUP.messageBytes.set(0);
+        GROUP.runPlan(plan);
+        GROUP.waitUntilIdle();
+        return GROUP.messageBytes.get();
+    }
+
+    @Test
     void rangeScanIsCompleteWhenOneNodeHasAllItsRows() {
         TableDefinition skewed = GROUP.createTable(RandomPlans.SCHEMA, 3);
         GROUP.writeRows(

@@ -38,7 +38,8 @@ class LedgerStatesTest {
         assertThat(state.getUnfinishedMutationsList())
                 .extracting(UnfinishedMutation::getLastPart)
                 .containsExactly(firstPart);
-        assertThat(LedgerStates.removeExpiredEntries(state, 1099, RETENTION)).isEqualTo(state);
+        assertThat(LedgerStates.removeExpiredEntries(state, 1099, RETENTION))
+                .isEqualTo(state.toBuilder().setClockMillis(1099).build());
         assertThat(LedgerStates.removeExpiredEntries(state, 1100, RETENTION))
                 .isEqualTo(LedgerState.newBuilder()
                         .setRequests(state.getRequests())
