@@ -15,6 +15,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 RUN_SCRIPT = ROOT / "simulation/run"
+RULES_FILE = ROOT / "simulation/safety-rules.toml"
 
 
 def apply_edits(edits: list[list[str]], output_directory: Path) -> None:
@@ -54,7 +55,7 @@ def main() -> int:
     subprocess.run([RUN_SCRIPT, "--seed-count", "20"], stdout=subprocess.DEVNULL, check=True)
     print("| Removed rule | Failing seed | Failure |\n|---|---|---|")
     undetected_count = 0
-    for rule, edits in tomllib.loads((ROOT / "simulation/safety-rules.toml").read_text()).items():
+    for rule, edits in tomllib.loads(RULES_FILE.read_text()).items():
         if re.search(arguments.rule_pattern, rule):
             failure = find_failure(edits, arguments.seed_count)
             undetected_count += failure is None

@@ -27,14 +27,7 @@ final class InvariantViolation extends AssertionError {
         NO_LEAKED_OBJECT
     }
 
-    private final Invariant invariant;
-
     InvariantViolation(Invariant invariant, String detail) {
         super(invariant + " " + detail);
-        this.invariant = invariant;
-    }
-
-    Invariant getInvariant() {
-        return invariant;
     }
 }

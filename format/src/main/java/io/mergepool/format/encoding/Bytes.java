@@ -28,11 +28,6 @@ public final class Bytes {
         INT.set(data, offset, value);
     }
 
-    public static void setShort(byte[] data, int offset, int value) {
-        data[offset] = (byte) value;
-        data[offset + 1] = (byte) (value >>> Byte.SIZE);
-    }
-
     public static long getBigEndianLong(byte[] data, int offset) {
         return Long.reverseBytes(getLong(data, offset));
     }

@@ -6,13 +6,11 @@ import io.mergepool.protocol.NodeStatus;
 import io.mergepool.shard.write.BacklogSize.Unit;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
@@ -65,11 +63,6 @@ public final class Backlog {
 
     TenantUsage getTenant(String tenantName) {
         return tenants.computeIfAbsent(tenantName, _ -> new TenantUsage(tenantName, registry));
-    }
-
-    /** Returns the tenants that have or had a shard on this node. */
-    public Set<String> getTenantNames() {
-        return Collections.unmodifiableSet(tenants.keySet());
     }
 
     void addSize(TenantUsage tenant, BacklogSize change, boolean isLoaded) {

@@ -9,7 +9,6 @@ public abstract class KeyCursor implements Comparable<KeyCursor> {
 
     public int keyStart;
     public int keyEnd;
-    private byte[] keyBuffer = keyData;
 
     /** Moves to the next row and returns whether there is one. */
     public abstract boolean advanceRow();
@@ -18,15 +17,6 @@ public abstract class KeyCursor implements Comparable<KeyCursor> {
         keyData = data;
         keyStart = start;
         keyEnd = end;
-    }
-
-    /** Makes the start of the cursor's own buffer its key, and returns the buffer for the caller to fill. */
-    public final byte[] reserveKey(int length) {
-        if (keyBuffer.length < length) {
-            keyBuffer = new byte[length];
-        }
-        setKey(keyBuffer, 0, length);
-        return keyBuffer;
     }
 
     @Override
