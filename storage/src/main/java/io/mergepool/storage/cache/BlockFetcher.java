@@ -25,7 +25,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class BlockFetcher {
     enum Purpose {
         /** A blocked thread's read, or a short prefetch. */
-        READ(8 << 20, false),
+        READ(24 << 20, false),
         INDEX_PREFETCH(8 << 20, false),
         SCAN_PREFETCH(16 << 20, false),
         DELTA_INSTALL(8 << 20, true),

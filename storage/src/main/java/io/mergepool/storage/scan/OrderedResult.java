@@ -36,13 +36,18 @@ final class OrderedResult extends ResultIterator {
     /** The unclustered rows that count as one window. */
     private static final int CHUNK_WINDOW_ROW_COUNT = 64;
 
-    private static final ConcurrencyLimit COLD_SCAN_LIMIT = new ConcurrencyLimit(1);
+    private static final ConcurrencyLimit UNRESOLVED_SCAN_LIMIT = new ConcurrencyLimit(1);
+
+/** These scans mostly wait for the object store. */
+private static final ConcurrencyLimit UNCACHED_SCAN_LIMIT = new ConcurrencyLimit(4);
 
     /** A waiting scan holds a thread, and snapshots that grow with every write. */
     private static final int MAX_WAITING_COLD_SCAN_COUNT = 16;
 
     private final List<ShardSnapshot> snapshots;
-    private final boolean isCold;
+    /** Null if the files are cached and resolved. */
+private final @Nullable ConcurrencyLimit limit;
+
     private final Iterator<KeyBounds> remainingBounds;
     private final ScanContext context;
     private final List<Integer> columnIndexes;
@@ -57,7 +62,7 @@ final class OrderedResult extends ResultIterator {
         super(context.request.getRowLimit(), closeInputs);
         ScanRequest request = context.request;
         this.snapshots = snapshots;
-        this.isCold = snapshots.stream().anyMatch(OrderedResult::isCold);
+        this.limit = selectLimit(snapshots);
         this.remainingBounds = KeyBounds.fromRequest(request).iterator();
         this.context = context;
         this.columnIndexes = request.getColumnIndexesList();
@@ -79,10 +84,10 @@ final class OrderedResult extends ResultIterator {
     @Override
     @Nullable
     RowBatch computeBatch(long maxRowCount) {
-        if (!isCold) {
+        if (limit == null) {
             return mergeRows(maxRowCount);
         }
-        if (!isAdmitted && COLD_SCAN_LIMIT.getWaitingThreadCount() >= MAX_WAITING_COLD_SCAN_COUNT) {
+        if (!isAdmitted && limit.getWaitingThreadCount() >= MAX_WAITING_COLD_SCAN_COUNT) {
             throw new MergepoolException(
                     ErrorCode.RETRY_LATER,
                     "%d range scans already wait for files that this node has not cached"
@@ -91,20 +96,22 @@ final class OrderedResult extends ResultIterator {
                     Duration.ofSeconds(1));
         }
         isAdmitted = true;
-        COLD_SCAN_LIMIT.acquirePermit();
+        limit.acquirePermit();
         try {
             return mergeRows(maxRowCount);
         } finally {
-            COLD_SCAN_LIMIT.releasePermit();
+            limit.releasePermit();
         }
     }
 
     /** Tests the middle file of each run. */
-    private static boolean isCold(ShardSnapshot snapshot) {
-        return snapshot.fileSet.runs.stream()
-                .map(run -> run.files.get(run.files.size() / 2))
-                .anyMatch(file -> !file.unresolvedPages.isEmpty() || !file.prefetcher.isLocal());
-    }
+    private static @Nullable ConcurrencyLimit selectLimit(List<ShardSnapshot> snapshots) {
+ boolean isCached = true;
+ for (ShardSnapshot snapshot : snapshots) { for (SortedRun run : snapshot.fileSet.runs) {
+   BaseFile file = run.files.get(run.files.size() / 2);
+   if (!file.unresolvedPages.isEmpty()) { return UNRESOLVED_SCAN_LIMIT; }
+   isCached = isCached && file.prefetcher.isLocal(); } }
+ return isCached ? null : UNCACHED_SCAN_LIMIT; }
 
     private @Nullable RowBatch mergeRows(long maxRowCount) {
         InterleavedRows rows = new InterleavedRows();
