@@ -5,6 +5,7 @@ import io.mergepool.format.TableSchema;
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.index.KeyBloomFilter;
 import io.mergepool.format.key.Keys;
+import io.mergepool.storage.cache.ConcurrencyLimit;
 import io.mergepool.storage.file.BaseFile;
 import io.mergepool.storage.file.FilePins;
 import io.mergepool.storage.file.FileSet;
@@ -52,6 +53,8 @@ public final class ShardSnapshot implements AutoCloseable {
 
     /** A longer read belongs to a scan, which would probe more rows than that anyway. */
     private static final int MAX_PROBED_ROWS_PER_READ = 1024;
+
+    private static final ConcurrencyLimit COLD_LOOKUP_LIMIT = new ConcurrencyLimit(16);
 
     public final TableSchema schema;
     public final FileSet fileSet;
@@ -260,13 +263,31 @@ public final class ShardSnapshot implements AutoCloseable {
 
     private @Nullable RowReference findVisibleFileRow(byte[] key) {
         int[] runPages = new int[fileSet.runs.size()];
+        boolean areIndexesLocal = true;
         for (int runIndex = 0; runIndex < runPages.length; runIndex++) {
             SortedRun run = fileSet.runs.get(runIndex);
             runPages[runIndex] = run.findPage(key, 0, key.length);
-            if (runPages[runIndex] >= 0) {
-                run.getFile(runPages[runIndex]).prefetchKeyPage(run.getPageIndex(runPages[runIndex]));
-            }
+            areIndexesLocal &=
+                    runPages[runIndex] < 0 || run.getFile(runPages[runIndex]).isKeyIndexLocal();
         }
+        if (areIndexesLocal) {
+            return searchPages(key, runPages);
+        }
+        COLD_LOOKUP_LIMIT.admitQuery();
+        try {
+            for (int runIndex = 0; runIndex < runPages.length; runIndex++) {
+                SortedRun run = fileSet.runs.get(runIndex);
+                if (runPages[runIndex] >= 0) {
+                    run.getFile(runPages[runIndex]).prefetchKeyPage(run.getPageIndex(runPages[runIndex]));
+                }
+            }
+            return searchPages(key, runPages);
+        } finally {
+            COLD_LOOKUP_LIMIT.releasePermit();
+        }
+    }
+
+    private @Nullable RowReference searchPages(byte[] key, int[] runPages) {
         KeyIndexCursor cursor = new KeyIndexCursor();
         long hash = KeyBloomFilter.hashKey(key, 0, key.length);
         for (int runIndex = 0; runIndex < runPages.length; runIndex++) {

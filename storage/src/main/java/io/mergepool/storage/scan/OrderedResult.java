@@ -1,7 +1,5 @@
 package io.mergepool.storage.scan;
 
-import io.mergepool.common.ErrorCode;
-import io.mergepool.common.MergepoolException;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
@@ -19,7 +17,6 @@ import io.mergepool.storage.index.KeyIndexCursor;
 import io.mergepool.storage.memtable.ClusteredRows;
 import io.mergepool.storage.memtable.ClusteredRun;
 import io.mergepool.storage.memtable.MemoryChunk;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -38,15 +35,12 @@ final class OrderedResult extends ResultIterator {
 
     private static final ConcurrencyLimit UNRESOLVED_SCAN_LIMIT = new ConcurrencyLimit(1);
 
-/** These scans mostly wait for the object store. */
-private static final ConcurrencyLimit UNCACHED_SCAN_LIMIT = new ConcurrencyLimit(4);
-
-    /** A waiting scan holds a thread, and snapshots that grow with every write. */
-    private static final int MAX_WAITING_COLD_SCAN_COUNT = 16;
+    /** These scans mostly wait for the object store. */
+    private static final ConcurrencyLimit UNCACHED_SCAN_LIMIT = new ConcurrencyLimit(4);
 
     private final List<ShardSnapshot> snapshots;
     /** Null if the files are cached and resolved. */
-private final @Nullable ConcurrencyLimit limit;
+    private final @Nullable ConcurrencyLimit limit;
 
     private final Iterator<KeyBounds> remainingBounds;
     private final ScanContext context;
@@ -87,16 +81,12 @@ private final @Nullable ConcurrencyLimit limit;
         if (limit == null) {
             return mergeRows(maxRowCount);
         }
-        if (!isAdmitted && limit.getWaitingThreadCount() >= MAX_WAITING_COLD_SCAN_COUNT) {
-            throw new MergepoolException(
-                    ErrorCode.RETRY_LATER,
-                    "%d range scans already wait for files that this node has not cached"
-                            .formatted(MAX_WAITING_COLD_SCAN_COUNT),
-                    null,
-                    Duration.ofSeconds(1));
+        if (isAdmitted) {
+            limit.acquirePermit();
+        } else {
+            limit.admitQuery();
+            isAdmitted = true;
         }
-        isAdmitted = true;
-        limit.acquirePermit();
         try {
             return mergeRows(maxRowCount);
         } finally {
@@ -106,12 +96,18 @@ private final @Nullable ConcurrencyLimit limit;
 
     /** Tests the middle file of each run. */
     private static @Nullable ConcurrencyLimit selectLimit(List<ShardSnapshot> snapshots) {
- boolean isCached = true;
- for (ShardSnapshot snapshot : snapshots) { for (SortedRun run : snapshot.fileSet.runs) {
-   BaseFile file = run.files.get(run.files.size() / 2);
-   if (!file.unresolvedPages.isEmpty()) { return UNRESOLVED_SCAN_LIMIT; }
-   isCached = isCached && file.prefetcher.isLocal(); } }
- return isCached ? null : UNCACHED_SCAN_LIMIT; }
+        boolean isCached = true;
+        for (ShardSnapshot snapshot : snapshots) {
+            for (SortedRun run : snapshot.fileSet.runs) {
+                BaseFile file = run.files.get(run.files.size() / 2);
+                if (!file.unresolvedPages.isEmpty()) {
+                    return UNRESOLVED_SCAN_LIMIT;
+                }
+                isCached = isCached && file.prefetcher.isLocal();
+            }
+        }
+        return isCached ? null : UNCACHED_SCAN_LIMIT;
+    }
 
     private @Nullable RowBatch mergeRows(long maxRowCount) {
         InterleavedRows rows = new InterleavedRows();
