@@ -40,3 +40,27 @@ The local provider now allows growth only when every started executor has connec
 | 4 | After | 1 to 3 | 59,000 | 54,000 |
 | 8 | Before | 1 to 5 in 15 s | 36,000 | Not recorded |
 | 8 | After, two runs | 1 to 3 in 10 s | 37,000 | 54,000 |
+
+## Executor removal and a surge, as published at d327972
+
+#### Removing executors
+
+`bench run workloads/executor-removal.json` runs real merges on ten executors that share two cores, and drains or kills two of them every 10 s. Nodes delete a file as soon as nothing pins it; one of the three runs added `--role-argument storage_node=--sweep-interval-seconds=1`. There was no wrong answer in 30,876, and no read of a missing file.
+
+| Removal | Work lost by a job | Source |
+|---|---|---|
+| Drain (target under 5 s) | 0.6 to 2.5 s, for the 6 jobs that stopped at a checkpoint. All others finished | `lostMillis` in the executor's log: the start-up that the next attempt repeats, or the whole attempt if its checkpoint did not advance |
+| `kill -9` | 0.4 to 8.1 s for 14 jobs, with a median of 0.9 s | `lostMillis` in the node's log: from the last stored checkpoint until the next attempt began |
+| 100 of 500 drained (simulated, `PoolSimulationTest`) | Under 0.1 s for each of 800 synthetic jobs | The owner's log |
+| 100 of 500 drained, killed or cut off (simulated, `ScaleDownTest`) | Every job resumes at its checkpoint, and no file is deleted while an executor can read it | The bucket checker |
+
+#### A surge
+
+In `bench run workloads/surge.json`, ingest rises from 3,000 to 60,000 rows/s for 60 s, and the local pool may have 1 to 16 executors of one slot.
+
+| Cores for the whole cluster | Executors | Largest backlog of 5 s samples (bound 100,000 a node) | Back at 1 executor after |
+|---|---|---|---|
+| 8 | From 1 to 3 within 10 s | 37,000 | 65 s |
+| 3 | 2, because more would wait for cores | 52,000 | 65 s |
+
+In virtual time, with executors that take 10 s to start, a surge that needs 38 executors has them after 24 s (`PoolSimulationTest`).

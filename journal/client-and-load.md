@@ -28,3 +28,20 @@ Seconds to check and stage 3 million rows of 13 columns (CSV 493 MB, JSON Lines 
 Sending now takes most of the time, and the client is idle for most of it: each 16 MiB batch waits for decoding, forwarding and the WAL in turn. Lanes by key hash would overlap these and keep each key's order, at the price of the known prefix; they were not built. [docs/cli.md](../docs/cli.md#speed) has the totals.
 
 Printing a large result has a flat profile (boxing, number and time formatting, CSV quoting) and was left on one thread.
+
+## Command times, as published at d327972
+
+Wall time of whole commands against a default local cluster, on an idle virtual machine with 32 AMD EPYC cores. The large table has 3 million rows of 13 columns, 493 MB as CSV. Ranges cover three runs; the others ran once.
+
+| Command | Seconds |
+|---|---|
+| `cluster start` | 10.2; 21.6 on two cores |
+| `demo`, on two cores | 44 |
+| `sql "VALUES (1)"` | 1.2 |
+| `load`, 8 rows | 1.4 |
+| `load`, large CSV | 8.8 to 12.0 |
+| `load`, large JSON Lines | 10.2 to 10.7 |
+| `load`, large Parquet | 9.5 to 10.2 |
+| `sql "SELECT * FROM t"`, large table, as `csv`, `json`, `table` | 7.1, 7.2, 9.0 |
+
+The first run of each command takes about 2 s longer, because it stores its parsed classes beside the jars.

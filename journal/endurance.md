@@ -66,3 +66,42 @@ range scan still rose from 9 to 40 ms. The model starts from one run per range, 
 Two full hours at `0b6740e` kept lookup p99 at or below 36 ms after the first five minutes; [docs/endurance.md](../docs/endurance.md)
 has them. The file count went from 687 to 756 and from 716 to 784, mostly in the first 20 minutes. Whether it stops with the
 `hot_spot` trigger needs a longer run.
+
+## Endurance results, as published at d327972
+
+```sh
+bin/mergepool bench run workloads/endurance.json --role-argument storage_node=--cache-bytes=536870912
+# Beside it; the run prints the directory.
+tools/sample_resources.py DATA_DIRECTORY --table orders_0 order_lines --table stock_0 inventory --table stock_1 inventory
+```
+
+Two runs of one hour with different seeds passed, with 660,492 answers checked, 0 wrong, and a write amplification of 2.7 and
+2.5. Each had 12,000 skewed rows/s and 20 ms of store latency on an 8-core AMD EPYC virtual machine, at commit `0b6740e`. Each
+of the two nodes owned about 2.7 GiB of files, against a memory limit of 1.5 GiB and a cache of 0.5 GiB. Most requests touch
+recent keys.
+
+A cell has the two runs. Each figure is the highest of its samples, or for a p99 the higher of two windows of five minutes. The
+first p99 includes the warm-up.
+
+| Minutes | 2 to 10 | 10 to 20 | 20 to 30 | 30 to 40 | 40 to 50 | 50 to 60 |
+|---|---|---|---|---|---|---|
+| Node: resident memory, MiB | 1,437 / 1,431 | 1,440 / 1,436 | 1,442 / 1,438 | 1,438 / 1,438 | 1,442 / 1,438 | 1,446 / 1,441 |
+| Node: threads | 92 / 90 | 85 / 87 | 104 / 93 | 128 / 103 | 115 / 153 | 132 / 96 |
+| Node: open files | 328 / 313 | 277 / 285 | 290 / 282 | 305 / 290 | 301 / 331 | 298 / 278 |
+| Executor: resident memory, MiB | 1,315 / 1,369 | 1,301 / 1,425 | 1,191 / 1,277 | 1,188 / 1,182 | 950 / 1,182 | 1,038 / 1,229 |
+| Scheduler: resident memory, MiB | 348 / 344 | 349 / 345 | 345 / 343 | 301 / 302 | 285 / 285 | 285 / 285 |
+| Blob server: resident memory, MiB | 1,238 / 1,372 | 1,240 / 1,361 | 1,241 / 1,361 | 1,259 / 1,361 | 1,266 / 1,370 | 1,269 / 1,370 |
+| Blob server: open files | 355 / 349 | 326 / 329 | 331 / 326 | 348 / 331 | 345 / 360 | 342 / 326 |
+| Blob server: disk, MiB | 5,733 / 5,866 | 5,795 / 5,753 | 5,958 / 5,893 | 6,001 / 5,976 | 5,900 / 6,174 | 5,890 / 5,969 |
+| Live files | 687 / 716 | 730 / 746 | 736 / 752 | 746 / 760 | 760 / 780 | 756 / 784 |
+| Live files, MiB | 5,566 / 5,569 | 5,613 / 5,573 | 5,681 / 5,684 | 5,791 / 5,800 | 5,660 / 5,865 | 5,626 / 5,681 |
+| All 8 manifests, KB | 115 / 119 | 122 / 124 | 123 / 125 | 124 / 126 | 126 / 130 | 126 / 130 |
+| Files in no manifest, MiB | 4 / 3 | 10 / 75 | 8 / 17 | 13 / 74 | 6 / 2 | 71 / 135 |
+| WAL objects | 2,045 / 2,039 | 1,996 / 1,967 | 1,993 / 1,953 | 1,909 / 1,914 | 1,949 / 1,921 | 1,887 / 1,944 |
+| Write p99, ms | 80 / 71 | 55 / 53 | 55 / 55 | 55 / 54 | 55 / 103 | 54 / 56 |
+| Lookup p99, ms | 55 / 41 | 29 / 28 | 36 / 33 | 36 / 35 | 32 / 36 | 35 / 35 |
+| Range scan p99, ms | 104 / 80 | 63 / 67 | 73 / 73 | 76 / 75 | 71 / 79 | 70 / 73 |
+
+Memory, open files, garbage and p99 level off, and the live files' bytes peak and fall again. Threads vary between 85 and 153.
+**The file count and the manifests had slowed but not clearly stopped**: they grew by 2 to 4% in the last 30 minutes. At five
+times the write rate, an earlier version kept them within a band for 45 minutes ([journal](endurance.md#why-files-and-bytes-grew)).

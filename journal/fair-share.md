@@ -70,3 +70,12 @@ The region's largest tenant still failed the rule in some simulated seeds, becau
 | The largest deficit in slots goes first (chosen) | 0.983, 0.983, 0.978 | 0.970 | 2,750 |
 
 The second row is within the noise at this scale; at scale 3 without an outage it gave 0.956-0.978 against 0.939-0.978. Ordering by deficit before the first tick has computed a level gave a small tenant no slot at all, which a unit test found, so it applies only once the pool is short.
+
+## Fairness results, as published at d327972
+
+| Command | Passed | Time to fair share | Slot time discarded | Samples at share | Service in a window |
+|---|---|---|---|---|---|
+| `bench fairness --trials 60 --concurrent-trials 60`: 500 executors, 10,000 jobs, synthetic work | 60 of 60 | 5.7 s | 0.39% | 99.4% | 99.4% |
+| `bench fairness --trials 1 --added-tenants N --executors 4 --slots-per-executor 4 --burst-jobs 200 --job-seconds 20 --real-merge-rows 32000000`, for N = 1, 10 and 60, on 4 cores with `MERGEPOOL_JAVA_OPTIONS="-Xms13g -Xmx13g -XX:-UseZGC -XX:+UseParallelGC -XX:+UseTransparentHugePages -XX:+AlwaysPreTouch"` | 3 of 3 | 4.4 s | 1.4% | 100% | 99.3% |
+
+An interrupted real merge discards its start-up, until its first merged rows: 0.12 s at the median and 0.64 s at most, in 399 interruptions. With 61 tenants on 16 slots, 7% fewer rows were merged than with 2 tenants.

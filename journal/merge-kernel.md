@@ -225,3 +225,90 @@ over every row twice and reorders it at random once, which takes 25 ns. What rem
 - A limit on the idle arrays in the pool. In a heap of 384 MiB, a large `runs` job spends a fifth of its time outside the merge thread,
   presumably in collections of a heap that idle arrays have filled. That is most of its 1.2 times the cost per row.
 - Copying pages that no other input overlaps. The four cases have none, and the merge policy leaves such files out of jobs.
+
+## Merge results, as published at d327972
+
+One executor slot merges 2.9 to 7.1 million rows per CPU-second on the four reference cases. That is 3.9 to 4.6 times the
+fastest ClickHouse or DuckDB configuration by the median of six machines, and at least 3.6 times on each machine. Of 108 single
+comparisons, two fell below 3, to 2.1 and 2.8. On five other tables it is 3.3 to 8.7 times.
+
+The figures are from AMD EPYC virtual machines with 4 virtual CPUs and AVX-512 on busy shared hosts, with Temurin 25. Four
+cases ran at once, each pinned to its own CPU. Mergepool's rounds on one machine differ by up to 2.7 times.
+
+### Reference cases
+
+Each machine had its own seed, and every output was verified. Rates are million input rows per CPU-second, and a cell has one
+median for each of three machines.
+
+Five alternating rounds against the fastest known configurations (`--rounds 5`, seeds 276 to 278). The worst round compares
+Mergepool with the fastest peer of that round.
+
+| Case | Mergepool | ClickHouse 26.7, LZ4 | DuckDB 1.5.1, Snappy | Ratio | Worst round |
+|---|---|---|---|---|---|
+| `deltas` | 4.21, 3.85, 3.48 | 0.86, 0.94, 0.86 | 1.01, 0.99, 0.92 | 4.15, 3.88, 3.77 | 3.04 |
+| `runs` | 6.11, 6.96, 5.63 | 1.56, 1.30, 1.03 | 1.07, 1.01, 0.95 | 3.92, 5.37, 5.47 | 3.19 |
+| `base` | 5.87, 5.27, 5.53 | 1.60, 1.38, 1.39 | 1.17, 0.96, 1.11 | 3.66, 3.83, 3.97 | 2.13 |
+| `string-key` | 3.92, 4.04, 3.42 | 0.97, 1.11, 0.85 | 0.76, 0.66, 0.68 | 4.06, 3.64, 4.04 | 3.07 |
+
+One round of all 24 configurations on each of three other machines (`--peers '' --rounds 1 --repetitions 2`, seeds 273 to 275).
+It takes about half an hour, and Mergepool runs before every sixth peer. The worst run compares the slowest of those four runs with
+the fastest peer.
+
+| Case | Mergepool | Fastest of 24 | Ratio | Worst run | Output, MB | Size over DuckDB's smallest Snappy output |
+|---|---|---|---|---|---|---|
+| `deltas` | 2.92, 4.82, 4.98 | 0.73, 1.23, 1.11 | 4.01, 3.91, 4.47 | 3.21 | 110 | 1.03 to 1.06 |
+| `runs` | 4.82, 6.43, 6.13 | 1.02, 1.42, 1.49 | 4.70, 4.51, 4.10 | 3.39 | 261 | 1.03 to 1.06 |
+| `base` | 4.82, 7.10, 6.48 | 1.31, 1.29, 1.54 | 3.67, 5.49, 4.20 | 2.81 | 322 | 1.03 to 1.06 |
+| `string-key` | 3.90, 4.23, 5.14 | 0.80, 1.06, 1.26 | 4.86, 3.99, 4.08 | 3.24 | 260 | 1.05 to 1.06 |
+
+ClickHouse with LZ4 was the fastest in 11 of those 12. Only Mergepool's output has an index of every key.
+
+### Other tables
+
+Three alternating rounds against ClickHouse's LZ4 merges and DuckDB's `sort-lead`, with one median for each machine that ran the case.
+
+| Case | Mergepool | Fastest peer | Ratio | Worst round | Size over DuckDB's Snappy |
+|---|---|---|---|---|---|
+| `narrow` | 38.1, 47.1 | 8.01, 5.39 | 4.76, 8.72 | 4.54 | 1.02 |
+| `wide` | 1.28 | 0.28 | 4.65 | 4.65 | 1.09 |
+| `long-string` | 1.38, 1.14, 1.25 | 0.23, 0.20, 0.19 | 6.04, 5.59, 6.56 | 4.39 | 0.88 |
+| `inventory` | 7.55, 8.16, 5.41 | 2.01, 1.94, 1.61 | 3.75, 4.20, 3.36 | 2.79 | 1.02 |
+| `order-lines` | 3.48, 6.06 | 1.05, 1.81 | 3.32, 3.35 | 2.55 | 1.03 |
+
+`long-string` copies values that an earlier merge compressed. Their first merge, from delta files, spends about 5 ns a byte
+on compression. With the 50-row blocks that nodes write (`--delta-block-rows 50`), `order-lines` merges about 3 million
+rows per CPU-second.
+
+A running executor costs more than these rates suggest. In its first two minutes of a flash sale, two fifths of its CPU time is
+JIT compilation, about a fifth is S3 and gRPC requests, and under a third is merging. performance.md has the total.
+
+### Memory and job size
+
+On one machine with 8 virtual CPUs, with seed 173 and `MERGEPOOL_JAVA_OPTIONS="-Xms384m -Xmx384m -Xmn80m"`, on inputs converted by an
+earlier run (`--converted-directory`). Ten times the size is `generate_merge_input.py --rows`, and those outputs were verified. Each
+ratio is the median of nine pairs of merges, one of each size, on one CPU.
+
+| Case | CPU time per row at ten times the size, two series | Peak resident memory of the process |
+|---|---|---|
+| `deltas` | 1.11, 1.07 times | 498 MiB |
+| `runs` | 1.23, 1.19 times | 503 MiB |
+| `long-string` | Not measured | 497 MiB at its normal size |
+
+With the default heap, one series gave 1.35 for `deltas` and 1.17 for `runs`. A large `deltas` job has larger sorted runs, and nearly
+all go through the spill file. In the small heap, threads other than the merge's, such as the collector, take a fifth of a large
+`runs` job's time and a twentieth of a normal one's.
+
+### Store latency
+
+With a simulated latency (`--store-latency-ms 20`) and the default heap, on that machine: the range of three medians of nine runs. The
+threads that serve reads and writes share the slot's one CPU, so the first column shows whether the CPU waits for the store.
+
+| Case | CPU busy (`process_busy_fraction`) | Worst run | Merge thread alone (`busy_fraction`) |
+|---|---|---|---|
+| `deltas` | 96 to 97% | 95% | 74 to 84% |
+| `runs` | 95 to 96% | 93% | 76 to 79% |
+| `base` | 94 to 96% | 92% | 75 to 81% |
+| `string-key` | 95 to 96% | 93% | 73 to 75% |
+| `long-string` | 86 to 90% | 80% | 49 to 55% |
+
+The `long-string` job lasts under half a second and mostly copies bytes. With a second CPU for the store's threads, its merge thread is 57 to 71% busy.

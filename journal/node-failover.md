@@ -66,3 +66,34 @@ Three alternating pairs on the same six virtual machines, in the layout of [the 
 
 Each move of a busy shard still stops its writes for a flush and two manifest swaps, which puts that second above the
 limit. Flushing before the release, while the shard still serves, was not tried. Clients other than the Java one have no ramp.
+
+## Fault runs and recovery times, as published at d327972
+
+#### Results
+
+Nine runs of `bench faults --duration-seconds 220` at commit `0b6740e`, on new seeds, each on a virtual machine with 8 cores.
+With more than 4 cores a local cluster's storage nodes use ZGC, as deployed ones do.
+
+| Runs | Faults | Checked operations | Answers among them | Violations |
+|---|---|---|---|---|
+| 9 | 678 | 15,970,252 | 118,170 | 0 |
+
+### Recovery times
+
+The longest time without a response to a write of all shards, in the promise check on separate
+machines. Each fault occurred once.
+
+| Fault | Target | Gap, s |
+|---|---|---|
+| Storage node killed and restarted; power loss; replaced | 15 s | 3.7; 4.1; 4.9 |
+| Storage node paused; partitioned; without the store's responses | 15 s | 6.3; 6.8; 6.3 |
+| Storage node with its clock an hour ahead | 15 s | 5.0 |
+| Group split in halves | 15 s | 9.5 |
+| Storage node sent SIGTERM and restarted | 15 s | 1.5 |
+| Blob server power loss; paused; partitioned; replaced | 2 s | 1.0; 1.5; 1.1; 0.9 |
+| Any fault of a scheduler or an executor | 2 s | At most 0.7 |
+| Power loss of all servers, started again within 20 s | | 36 |
+
+A node that refuses connections is taken over 2 s sooner than a silent one (timing).
+Performance has the stalls at the flash sale's peak, and
+[the journal](node-failover.md) their parts.

@@ -314,3 +314,100 @@ baseline control was inconclusive. Three other runs:
 | `pool_unresponsive` | 47.7 / 45.2, 1.05 (1.10) | 10.5 / 9.2, 1.15 (1.22) | 12.0 / 10.1, 1.19 (1.26) | 15.5 / 12.1, 1.28 (1.38) | 27.3 / 21.6, 1.26 (1.41) |
 | `pool_saturated` | 49.7 / 44.5, 1.12 (1.15) | 10.6 / 9.4, 1.12 (1.19) | 11.6 / 10.4, 1.11 (1.18) | 14.3 / 12.2, 1.18 (1.27) | 25.6 / 20.7, 1.24 (1.35) |
 | `continuous_installs` | 50.0 / 48.7, 1.03 (1.20) | 11.2 / 11.2, 1.00 (1.41) | 12.7 / 12.0, 1.06 (1.46) | 15.7 / 17.1, 0.92 (2.00) | 29.4 / 27.4, 1.07 (1.99) |
+
+## Isolation results, as published at d327972
+
+**Near the bound, the p99 of writes is 0-6% higher than on a compacted node, and that of queries at most 7% higher.** The goal
+is an upper confidence limit of 1.10 on that ratio:
+
+| Bound | Data | Pairs | Worst upper limit | Verdict |
+|---|---|---|---|---|
+| 1M rows | 20M rows | 20 | 1.076 | Passes, at the second attempt. The first, with a shorter warm-up, was inconclusive at 1.104 |
+| 20M rows | 400M narrow rows | 20 | 1.058 | Every class passes under all four conditions |
+| 20M rows | 60M rows | 10 | 1.118 | 4 of 20 comparisons are inconclusive |
+
+These runs send aggregations that repeat.
+
+
+Each pair had a shared virtual machine (8 AMD EPYC cores, 32 GiB), the default collector and 20 ms of blob latency. Each cell is
+treatment p99 / baseline p99 in ms, then their ratio, with its upper confidence limit in parentheses. No pair was discarded,
+and no checked answer was wrong.
+
+#### A bound of 1M rows
+
+**The benchmark passes at ten pairs, with a worst upper limit of 1.095.** The table has all twenty, which ran at the same time.
+
+This is the second evaluation of the same product code, so the confidence is less than the nominal 95%. The first had no warm-up
+window with a backlog, and was inconclusive for group-bys under `pool_killed`: 1.116 at ten pairs and 1.104 at twenty. That ratio
+was 1.09 where the condition was a node's first backlog and 1.06 elsewhere. Its cause is not isolated.
+
+| Condition | Write | Lookup | Range scan | Aggregate | Group-by |
+|---|---|---|---|---|---|
+| `control_baseline` | 36.0 / 35.8, 1.01 (1.015) | 5.4 / 5.4, 1.01 (1.032) | 6.0 / 6.0, 1.01 (1.028) | 5.9 / 5.7, 1.02 (1.044) | 6.4 / 6.3, 1.02 (1.044) |
+| `control_slowdown` | 44.6 / 36.3, 1.23 (1.243) | 6.8 / 5.7, 1.20 (1.236) | 7.5 / 6.2, 1.21 (1.230) | 7.2 / 6.0, 1.20 (1.226) | 7.9 / 6.4, 1.23 (1.257) |
+| `pool_killed` | 36.7 / 36.7, 1.00 (1.011) | 5.8 / 5.7, 1.02 (1.039) | 6.5 / 6.2, 1.05 (1.072) | 6.3 / 6.0, 1.04 (1.055) | 7.0 / 6.6, 1.05 (1.076) |
+| `pool_unresponsive` | 36.3 / 36.4, 1.00 (1.003) | 5.6 / 5.6, 1.00 (1.023) | 6.3 / 6.2, 1.02 (1.036) | 6.0 / 5.9, 1.01 (1.031) | 6.9 / 6.7, 1.04 (1.064) |
+| `pool_saturated` | 39.4 / 37.6, 1.05 (1.060) | 6.6 / 6.7, 1.00 (1.020) | 7.4 / 7.3, 1.02 (1.030) | 7.0 / 6.9, 1.02 (1.036) | 7.7 / 7.4, 1.04 (1.062) |
+| `continuous_installs` | 37.2 / 36.8, 1.01 (1.023) | 5.9 / 5.8, 1.01 (1.033) | 6.5 / 6.3, 1.05 (1.060) | 6.3 / 6.1, 1.05 (1.071) | 7.2 / 6.8, 1.06 (1.073) |
+
+The medians of writes and lookups are within about 1% of the baseline's. Those of aggregations are 1-4% higher, and those of
+range scans 4-5%.
+
+Without added blob latency (`--pairs 5 --samples 2000 --blob-latency-ms 0 --conditions POOL_KILLED`), the write p99 of version 0.1.0
+was 21.8 ms against 21.6 ms: a ratio of 1.01 with an upper limit of 1.13. Five short pairs cannot resolve 10%.
+
+#### A bound of 20M rows
+
+**With 400M rows of data and a heap of 8 GiB, every class passes under all four conditions**, with a worst upper limit of 1.074
+after ten pairs and 1.058 after twenty.
+
+```
+bin/mergepool bench isolation --workload workloads/isolation-narrow.json --samples 8000 --backlog-fractions 0.89 \
+  --conditions POOL_KILLED,POOL_UNRESPONSIVE,POOL_SATURATED,CONTINUOUS_INSTALLS --role-jvm-option storage_node=-Xms8g \
+  --role-jvm-option storage_node=-Xmx8g --role-jvm-option storage_node=-XX:+AlwaysPreTouch
+```
+
+| Condition | Write | Lookup | Range scan | Aggregate | Group-by |
+|---|---|---|---|---|---|
+| `pool_killed` | 35.4 / 34.9, 1.01 (1.019) | 5.5 / 5.3, 1.03 (1.049) | 6.0 / 5.7, 1.04 (1.056) | 7.7 / 7.4, 1.03 (1.046) | 8.3 / 8.0, 1.03 (1.048) |
+| `pool_unresponsive` | 35.2 / 35.3, 1.00 (1.006) | 5.4 / 5.4, 1.00 (1.013) | 5.8 / 5.7, 1.02 (1.044) | 7.4 / 7.4, 1.00 (1.020) | 8.0 / 8.0, 1.00 (1.011) |
+| `pool_saturated` | 38.0 / 36.8, 1.03 (1.046) | 6.5 / 6.5, 1.00 (1.019) | 6.9 / 6.8, 1.01 (1.031) | 8.5 / 8.5, 1.00 (1.015) | 9.4 / 9.2, 1.02 (1.043) |
+| `continuous_installs` | 36.3 / 35.8, 1.01 (1.022) | 5.8 / 5.7, 1.01 (1.031) | 6.2 / 6.0, 1.02 (1.040) | 8.0 / 7.8, 1.02 (1.046) | 8.7 / 8.4, 1.04 (1.058) |
+
+This run differs from the standard one:
+
+- **The tables are narrower**, with 7 columns each instead of 13 and 10. Apart from the row version, they lack the columns that no query filters or
+  aggregates, because two nodes and their buckets with 400M full rows need 80 GB. Keys, tenants, queries and rates are the same.
+- **The warm-up had no window with a backlog**, here and in the next run.
+- **The two controls were not run** at this bound, so the report says `"passed": false`.
+- **One backlog serves all 16 windows** of a pair: 81-95% of the bound in the treatment, and up to 8.3% in the baseline. The first
+  90 s after it is built, in which every summary is missing, are not sampled.
+
+The full tables fit with 60M rows, so that the backlog is 30% of the data instead of 5%. In ten pairs, no ratio is above 1.07,
+and four upper limits are above 1.10. Under `pool_saturated` the machine was short of page cache, and both nodes read their disk.
+
+```
+bin/mergepool bench isolation --max-backlog-rows 20000000 --preload-factor 3 --backlog-fractions 0.89 --pairs 10 \
+  --conditions POOL_KILLED,POOL_UNRESPONSIVE,POOL_SATURATED,CONTINUOUS_INSTALLS --role-jvm-option storage_node=-Xms8500m \
+  --role-jvm-option storage_node=-Xmx8500m --role-jvm-option storage_node=-XX:+AlwaysPreTouch --role-jvm-option executor=-Xmx1100m
+```
+
+| Condition | Write | Lookup | Range scan | Aggregate | Group-by |
+|---|---|---|---|---|---|
+| `pool_killed` | 35.7 / 35.6, 1.00 (1.021) | 5.4 / 5.3, 1.02 (1.062) | 6.0 / 5.7, 1.05 (1.103) | 5.5 / 5.4, 1.02 (1.049) | 5.8 / 5.6, 1.05 (1.068) |
+| `pool_unresponsive` | 34.7 / 34.5, 1.01 (1.015) | 4.9 / 5.0, 0.99 (1.035) | 5.9 / 5.7, 1.04 (1.089) | 5.1 / 5.1, 0.99 (1.013) | 5.5 / 5.3, 1.04 (1.069) |
+| `pool_saturated` | 55.0 / 52.1, 1.06 (1.077) | 20.6 / 21.0, 0.98 (0.999) | 36.2 / 35.4, 1.02 (1.046) | 9.5 / 9.0, 1.05 (1.101) | 9.7 / 9.1, 1.06 (1.095) |
+| `continuous_installs` | 37.2 / 36.7, 1.01 (1.032) | 6.3 / 6.2, 1.01 (1.047) | 7.4 / 7.0, 1.07 (1.118) | 5.8 / 5.6, 1.04 (1.082) | 6.1 / 5.8, 1.06 (1.103) |
+
+#### p99 against backlog
+
+![p99 of each class against backlog](latency-backlog.svg)
+
+Version 0.1.0 at the bound of 1M rows. Geometric means of five pairs, with one window a point, so differences under 10% are noise.
+Each window adds 9% of the bound to the backlog at which it starts, so
+the last point covers 89-98%. The report fails by design, because the lower points are outside the treatment's band.
+
+```
+bin/mergepool bench isolation --pairs 5 --samples 2000 --conditions POOL_KILLED --backlog-fractions 0,0.3,0.6,0.89 --report sweep.json
+python3 bench/plot_latency.py sweep.json docs/latency-backlog.svg
+```

@@ -166,3 +166,58 @@ not known, and the group still met every limit.
   connections, which in the second run had already grown their buffers. That explanation was not tested by itself.
 - Packet loss looked like the cause of the tail, because the two were correlated. Removing 97% of the loss did not move the p99.
   Both came from the bursts, and the rest from blob machines that were short of CPU.
+
+## Scale-out results, as published at d327972
+
+### Scale-out
+
+Each node group ran its own `flash-sale.json`, against one pool that all groups of that size shared:
+
+```sh
+bin/mergepool bench run workloads/flash-sale.json --seed S --secrets-file secrets.json --node ADDRESSES
+```
+
+![Ingest against the node count, and each group's write p99 against the CPU steal of its worst machine](scale-out.png)
+
+| Groups | Storage nodes | Executors | Rows/s in the sale | Of linear | Answers checked | Wrong | Write p99 (limit 250 ms) | Lookup p99 (limit 50 ms) | Groups within every limit |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 6 | 3 | 240,723 | 100% | 276,001 | 0 | 250.1 | 93 | **0** |
+| 4 | 24 | 12 | 959,913 | 100% | 1,101,504 | 0 | 153 (140 to 229) | 31 (20 to 35) | 4 |
+| 17 | 102 | 51 | 4,079,127 | 100% | 4,682,323 | 0 | 171 (135 to 265) | 28 (16 to 98) | **15** |
+
+A p99 is that of the median group, with the range over the groups. Linear means the offered rate of 40,000 rows/s a node,
+which is the design target. The machines were not saturated, so this shows no maximum. No write was refused, and every backlog
+drained in about 4 s or less.
+
+**3 of the 22 groups missed a limit.** All three missed the lookup limit, and two of them the write and range scan limits too.
+They are the three groups whose load generator's machine lost the most CPU time to its host, 12 to 17%. The
+[journal](scale-out.md) has the parts of a write's latency.
+
+| Subject | Setup |
+|---|---|
+| Run | One, at commit `0b6740e`, with the three sizes at the same time. The groups of a size began within 28 s of each other |
+| Machines of a group | Six AMD EPYC virtual machines: two of 8 cores with three storage nodes each (3 GiB heaps), three of 4 cores with one blob server each (`--dedicated-cpus`, 20 ms of added latency), and one of 8 cores with the generator and three executors of 2 slots. 132 machines and 792 cores in all |
+| Events | Each group had an executor killed in the sale, and submitted the 10,000-job burst. The scale-down was skipped |
+| Preparation | Fixed and pre-touched heaps, and huge pages for ZGC. Default TCP settings |
+| Noise | Traffic passed through software tunnels that use the machines' cores, with 0 to 20 TCP timeouts a group in the sale. The host took up to 17% of a machine's CPU time, averaged over the sale, and processors differ in speed by up to a factor of 2 |
+
+Give blob servers CPU to spare. With blob machines of 2 cores, shortened runs of one group had a write p99 of 211 to 333 ms.
+
+pool.md has the scheduler's figures for 3,000 and 30,000 nodes.
+
+### Capacity for 3,000 nodes
+
+The target is 23 million rows/s at the peak: 450 nodes in a sale at 40,000 rows/s and 2,550 at 2,000, with 500 executors of 8
+slots. CPU figures are means over the 17 groups of the 102-node run.
+
+| Quantity | Measured | Extrapolated to the region |
+|---|---|---|
+| Total ingest | 4.08 million rows/s on 102 nodes, all at the sale's rate | 5.6 times the rows on 29 times the nodes. Groups share only the pool |
+| Storage node CPU | 0.9 cores at 40,000 rows/s, and 0.51 at 5,800, both with 130 to 170 queries a second. One machine has the highest rate of a node | About 1,700 busy cores. The target's 245 queries a second would add to that |
+| Executor CPU | 3.0 CPU-seconds per million rows, at a write amplification of 1.5 | 68 of the 4,000 slots. About 180 at an assumed amplification of 4, for shards of 6 GB |
+| Blob service | 1.9 cores for a group of 6 nodes in a sale | One service for each group, or Amazon S3 |
+| Scheduler | 811 jobs/s from 3,000 node and 500 executor connections, with synthetic work | The target itself |
+| WAL requests | Up to 143 PUTs/s a node, whatever the row rate; this follows from the 7 ms slot interval | Up to 429,000 PUTs/s: $7,700 an hour at an assumed $0.005 per 1,000. `--wal-slot-interval-millis 50` cuts that to a seventh for about 22 ms more mean write latency |
+| Write p99 | Within its limit in 20 of 22 groups, and at most 265 ms. The median group had 153 ms at 24 nodes and 171 ms at 102 | No estimate: it depends on the store's latency and on the slowest machine of a group |
+
+Not measured: groups of more than six nodes, nodes with 100 GB of data, and Amazon S3.

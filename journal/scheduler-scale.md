@@ -60,3 +60,23 @@ The second and fourth rows are the same command. In the second, the successor's 
 ## What P5 can mean for a tenant with 4,800 short jobs
 
 The checker now adds up the logs of all drivers, so the tenant with 20% of the load is one tenant; before, each driver had its own. That tenant's entitlement is its demand, and it starts 1,600 jobs a second. With a dispatch time of L, 1,600 x L of its jobs are always between submission and their slot. Whenever its demand reaches a 30 s minimum, it therefore holds less than that minimum, by 0.1-0.7%. No policy removes this while L exceeds 0.3 ms. In run 6, about 15 of 180 samples missed in this way, 5 in the failover and 1 at the burst's arrival, and 9 may miss. We left the rule as it is. The report adds `worst_near_sample_fraction`, the samples within 1% of the share, which is not a pass criterion.
+
+## Region results, as published at d327972
+
+| | Scale 1, 8 cores shared with other work | Scale 1, 10 driver and 3 scheduler machines | Scale 10, 32-core machine | Scale 10, 10 driver and 3 scheduler machines |
+|---|---|---|---|---|
+| Jobs a second | 808 | 811 | 7,999 | 8,040 |
+| Assignment p99 (target 50 ms) | 6.4 ms | 12.6 ms | 6.9 ms | 48.4 ms |
+| Dispatch p50, p99 | 2.4, 6.4 ms | 7.3, 15.1 ms | 2.8, 7.5 ms | 9.7, **60.1 ms** |
+| Scheduler's thread p99 | | | 1.0 ms | |
+| Drivers' threads p99 | 0.6 ms | 1.2 ms | 0.4 ms | 2.9 ms |
+| Time without a dispatch at failover (target 10 s) | 3.6 s | 1.9 s | 3.8 s | 3.9 s |
+| Running attempts discarded | 0 | 0 | 0 | 0 |
+| Most work lost by a drained or preempted job | 1.4 s | 0.21 s | 0.38 s | 0.21 s |
+| Worst tenant's samples at share (target 95%) | 97.2% | 96.7% | **92.2%** | **90.0%** |
+| Worst tenant's service (target 90%) | 90.6% | 97.5% | 91.7% | **79.0%** |
+
+Scale 10 has two limits:
+
+- **It does not keep the fairness promise through a failover.** The successor needs 8 to 15 s to catch up, and some tenants are below their share in more than 5% of the samples.
+- **The successor has little CPU to spare.** The same command, while other work loaded the machine's remaining cores, had an assignment p99 of 39 ms, but the successor never caught up: service fell to 45%, and 5,834 attempts were discarded. Under the same background load, four schedulers with two transport threads each (`--scheduler-count 4 --driver-count 3`, `JAVA_TOOL_OPTIONS=-Dio.netty.eventLoopThreads=2`) had a p99 of 26 ms, 92% service and no discarded attempt. With saturated drivers (`--driver-count 4` and the default thread count) the p99 was 385 ms.

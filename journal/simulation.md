@@ -93,3 +93,9 @@ Some rules have no row of their own:
 - The epoch filter on recovered sections is implied by the sequence filter, except for batches without rows.
 - "Ignore everything after the first fence" is the end of the reading loop, and "abort on any read error" is the absence of
   an error handler. `deletesNoLogWhileManifestIsUnreadable` covers the second.
+
+## Large runs, as published at d327972
+
+`simulation/run --first-seed 300000 --seed-count 24000` passed at commit e257eac, run as four ranges on 4-core virtual
+machines. Those seeds made 0.66M process, network and operator faults, 2.2M acknowledged writes, 0.33M installs and 9.4M
+checked answers. Another run of 120,000 seeds passed at commit a63ae15, before the engine and the write path were reworked.

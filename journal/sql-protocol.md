@@ -48,3 +48,27 @@ ADBC was not run: its driver could not be installed here.
 
 Writing each Arrow batch under the request's id would drop all but the first as duplicates. Deriving an id per batch
 gives up atomicity and validation before writing. We buffer up to 64 MiB and write once.
+
+## Client throughput, as published at d327972
+
+One client, one request at a time, against the test cluster: two storage nodes and three blob servers, with the JVM flags
+for short-lived processes. Everything ran on six cores of a 32-core AMD EPYC virtual machine whose load average was about
+100, so these are lower bounds. Ranges span three rounds; rows have three or four columns.
+
+```
+mvn -pl cli -am test -Dtest=SqlClientsTest -Dsql.timing=true -Dsurefire.failIfNoSpecifiedTests=false
+grep rows/s cli/target/surefire-reports/*SqlClientsTest-output.txt
+```
+
+| Operation | Rows/s |
+|---|---|
+| JDBC prepared insert, 1 row a request | 39-49 |
+| JDBC batch of 100 rows | 2,800-3,700 |
+| JDBC batch of 10,000 rows | 110,000-163,000 |
+| pyarrow ingest, 100 rows a request | 3,000-3,900 |
+| pyarrow ingest, 100,000 rows a request | 541,000-921,000 |
+| JDBC lookup of 1 row with new SQL text | 79-84 |
+| Result of 400,000 rows: JDBC; pyarrow | 2.2M-4.1M; 2.5M-3.6M |
+| The same through JDBC: sorted on the node; joined | 194,000-365,000; 167,000-322,000 |
+
+Each write waits for one durable commit, so use large batches or many producers.

@@ -111,3 +111,78 @@ Two costs are open:
   and a slot interval that grows when the store slows down.
 - **The peak backlog rose** from 522,000 rows at 3.4 to 779,000, and the bucket's peak stayed at 2.1 to 2.35 times the live data
   although the WAL limit was halved. We had expected 1.8.
+
+## Flash-sale results, as published at d327972
+
+The headline is the highest ingest that `workloads/flash-sale.json` sustains with every answer right, no backpressure, and its p99, backlog, memory and disk limits held through an executor kill, a scale-down and a 10,000-job burst. It runs 40 tenants on six storage nodes that share 12 cores, with 20 ms of store latency. benchmarks.md has the method.
+
+```sh
+bin/mergepool bench run workloads/flash-sale.json --rate-multiplier M --seed S --stop-early
+```
+
+Mergepool sustains **1,247,000 rows/s** (multiplier 5.2) on three seeds. These are all the runs of one comparison, in their order, on an otherwise idle virtual machine with 32 AMD EPYC cores. None had a wrong answer. The failed runs stopped early.
+
+| Version | Multiplier | Seed | Result | Rows/s | Worst p99 in ms: write (limit 250) | Lookup (50) | Range scan (100) | Aggregate, group-by (1,000) |
+|---|---|---|---|---|---|---|---|---|
+| Tag `baseline` | 2.1 | 91 | Passed | 502,877 | 179 | 27 | 67 | 54, 81 |
+| Current | 5.73 | 91 | Failed | | 376 | 31 | 43 | 61 |
+| Current | 5.46 | 91 | Failed | | 267 | 22 | 36 | 38, 84 |
+| Current | 5.2 | 91 | Passed | 1,246,858 | 244 | 19 | 30 | 38, 68 |
+| Tag `baseline` | 2.1 | 92 | Passed | 503,904 | 219 | 36 | 82 | 60, 89 |
+| Current | 5.2 | 92 | Passed | 1,249,187 | 214 | 17 | 27 | 32, 67 |
+| Tag `baseline` | 2.1 | 93 | Passed | 505,962 | 196 | 28 | 58 | 50, 64 |
+| Current | 5.2 | 93 | Passed | 1,248,847 | 198 | 15 | 22 | 31, 65 |
+
+That is 2.5 times the baseline's rate here, where it was not tried higher, or 2.4 times its best result on another machine (526,879 rows/s). The baseline ran its own, slower load generator.
+
+**The rate depends on the host.** On a machine of the same type whose host was busy, and where the same work took about 1.4 times the CPU, `bench search` passed one of eight trials between multipliers 2.8 and 4.2 before it was stopped. Four trials missed the write limit. Three had writes refused early in the sale: WAL appends left the blob servers' cores too little time for flushes and merges.
+
+Write latency sets the limit. Each writer has one batch outstanding, and a batch waits for the slowest of up to six WAL objects. [The journal](write-latency.md#what-limits-it-now) has the stages of a write and the roofline.
+
+### Cost per million rows
+
+At multiplier 5.2, through the final drain, queries included. Ranges cover the three seeds.
+
+| Resource | Amount |
+|---|---|
+| CPU-seconds of storage nodes | 8.6 to 8.9 |
+| CPU-seconds of blob servers, executors, schedulers | 2.3 to 2.4, 1.5, 0.14 |
+| Blob bytes written and read | 271 MB, 322 MB |
+| Blob requests: PUT, GET, HEAD, batch delete | 1,201, 469, 67, 14 |
+| Rows that merges wrote per ingested row | 1.7 |
+
+The backlog peaked at 779,000 rows on a node, and disk use at 12.5 GB. The whole bucket, with the WAL and files that await deletion, held 1.3 times the live data after the drain. Its peak was 2.08 to 2.35 times, above the target of 2; that of the files in the manifests was 1.45 to 1.63 times. scaling.md extrapolates to a region.
+
+### Failures at the peak
+
+The rates above include the workload's executor kill. This table has three runs on the same kind of machine at multiplier 4 (960,000 rows/s), with a sale of 120 s and two `kill` events instead of the workload's. No answer was wrong.
+
+| Killed process | Longest stall | Until write p99 is under its limit | When the process returns |
+|---|---|---|---|
+| Blob server | 0.33 to 0.41 s for writes | 1 to 2 s | Write p99 of up to 0.6, 1.3 and 5.1 s, above the limit for 2, 8 and 15 s. In two runs the backlog reached its bound and writes were refused |
+| Storage node | 4.1 to 5.2 s for requests to its shards. One run refused writes for 2 s afterwards | 9 to 12 s | Write p99 of up to 0.65 s, above the limit in 9 or 10 of the next 39 seconds |
+
+### What offloading buys
+
+These runs of version 0.1.0 cut the sale to 60 s at multiplier 2.5, without events, and alternate two layouts of 16 cores for nodes and executors. Each cell has three runs. Builds on the machine's other cores shared its disk, and five runs missed the write limit. No answer was wrong.
+
+| Cores | Write p99, ms | Lookup p99, ms | Range scan p99, ms | Node cores used | Executor cores used |
+|---|---|---|---|---|---|
+| 12 for nodes, 4 for executors | 778, 313, 356 | 13, 24, 26 | 18, 36, 40 | 6.7, 8.1, 8.6 | 1.4, 1.7, 1.8 |
+| 16 shared by both | 263, 418, 221 | 19, 28, 18 | 28, 40, 27 | 8.8, 9.1, 8.6 | 1.6, 1.4, 1.9 |
+
+At equal total cores, no difference in latency shows above the noise: merges need under 2 cores here. What the pool offers is that its size follows the merges of all groups, and that a node's cores never have to.
+
+In the current version, jobs, output checks, downloads and installs take 2.5% of a node's CPU, in one profile at multiplier 1. That is 19% of what the merges take, against a target of 10%; [the journal](pool-work-on-nodes.md) has the parts.
+
+### ClickHouse
+
+Tuned ClickHouse 26.7 sustains **368,204 rows/s** (multiplier 1.54) with the same operations, queries, p99 limits and 24 cores, on another machine of the same type. Mergepool's rate is 3.4 times that. ClickHouse writes one copy to tmpfs and meets no faults; `bench clickhouse` lists the differences. Each row is one run with one seed, and none had a wrong answer.
+
+| Multiplier | Result | Rows/s | Cores busy | Worst p99 in ms: write (limit 250) | Lookup (50) | Range scan (100) | Aggregate, group-by (1,000) |
+|---|---|---|---|---|---|---|---|
+| 1.54 | Passed | 368,204 | 17.8 | 135 | 39 | 80 | 370, 933 |
+| 1.68 | Failed, stopped early | | 18.5 | 222 | 75 | 135 | 570, 886 |
+| 2.5 | Kept up, but failed the limits | 596,698 | 22.1 | 4,878 | 112 | 221 | 1,424, 3,351 |
+
+Queries take most of its CPU, so this is not its rate for bulk loading. The [journal](clickhouse-ingest.md) has the tuning and the other runs.
