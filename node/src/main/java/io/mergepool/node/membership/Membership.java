@@ -51,7 +51,8 @@ public final class Membership implements AutoCloseable {
     private volatile boolean isDraining;
     private volatile boolean isReady;
     private GroupCatalog evaluatedCatalog = GroupCatalog.getDefaultInstance();
-    private boolean willGainShards;
+    private CompletableFuture<?> removal = CompletableFuture.completedFuture(null);
+private boolean willGainShards;
     /** Reads the shards of the next step while their owners still serve them. */
     private @Nullable CompletableFuture<?> prefetch;
 
@@ -171,7 +172,7 @@ public final class Membership implements AutoCloseable {
     private void removeDeadMembers() {
         // A member's lease is older than its entry, so a lease that is missing from a later listing has ended.
         List<GroupMember> members = catalog.getSnapshot().getMessage().getMembersList();
-        if (findDeadMembers(members, host.getLiveNodes()).isEmpty()) {
+        if (!removal.isDone() || findDeadMembers(members, host.getLiveNodes()).isEmpty()) {
             return;
         }
         List<GroupMember> deadMembers =
@@ -179,7 +180,8 @@ public final class Membership implements AutoCloseable {
         if (!deadMembers.isEmpty()) {
             deadMembers.forEach(
                     member -> LOGGER.info("Removing a member without a lease: node={}", member.getNodeName()));
-            peers.publishUpdate((_, builder) -> removeMembers(builder, deadMembers::contains));
+            // Not awaited, so that the takeover starts as soon as any node's update is seen.
+removal = peers.startUpdate((_, builder) -> removeMembers(builder, deadMembers::contains));
         }
     }
 

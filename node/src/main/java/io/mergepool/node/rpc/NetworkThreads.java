@@ -30,7 +30,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class NetworkThreads {
     /** These threads move messages and decode small ingests. Fewer of them find more work at each wake-up. */
-    private static final int CPU_COUNT_PER_THREAD = 4;
+    private static final int CPU_COUNT_PER_THREAD = 2;
     /** The leader of a log stream receives and sends the rows of eight nodes, which is too much for one thread. */
     private static final int MIN_THREAD_COUNT = 3;
 
