@@ -133,6 +133,9 @@ public interface ShardHost {
     /** Chooses the log stream into which this node moves its shards. */
     void setPreferredStream(int streamIndex);
 
+    /** While this node is cut off from the larger part of its group, it resigns from its log streams and claims none. */
+    void setIsolated(boolean isIsolated);
+
     /** Returns the log stream of a served shard, or nothing while it is closed to direct appends. Throws NOT_OWNER. */
     OptionalInt findOpenStream(ShardId shard);
 

@@ -273,6 +273,11 @@ public final class StorageShardHost implements ShardHost {
     }
 
     @Override
+    public void setIsolated(boolean isIsolated) {
+        shards.log.setIsolated(isIsolated);
+    }
+
+    @Override
     public OptionalInt findOpenStream(ShardId shard) {
         OwnedShard owned = shards.getServingShard(shard);
         return owned.getLog().isOpen() ? OptionalInt.of(owned.getStreamIndex()) : OptionalInt.empty();

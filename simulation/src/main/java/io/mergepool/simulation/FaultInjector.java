@@ -123,6 +123,10 @@ final class FaultInjector {
                 // If it leads a stream, one node replaces it while another may still ask it for reads.
                 Duration duration = simulator.drawMillis(0, MAX_FAULT_MILLIS / 4);
                 blockLink(node.process.getName(), drawNodeName(), duration);
+                if (simulator.drawBoolean(0.3)) {
+                    simulator.loop.schedule(duration.dividedBy(2), () -> node.host.setIsolated(true));
+                    simulator.loop.schedule(duration.plusMillis(1), () -> node.host.setIsolated(false));
+                }
                 simulator.loop.schedule(
                         simulator.drawMillis(0, 1000),
                         () -> blockLink(node.process.getName(), SimulatedNetwork.STORE_NAME, duration));

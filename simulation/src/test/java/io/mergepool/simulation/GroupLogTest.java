@@ -94,7 +94,7 @@ class GroupLogTest {
     }
 
     @Test
-    void deposedLeaderVouchesForNoRead() {
+    void deposedLeaderConfirmsNoRead() {
         moveShard("third");
         followStream(second, 1);
         appendRows(second, 1, 1);
@@ -111,6 +111,24 @@ class GroupLogTest {
 
         appendRows(second, 2, 1);
 
+        assertReadHasAllRows();
+    }
+
+    @Test
+    void isolatedNodeLeavesStreamToOtherSide() {
+        moveShard("third");
+        followStream(first, 1);
+        script.cluster.network.blockLink("first", "third");
+        script.cluster.network.blockLink("third", "first");
+        simulator.advanceTime(Duration.ofSeconds(8));
+
+        first.host.setIsolated(true);
+
+        assertThat(appendRows(script.owner, 0, 1)).isLessThan(Duration.ofMillis(1500));
+        for (int value = 1; value < 40; value++) {
+            simulator.advanceTime(Duration.ofMillis(500));
+            assertThat(appendRows(script.owner, value, 1)).isLessThan(Duration.ofMillis(100));
+        }
         assertReadHasAllRows();
     }
 

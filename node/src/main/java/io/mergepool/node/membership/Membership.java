@@ -52,7 +52,7 @@ public final class Membership implements AutoCloseable {
     private volatile boolean isReady;
     private GroupCatalog evaluatedCatalog = GroupCatalog.getDefaultInstance();
     private CompletableFuture<?> removal = CompletableFuture.completedFuture(null);
-private boolean willGainShards;
+    private boolean willGainShards;
     /** Reads the shards of the next step while their owners still serve them. */
     private @Nullable CompletableFuture<?> prefetch;
 
@@ -73,9 +73,11 @@ private boolean willGainShards;
     /** Joins the group in place of any earlier incarnation with the same name, whose shards stay assigned here. */
     public void joinGroup() {
         catalog.addChangeListener(snapshot -> {
-            snapshot.findMember(self.getNodeName())
-                    .filter(this::isSelf)
-                    .ifPresent(member -> host.setPreferredStream(member.getStreamIndex()));
+            snapshot.findMember(self.getNodeName()).filter(this::isSelf).ifPresent(member -> {
+                host.setPreferredStream(member.getStreamIndex());
+                host.setIsolated(
+                        !snapshot.getBrokenLinks().selectConnectedMembers().contains(member));
+            });
             wakeUps.release();
         });
         lastStepNanos = System.nanoTime();
@@ -181,7 +183,7 @@ private boolean willGainShards;
             deadMembers.forEach(
                     member -> LOGGER.info("Removing a member without a lease: node={}", member.getNodeName()));
             // Not awaited, so that the takeover starts as soon as any node's update is seen.
-removal = peers.startUpdate((_, builder) -> removeMembers(builder, deadMembers::contains));
+            removal = peers.startUpdate((_, builder) -> removeMembers(builder, deadMembers::contains));
         }
     }
 

@@ -28,7 +28,7 @@ import java.util.function.Supplier;
 public final class GroupQueryRunner implements QueryRunner {
     private static final Backoff BACKOFF = Backoff.ofMillis(5, 200);
     /** Queries that resume together would hold up the writes. */
-private static final Duration RESUME_INTERVAL = Duration.ofMillis(3);
+    private static final Duration RESUME_INTERVAL = Duration.ofMillis(3);
 
     /** Each attempt runs on every owner, so the waiting queries together make only about 50 a second. */
     private static final Duration BACKOFF_PER_WAITING_QUERY = Duration.ofMillis(20);
@@ -99,10 +99,15 @@ private static final Duration RESUME_INTERVAL = Duration.ofMillis(3);
                 // The refresh is not awaited, so the deadline applies even while the store is unreachable.
                 var _ = catalog.refreshSnapshot();
                 int waiterCount = Math.min(MAX_BACKOFF_QUERY_COUNT, catalog.getWaiterCount());
-// Some of the waiting queries are due soon, and the first to succeed wakes the others.
-Duration delay = BACKOFF.computeDelay(retryIndex, ThreadLocalRandom.current()).plus(BACKOFF_PER_WAITING_QUERY.multipliedBy(ThreadLocalRandom.current().nextInt(waiterCount + 1)));
-hasWaitedInFull = !catalog.awaitChange(delay).join();
-if (!hasWaitedInFull) { Uninterruptibles.sleepUninterruptibly(RESUME_INTERVAL.multipliedBy(ThreadLocalRandom.current().nextInt(waiterCount + 1))); }
+                // Some of the waiting queries are due soon, and the first to succeed wakes the others.
+                Duration delay = BACKOFF.computeDelay(retryIndex, ThreadLocalRandom.current())
+                        .plus(BACKOFF_PER_WAITING_QUERY.multipliedBy(
+                                ThreadLocalRandom.current().nextInt(waiterCount + 1)));
+                hasWaitedInFull = !catalog.awaitChange(delay).join();
+                if (!hasWaitedInFull) {
+                    Uninterruptibles.sleepUninterruptibly(RESUME_INTERVAL.multipliedBy(
+                            ThreadLocalRandom.current().nextInt(waiterCount + 1)));
+                }
             }
         }
     }

@@ -79,13 +79,17 @@ public final class Peers implements AutoCloseable {
     /** Updates the catalog, then waits briefly until the other nodes have read it. Those that miss it poll. */
     public CatalogSnapshot publishUpdate(BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change) {
         return Futures.awaitResult(startUpdate(change), "update the catalog");
-}
+    }
 
-/** Like {@link #publishUpdate}, but does not block. */
-public CompletableFuture<CatalogSnapshot> startUpdate(BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change) {
-return catalog.updateCatalog(change).thenCompose(updated -> Futures.collectResults(updated.getMessage().getMembersList().stream()
-.filter(member -> !member.getNodeId().equals(host.getNodeId())).map(member -> notifyNode(member.getNodeId(), member.getAddress())).toList()).thenApply(_ -> updated));
-}
+    /** Like {@link #publishUpdate}, but does not block. */
+    public CompletableFuture<CatalogSnapshot> startUpdate(BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change) {
+        return catalog.updateCatalog(change)
+                .thenCompose(updated -> Futures.collectResults(updated.getMessage().getMembersList().stream()
+                                .filter(member -> !member.getNodeId().equals(host.getNodeId()))
+                                .map(member -> notifyNode(member.getNodeId(), member.getAddress()))
+                                .toList())
+                        .thenApply(_ -> updated));
+    }
 
     /**
      * Like {@link #publishUpdate}, but waits until each node, also a draining one, has read the update or lost its lease. A node that missed a

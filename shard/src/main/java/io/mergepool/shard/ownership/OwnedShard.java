@@ -223,7 +223,7 @@ public final class OwnedShard {
         keySearches.handleTick();
         checkpointer.handleTick();
 
-        if (isServing() && backlog.isReadyToLoad()) {
+        if ((isServing() && backlog.isReadyToLoad()) || (!hasReplayedLog && shardSet.log.isIsolated())) {
             // Placement opens the shard again.
             var _ = releaseShard();
         }

@@ -56,6 +56,7 @@ public final class GroupLog {
     private final StreamLeaders leaders;
     private final Map<Integer, StreamFollower> followersByStream = new ConcurrentSkipListMap<>();
     private volatile int preferredStreamIndex;
+    private volatile boolean isIsolated;
 
     public GroupLog(HostContext context) {
         this.context = context;
@@ -81,6 +82,18 @@ public final class GroupLog {
     /** Thread-safe. */
     public void setPreferredStreamIndex(int streamIndex) {
         preferredStreamIndex = streamIndex;
+    }
+
+    public boolean isIsolated() {
+        return isIsolated;
+    }
+
+    /** For one thread at a time. */
+    public void setIsolated(boolean newIsIsolated) {
+        if (isIsolated != newIsIsolated) {
+            isIsolated = newIsIsolated;
+            leaders.setIsolated(newIsIsolated);
+        }
     }
 
     /** Thread-safe. */

@@ -6,7 +6,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a leader vouch for reads. Reading the stream's record and finding the own term there renews the lease, from when
+ * Lets a leader confirm reads. Reading the stream's record and finding the own term there renews the lease, from when
  * that request was sent. A successor serves nothing until such a lease has run out. Renewal thus costs GETs, not PUTs.
  */
 final class LeaderLease {
@@ -41,7 +41,7 @@ final class LeaderLease {
         lastUseNanos = lastSendNanos;
     }
 
-    /** Returns how long after replacing {@code previous} its leader may still vouch for reads. */
+    /** Returns how long after replacing {@code previous} its leader may still confirm reads. */
     static Duration computeSuccessorWait(StreamRecord previous) {
         return previous.getLeaderId().isEmpty()
                 ? Duration.ZERO

@@ -19,18 +19,18 @@ import java.util.concurrent.CompletableFuture;
 /** Decides which entries a leader logs. */
 final class StreamAdmission {
     // In leader timeouts: how long after an owner's last credit its shards may exceed it, and until when.
-    private static final double OVERDRAFT_START = 0.4;
-    private static final double OVERDRAFT_END = 30;
+    private static final double OVERCOMMIT_START = 0.4;
+    private static final double OVERCOMMIT_END = 30;
     // A row takes two to four times its expanded size on the heap, and at least about 128 bytes.
-    private static final long BOUND_BYTES_PER_OVERDRAFT_BYTE = 8;
-    private static final long BOUND_BYTES_PER_OVERDRAFT_ROW = 512;
+    private static final long BOUND_BYTES_PER_OVERCOMMIT_BYTE = 8;
+    private static final long BOUND_BYTES_PER_OVERCOMMIT_ROW = 512;
 
     private final LeaderTerm term;
     private final Map<ShardId, StreamShard> shards;
     private final SlotPipeline pipeline;
     private final BacklogBound bound;
-    private long overdraftRowCount;
-    private long overdraftBytes;
+    private long overcommitRowCount;
+    private long overcommitBytes;
     private long removedShardCount;
 
     StreamAdmission(LeaderTerm term, Map<ShardId, StreamShard> shards, SlotPipeline pipeline) {
@@ -84,29 +84,29 @@ final class StreamAdmission {
             return true;
         }
         if (!shard.hasCredit
-                || !isInOverdraftPeriod(shard)
-                || overdraftRowCount + piece.getRowCount()
-                        > Math.min(bound.maxRowCount(), bound.maxBytes() / BOUND_BYTES_PER_OVERDRAFT_ROW)
-                || overdraftBytes + piece.getExpandedBytes() > bound.maxBytes() / BOUND_BYTES_PER_OVERDRAFT_BYTE) {
+                || !isInOvercommitPeriod(shard)
+                || overcommitRowCount + piece.getRowCount()
+                        > Math.min(bound.maxRowCount(), bound.maxBytes() / BOUND_BYTES_PER_OVERCOMMIT_ROW)
+                || overcommitBytes + piece.getExpandedBytes() > bound.maxBytes() / BOUND_BYTES_PER_OVERCOMMIT_BYTE) {
             return false;
         }
-        overdraftRowCount += piece.getRowCount();
-        overdraftBytes += piece.getExpandedBytes();
+        overcommitRowCount += piece.getRowCount();
+        overcommitBytes += piece.getExpandedBytes();
         return true;
     }
 
-    private boolean isInOverdraftPeriod(StreamShard shard) {
-        return term.hasElapsed(shard.lastCreditNanos, OVERDRAFT_START)
-                && !term.hasElapsed(shard.lastCreditNanos, OVERDRAFT_END);
+    private boolean isInOvercommitPeriod(StreamShard shard) {
+        return term.hasElapsed(shard.lastCreditNanos, OVERCOMMIT_START)
+                && !term.hasElapsed(shard.lastCreditNanos, OVERCOMMIT_END);
     }
 
     void handleTick() {
-        overdraftRowCount = 0;
-        overdraftBytes = 0;
+        overcommitRowCount = 0;
+        overcommitBytes = 0;
         for (StreamShard shard : shards.values()) {
-            if (isInOverdraftPeriod(shard)) {
-                overdraftRowCount += Math.max(0, shard.rowCount - shard.volumeLimit.getRowCount());
-                overdraftBytes += Math.max(0, shard.expandedBytes - shard.volumeLimit.getExpandedBytes());
+            if (isInOvercommitPeriod(shard)) {
+                overcommitRowCount += Math.max(0, shard.rowCount - shard.volumeLimit.getRowCount());
+                overcommitBytes += Math.max(0, shard.expandedBytes - shard.volumeLimit.getExpandedBytes());
             }
         }
     }

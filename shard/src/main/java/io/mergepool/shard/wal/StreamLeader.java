@@ -83,6 +83,9 @@ final class StreamLeader {
         SlotPipeline pipeline = new SlotPipeline(term, shards, recovered.endSlot(), delivery::addCommittedSlot);
         StreamAdmission admission = new StreamAdmission(term, shards, pipeline);
         parts = new Parts(pipeline, admission, delivery, new StreamTrimmer(term, shards, pipeline, admission));
+        if (isResigning) {
+            clearLeader(pipeline);
+        }
         // Fetches carry the credit that appends need.
         waitingCalls.sort(Comparator.comparing(call -> !call.request().hasFetch()));
         resumeCalls();
@@ -150,17 +153,18 @@ final class StreamLeader {
 
     /** Ends the term so that a successor need not wait for the lease. */
     CompletableFuture<Void> resignTerm() {
-        isResigning = true;
-        if (parts == null) {
-            // The previous leader's lease may still be running, so the record must keep a successor waiting.
-            term.endTerm();
-        } else {
-            parts.pipeline()
-                    .runAfterCommit(() -> term.handleResult(
-                            term.editRecord(record -> record.clearLeaderId().clearLeaderAddress()),
-                            _ -> term.endTerm()));
+        // Before this term serves, the previous lease may still be running, and the record must keep a successor
+        // waiting.
+        if (!isResigning && parts != null) {
+            clearLeader(parts.pipeline());
         }
+        isResigning = true;
         return term.termination;
+    }
+
+    private void clearLeader(SlotPipeline pipeline) {
+        pipeline.runAfterCommit(() -> term.handleResult(
+                term.editRecord(record -> record.clearLeaderId().clearLeaderAddress()), _ -> term.endTerm()));
     }
 
     void endTerm() {

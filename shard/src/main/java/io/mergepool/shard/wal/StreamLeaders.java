@@ -22,6 +22,7 @@ final class StreamLeaders {
     private final RandomGenerator random;
     private final Map<Integer, StreamLeader> leadersByStream = new TreeMap<>();
     private boolean isStopping;
+    private boolean isIsolated;
 
     StreamLeaders(HostContext host) {
         this.host = host;
@@ -51,7 +52,7 @@ final class StreamLeaders {
     /** Tries to replace the leader of {@code observed}, and returns the record as it is afterwards. */
     CompletableFuture<StreamRecord> claimStream(int streamIndex, StoredStream observed) {
         return callOnLoop(loop, result -> {
-            if (isStopping) {
+            if (isStopping || isIsolated) {
                 result.complete(observed.record());
                 return;
             }
@@ -61,6 +62,17 @@ final class StreamLeaders {
             leadersByStream.put(streamIndex, leader);
             var _ = term.termination.thenRun(() -> leadersByStream.remove(streamIndex, leader));
             HostContext.forwardOutcome(leader.claimStream(), result);
+        });
+    }
+
+    void setIsolated(boolean newIsIsolated) {
+        loop.execute(() -> {
+            isIsolated = newIsIsolated;
+            if (isIsolated) {
+                for (StreamLeader leader : List.copyOf(leadersByStream.values())) {
+                    var _ = leader.resignTerm();
+                }
+            }
         });
     }
 
