@@ -27,12 +27,18 @@ public record BlobServerConfig(
         Timing timing,
 
         boolean isRecoveryGateDisabled) {
-    /** @param minFreeBytes disk space that bodies leave for the Raft log, so that deletes work on a full disk */
+    /**
+     * The limits at which a server refuses new bodies.
+     *
+     * @param minFreeBytes disk space that bodies leave for the Raft log, so that deletes work on a full disk
+     */
     public record SpaceLimits(long maxStoredBytes, long minFreeBytes) {
         public static final SpaceLimits DEFAULT = new SpaceLimits(Long.MAX_VALUE, 256L << 20);
     }
 
     /**
+     * The timeouts and intervals of replication.
+     *
      * @param electionTimeout the shortest silence after which a follower starts an election
      * @param uploadTimeout the longest time from the start of an upload to its commit
      * @param replicationDelay the age at which a body is copied to the holders beyond the write majority

@@ -114,7 +114,11 @@ public final class MemoryManager {
         return createReservation(tenantName, use, Long.MAX_VALUE);
     }
 
-    /** @param limitBytes the size above which the reservation and its children fail with QUERY_LIMIT_EXCEEDED */
+    /**
+     * Returns an empty reservation that counts against the tenant.
+     *
+     * @param limitBytes the size above which the reservation and its children fail with QUERY_LIMIT_EXCEEDED
+     */
     public MemoryReservation createReservation(String tenantName, MemoryUse use, long limitBytes) {
         MemoryPool pool = getPool(use);
         MemoryReservation reservation = new MemoryReservation(

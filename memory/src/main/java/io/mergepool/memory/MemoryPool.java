@@ -28,7 +28,7 @@ final class MemoryPool {
     private static final int STEP_DIVISOR = 64;
 
     /** Tenants that hold very little may exceed the capacity by the capacity divided by this. */
-    private static final int OVERDRAFT_DIVISOR = 8;
+    private static final int OVERCOMMIT_DIVISOR = 8;
 
     private static final Duration RETRY_AFTER = Duration.ofMillis(500);
 
@@ -89,7 +89,7 @@ final class MemoryPool {
             long shareBytes = tenant.getShareBytes() + sizeBytes;
             // Bytes that cannot be refused may fill the pool. Small requests then use the memory outside it.
             boolean isSmall = shareBytes <= stepBytes / 4
-                    && currentBytes + sizeBytes <= capacityBytes + capacityBytes / OVERDRAFT_DIVISOR;
+                    && currentBytes + sizeBytes <= capacityBytes + capacityBytes / OVERCOMMIT_DIVISOR;
             if (!isSmall && freeBytes < Math.ceilDiv(shareBytes, SHARE_TO_FREE_RATIO)) {
                 return false;
             }

@@ -23,7 +23,7 @@ final class GrpcEndpoints {
                 return stub.openStream(directives);
             }
 
-            /** This also resets gRPC's reconnection backoff, which grows to two minutes. */
+            // This also resets gRPC's reconnection backoff, which grows to two minutes.
             @Override
             public void closeConnection() {
                 channel.enterIdle();

@@ -122,7 +122,11 @@ public final class SchedulerHost {
         return CompletableFuture.supplyAsync(() -> action.apply(getScheduler()), loop);
     }
 
-    /** @throws MergepoolException UNAVAILABLE on the standby */
+    /**
+     * Returns the active scheduler.
+     *
+     * @throws MergepoolException UNAVAILABLE on the standby
+     */
     public Scheduler getScheduler() {
         Scheduler current = scheduler;
         if (current == null) {

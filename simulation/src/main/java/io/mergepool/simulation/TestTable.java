@@ -163,7 +163,7 @@ record TestTable(TableSchema schema) {
                 return createFullScan();
             }
 
-            /** The value makes the shard evaluate two rows at a time, so that a part can end within a batch. */
+            // The value makes the shard evaluate two rows at a time, so that a part can end within a batch.
             @Override
             public long getMaxAssignedBytes() {
                 return 8 << 20;

@@ -125,6 +125,7 @@ final class S3Bucket implements ObjectStore, AutoCloseable {
     }
 
     @Override
+    @SuppressWarnings("ByteBufferBackingArray") // The buffer wraps the allocator's array from its start.
     public CompletableFuture<byte[]> getRange(String key, long offset, int length, IntFunction<byte[]> allocator) {
         if (offset < 0 || length < 0) {
             return CompletableFuture.failedFuture(createRangeError(key, offset, length));

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Hedging, backoff and health, in virtual time. */
 final class RetryingStoreTest {
-    private static final MergepoolException THROTTLING =
+    private final MergepoolException throttlingError =
             new MergepoolException(ErrorCode.UNAVAILABLE, "SlowDown", null, Duration.ofMillis(1));
 
     private final VirtualEventLoop loop = new VirtualEventLoop();
@@ -89,7 +89,7 @@ final class RetryingStoreTest {
 
     @Test
     void backsOffWhileThrottledAndReportsIt() {
-        writeError = THROTTLING;
+        writeError = throttlingError;
         CompletableFuture<WriteResult> write = startWrite();
 
         loop.advanceTime(Duration.ofMillis(99));
@@ -142,7 +142,7 @@ final class RetryingStoreTest {
         bucket.put("lease", ByteBuffer.wrap(StoredMessages.encodeMessage(LeaseRecord.getDefaultInstance())))
                 .join();
         LeaseObserver observer = new LeaseObserver(store, loop, "lease", LeaseConfiguration.DEFAULT);
-        writeError = THROTTLING;
+        writeError = throttlingError;
         var _ = startWrite();
 
         for (int second = 0; second < 70; second++) {

@@ -122,7 +122,8 @@ final class S3ObjectStoreTest {
             sendResponse(exchange, 200, "");
         };
         try (S3ObjectStore replicated = createStore(List.of(startServer(handler), startServer(handler)))) {
-            CompletableFuture.allOf(replicated.putIfAbsent("key", BODY), replicated.putIfAbsent("key", BODY))
+            CompletableFuture<?> firstWrite = replicated.putIfAbsent("key", BODY);
+            CompletableFuture.allOf(firstWrite, replicated.putIfAbsent("key", BODY))
                     .join();
         }
 

@@ -161,7 +161,8 @@ public final class ExtremesCommand implements Callable<Integer> {
         }
         Stopwatch stopwatch = Stopwatch.createStarted();
         while (fixedScenarios.isEmpty() && stopwatch.elapsed().toSeconds() < durationSeconds) {
-            runScenario(cluster, Scenario.values()[random.nextInt(Scenario.values().length)], random.split());
+            List<Scenario> candidates = List.of(Scenario.values());
+            runScenario(cluster, candidates.get(random.nextInt(candidates.size())), random.split());
         }
     }
 

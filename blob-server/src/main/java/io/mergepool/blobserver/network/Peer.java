@@ -130,7 +130,11 @@ public final class Peer {
         return connection;
     }
 
-    /** @param listener runs each time the peer becomes unresponsive; must not block */
+    /**
+     * Sets the peer's only failure listener.
+     *
+     * @param listener runs each time the peer becomes unresponsive; must not block
+     */
     public void setFailureListener(Runnable listener) {
         failureListener = listener;
     }

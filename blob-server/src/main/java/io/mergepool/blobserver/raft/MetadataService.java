@@ -82,7 +82,11 @@ public final class MetadataService implements Closeable {
         return execute(request, () -> {});
     }
 
-    /** @param rejectionListener runs before the failure if {@code request} is certain never to be applied */
+    /**
+     * Runs a request on the Raft group's leader.
+     *
+     * @param rejectionListener runs before the failure if {@code request} is certain never to be applied
+     */
     public CompletableFuture<MetadataResponse> execute(MetadataRequest request, Runnable rejectionListener) {
         CompletableFuture<MetadataResponse> result = new CompletableFuture<>();
         executeUntil(System.nanoTime() + leaderTimeout.toNanos(), request, result);

@@ -50,6 +50,7 @@ final class RaftRequestHandler implements AutoCloseable {
     }
 
     /** Returns the serialized reply. Does not block. */
+    @SuppressWarnings("FutureReturnValueIgnored") // thenCompose unwraps the nested future.
     CompletableFuture<ByteString> handleRequest(PeerRequest request) {
         CompletableFuture<? extends MessageLite> reply = switch (request.getOperationCase()) {
             case APPEND_ENTRIES ->
@@ -69,6 +70,7 @@ final class RaftRequestHandler implements AutoCloseable {
     }
 
     /** Appends on the calling thread, unless that would wait for the lock or change this server's term or role. */
+    @SuppressWarnings("FutureReturnValueIgnored") // thenCompose unwraps the nested future.
     private CompletableFuture<AppendEntriesReplyProto> handleAppend(ByteString message) throws IOException {
         AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(message.toByteArray());
         gate.checkLeader(request.getLeaderTerm());

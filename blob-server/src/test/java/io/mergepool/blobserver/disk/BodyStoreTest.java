@@ -141,7 +141,7 @@ public final class BodyStoreTest {
                     startWrite(store, sizeBytes, sizeBytes, step % 20 != 0).join();
                     liveSizes.add(sizeBytes);
                     while (liveSizes.size() > 12) {
-                        store.releaseBody(createId(liveSizes.remove(random.nextInt(liveSizes.size()))));
+                        store.releaseBody(createId(liveSizes.remove(/* index */ random.nextInt(liveSizes.size()))));
                     }
                     if (random.nextInt(8) == 0) {
                         store.compactSegments(Duration.ZERO);

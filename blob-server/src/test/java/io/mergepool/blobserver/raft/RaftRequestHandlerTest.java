@@ -66,7 +66,7 @@ final class RaftRequestHandlerTest {
         RandomGenerator random = new SplittableRandom(1);
         TermIndex lastEntry = null;
         int grantedCount = 0;
-        for (long term = 1; term < 2 * RACE_COUNT; term += 2) {
+        for (long term = 1; term < 2L * RACE_COUNT; term += 2) {
             assertThat(isAcknowledged(member.handleRequest(createAppend(term, lastEntry))))
                     .isTrue();
             lastEntry = getSuccessor(term, lastEntry);
@@ -125,7 +125,7 @@ final class RaftRequestHandlerTest {
 
         CompletableFuture<ByteString> firstReply = member.handleRequest(append);
         while (member.getStatus().getLastEntryIndex() < 0) {
-            Thread.yield();
+            Thread.onSpinWait();
         }
 
         assertThatThrownBy(member.handleRequest(append)::join).hasMessageContaining("not synced");

@@ -43,7 +43,11 @@ public final class PartitionRanges {
         return PartitionRange.newBuilder().setEnd(encodeValue(value)).build();
     }
 
-    /** @param min with {@code max}, inclusive bounds of the rows' values; null if they are unknown */
+    /**
+     * Returns how much of a set of rows lies in {@code range}.
+     *
+     * @param min with {@code max}, inclusive bounds of the rows' values; null if they are unknown
+     */
     public Overlap computeOverlap(PartitionRange range, @Nullable ScalarValue min, @Nullable ScalarValue max) {
         if (min == null || max == null) {
             return Overlap.SOME;

@@ -221,6 +221,7 @@ public final class BaseFileWriter {
     }
 
     /** Returns the current file, which must have a row, in an array from the scratch's pool, and starts an empty one. */
+    @SuppressWarnings("ByteBufferBackingArray") // The assembler wraps an array from its start.
     public EncodedFile finishFile(String name) {
         Preconditions.checkState(getRowCount() > 0, "Base file %s has no rows", name);
         if (!rowGroupPages.isEmpty()) {

@@ -29,7 +29,11 @@ public final class BaseFiles {
         return write(name, schema, rows, sequences, /* isTemporary= */ false);
     }
 
-    /** @param isTemporary omits compression and the key index */
+    /**
+     * Encodes rows as one base file.
+     *
+     * @param isTemporary omits compression and the key index
+     */
     public static EncodedFile write(
             String name, TableSchema schema, RowBatch rows, long[] sequences, boolean isTemporary) {
         BaseFileLayout layout = BaseFileLayout.create(schema);

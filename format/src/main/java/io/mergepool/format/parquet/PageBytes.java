@@ -51,6 +51,7 @@ final class PageBytes {
         return views;
     }
 
+    @SuppressWarnings("ByteBufferBackingArray") // Each block wraps a whole array.
     void clear() {
         blocks.reversed().forEach(block -> buffers.releaseBuffer(block.array()));
         blocks.clear();

@@ -12,7 +12,11 @@ import java.util.function.Supplier;
 
 /** A statement that changes a table, with its parameters bound. Nothing has been read or evaluated yet. */
 public sealed interface PlannedUpdate {
-    /** @param rows evaluates the statement, and yields whole rows in the table's types */
+    /**
+     * An INSERT whose rows are not computed yet.
+     *
+     * @param rows evaluates the statement, and yields whole rows in the table's types
+     */
     record Insert(TableDefinition table, Volatility volatility, Supplier<BatchIterator> rows)
             implements PlannedUpdate {}
 

@@ -14,7 +14,11 @@ import java.util.function.IntFunction;
 public final class RowValidator {
     private RowValidator() {}
 
-    /** @param describeRow returns the name of the row at an index, for an error message */
+    /**
+     * Throws if {@code schema} does not allow one of {@code rows}.
+     *
+     * @param describeRow returns the name of the row at an index, for an error message
+     */
     public static void checkRows(TableSchema schema, RowBatch rows, IntFunction<String> describeRow) {
         for (int columnIndex = 0; columnIndex < schema.columns().size(); columnIndex++) {
             checkColumn(schema, columnIndex, rows, describeRow);

@@ -29,6 +29,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A node's copy of its group's catalog object, and compare-and-swap updates of that object. Thread-safe. */
+@SuppressWarnings("UndefinedEquals") // CompletableFuture compares by identity.
 public final class Catalog implements AutoCloseable {
     private static final int RETAINED_UPDATE_COUNT = 128;
 

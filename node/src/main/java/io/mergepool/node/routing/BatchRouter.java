@@ -102,6 +102,7 @@ public final class BatchRouter {
     }
 
     /** The attempts to store one batch's pieces of one stream. They run one after another. */
+    @SuppressWarnings("FutureReturnValueIgnored") // thenCompose unwraps the nested future.
     private final class StreamWrite {
         private static final ShardOutcome STORED = new ShardOutcome(0, true, null);
 

@@ -2,6 +2,7 @@ package io.mergepool.node.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import io.mergepool.protocol.GroupMember;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -33,7 +34,7 @@ class LinkMonitorTest {
         "--------+++++, false"
     })
     void changesStateOnlyAfterConsecutiveRounds(String responses, boolean isBroken) {
-        for (char response : responses.toCharArray()) {
+        for (char response : Lists.charactersOf(responses)) {
             monitor.runRound(MEMBERS);
             if (response == '+') {
                 probes.remove().complete(null);

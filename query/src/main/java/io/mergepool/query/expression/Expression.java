@@ -17,7 +17,11 @@ public sealed interface Expression {
     /** The input's column at {@code index}. */
     record ColumnReference(int index, ColumnType type) implements Expression {}
 
-    /** @param value null for NULL, otherwise of the class that {@link SqlValues} gives {@code type}, at its scale */
+    /**
+     * A literal or a bound parameter.
+     *
+     * @param value null for NULL, otherwise of the class that {@link SqlValues} gives {@code type}, at its scale
+     */
     record Constant(@Nullable Object value, ColumnType type) implements Expression {}
 
     /** {@link ScalarFunction} states the types of {@code arguments}. */

@@ -35,7 +35,11 @@ public final class LikePattern {
         this.segments = segments;
     }
 
-    /** @param escape one character, or empty for none */
+    /**
+     * Parses a pattern with the wildcards {@code %} and {@code _}.
+     *
+     * @param escape one character, or empty for none
+     */
     public static LikePattern compile(String pattern, String escape) {
         if (TextFunctions.countCharacters(escape) > 1) {
             throw createInvalidArgument("ESCAPE takes one character; found " + SqlErrors.quoteValue(escape));

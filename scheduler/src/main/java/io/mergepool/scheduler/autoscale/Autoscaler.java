@@ -36,7 +36,11 @@ public final class Autoscaler {
         this.recommendations = new SlidingMaximum(config.scaleDownDelay(), nowNanos, 0);
     }
 
-    /** @param growthLimit as {@link ExecutorProvider#getGrowthLimit} */
+    /**
+     * Recomputes the desired executor count.
+     *
+     * @param growthLimit as {@link ExecutorProvider#getGrowthLimit}
+     */
     public void updateRecommendation(
             Collection<Tenant> tenants, int executorCount, int growthLimit, double elapsedSeconds, long nowNanos) {
         double neededSlotCount = tenants.stream()

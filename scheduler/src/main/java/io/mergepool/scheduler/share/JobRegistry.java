@@ -110,7 +110,11 @@ public final class JobRegistry {
         }
     }
 
-    /** @param isRunning the owner has granted an attempt that is still current */
+    /**
+     * Registers a job of {@code node}.
+     *
+     * @param isRunning the owner has granted an attempt that is still current
+     */
     public void submitJob(NodeSession node, JobDescriptor descriptor, boolean isRunning) {
         Job existing = jobs.get(descriptor.getJobId());
         if (existing != null) {

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An owner's view of its shard in the group log: it appends entries in order, and receives all entries in log order. */
+@SuppressWarnings("UndefinedEquals") // CompletableFuture compares by identity.
 public final class ShardLog {
     /** The shard's state machine. */
     public interface Subscriber {

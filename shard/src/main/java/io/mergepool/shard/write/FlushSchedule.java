@@ -8,7 +8,11 @@ import java.util.List;
  * again, and the burst of their uploads, merges and downloads delays WAL appends. See journal/scale-out.md.
  */
 public final class FlushSchedule {
-    /** @param retentionFraction the age of the shard's oldest unflushed row, where 1 is the retention limit */
+    /**
+     * A shard with unflushed rows.
+     *
+     * @param retentionFraction the age of the shard's oldest unflushed row, where 1 is the retention limit
+     */
     public record Candidate<T>(T shard, double retentionFraction, long unflushedBytes) {
         /** Estimates the size of the shard's delta file at the limit. */
         double estimatePeriodBytes() {

@@ -290,7 +290,8 @@ public final class LogApplier implements ShardLog.Subscriber {
     /** Passes the published deliveries to the flusher. */
     private void collectCommits() {
         while (!uncollectedDeliveries.isEmpty() && uncollectedDeliveries.getFirst().isPublished) {
-            if (uncollectedDeliveries.removeFirst().commit instanceof Commit commit) {
+            Commit commit = uncollectedDeliveries.removeFirst().commit;
+            if (commit != null) {
                 shard.getFlusher().addCommit(commit);
             }
         }

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** Admits the writes that go through a shard's owner, and answers each when it has come back from the log. */
 public final class ShardWriter {
     /**
+     * The encoded rows of one write to the shard.
+     *
      * @param expandedBytes see {@link EncodedBatch#getExpandedBytes}
      * @param isStatement whether the rows are the changes of an UPDATE or DELETE, which requires a closed shard
      */

@@ -104,7 +104,7 @@ class MergePolicyTest {
     void mergesTinyRunsOfDifferentSizesAsOneTier() {
         List<FileMetadata> tinyRuns = IntStream.range(0, 6)
                 .mapToObj(index ->
-                        createBaseFile(2 + index, "b", "y", 1L << 2 * index).build())
+                        createBaseFile(2 + index, "b", "y", 1L << (2 * index)).build())
                 .toList();
         List<FileMetadata> files = new ArrayList<>(tinyRuns);
         files.add(createBaseFile(1, "a", "z", 100_000).build());

@@ -43,7 +43,7 @@ final class FromBinder {
     }
 
     Source bindFrom(@Nullable TableSyntax from) {
-        return from == null ? new Source(Relation.SINGLE_ROW, List.of()) : bindSource(from, List.of());
+        return from == null ? new Source(Relation.Rows.SINGLE_ROW, List.of()) : bindSource(from, List.of());
     }
 
     /** @param lateralFields the columns to the left that a LATERAL subquery may read */

@@ -83,7 +83,7 @@ final class QueryBinder {
                 constantRows.add(Calls.evaluateConstants(row));
             } else {
                 context.countQuery();
-                relations.add(Relation.SINGLE_ROW);
+                relations.add(Relation.Rows.SINGLE_ROW);
                 outputs.add(row);
             }
         }

@@ -179,7 +179,7 @@ final class RelationBuilder {
 
     private Expression joinScalar(Subqueries.Scalar scalar) {
         Decorrelator.JoinInput input = createDecorrelator().decorrelateValue(scalar.relation(), scalar.value());
-        if (!input.relation().equals(Relation.SINGLE_ROW)) {
+        if (!input.relation().equals(Relation.Rows.SINGLE_ROW)) {
             boolean alwaysMatches = input.conjuncts().isEmpty()
                     && input.relation() instanceof Relation.Aggregate aggregate
                     && aggregate.groups().isEmpty();

@@ -34,7 +34,11 @@ public final class StatementPlanner {
      */
     public record Description(List<ColumnType> parameterTypes, List<Column> columns) {}
 
-    /** @param parameters null if they are not bound yet */
+    /**
+     * Binds a statement to find the types of its parameters and its result.
+     *
+     * @param parameters null if they are not bound yet
+     */
     public static Description describeStatement(
             ParsedStatement statement, Catalog catalog, @Nullable Object @Nullable [] parameters) {
         BindContext context = new BindContext(statement, catalog, Instant.EPOCH, parameters != null);
@@ -53,6 +57,8 @@ public final class StatementPlanner {
     }
 
     /**
+     * Plans one execution of {@code statement}.
+     *
      * @param parameterRows rows of {@link SqlValues}: at least one, and exactly one for a query
      * @param startTime the value of now(), in whole microseconds
      */

@@ -71,7 +71,7 @@ public final class Decorrelator {
         if (!(inlined.relation() instanceof Relation.Aggregate aggregate)
                 || !aggregate.groups().isEmpty()
                 || !isCorrelated(aggregate)) {
-            boolean hasOneRow = inlined.relation().equals(Relation.SINGLE_ROW)
+            boolean hasOneRow = inlined.relation().equals(Relation.Rows.SINGLE_ROW)
                     || (inlined.relation() instanceof Relation.Aggregate
                             && Relations.hasAtMostOneRow(inlined.relation()));
             JoinInput input = hasOneRow ? inlined : decorrelateRows(subquery);

@@ -125,7 +125,8 @@ final class DomainPushdown {
 
     private Expanded expandJoin(Relation.Join join) {
         if (join.kind() == JoinKind.INNER && !isCorrelated(join.left()) && isCorrelated(join.right())) {
-            return expandJoin(new Relation.Join(JoinKind.INNER, join.right(), join.left(), join.conjuncts()));
+            return expandJoin(new Relation.Join(
+                    JoinKind.INNER, /* left= */ join.right(), /* right= */ join.left(), join.conjuncts()));
         }
         Expanded left = expandRelation(join.left());
         List<Expression> conjuncts = replaceOuterColumns(join.conjuncts(), left);

@@ -223,7 +223,10 @@ final class PlanEmitter {
         double leftRowCount = estimator.estimateRows(join.left());
         double rightRowCount = estimator.estimateRows(join.right());
         if ((join.kind() == JoinKind.INNER || join.kind() == JoinKind.FULL) && leftRowCount < rightRowCount) {
-            return emitJoin(new Relation.Join(join.kind(), join.right(), join.left(), join.conjuncts()), requiredIds);
+            return emitJoin(
+                    new Relation.Join(
+                            join.kind(), /* left= */ join.right(), /* right= */ join.left(), join.conjuncts()),
+                    requiredIds);
         }
         BitSet leftIds = join.left().getColumnIds();
         List<Predicates.Equality> equalities = new ArrayList<>();
@@ -290,7 +293,7 @@ final class PlanEmitter {
     private Emitted emitAggregate(Relation.Aggregate aggregate, BitSet requiredIds) {
         List<AggregateCall> calls = retainRequired(aggregate.calls(), aggregate.results(), requiredIds);
         if (calls.isEmpty() && aggregate.groups().isEmpty()) {
-            return emitRelation(Relation.SINGLE_ROW, requiredIds, false);
+            return emitRelation(Relation.Rows.SINGLE_ROW, requiredIds, false);
         }
         BitSet inputIds = Relations.collectIds(aggregate.groups());
         calls.forEach(call -> collectAggregateIds(call, inputIds));

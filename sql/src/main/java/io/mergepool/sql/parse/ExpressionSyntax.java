@@ -16,7 +16,11 @@ public sealed interface ExpressionSyntax {
 
     record Parameter(int index) implements ExpressionSyntax {}
 
-    /** @param position the index of the name in the SQL text */
+    /**
+     * A column's name, with its qualifiers.
+     *
+     * @param position the index of the name in the SQL text
+     */
     record ColumnName(List<String> parts, int position) implements ExpressionSyntax {}
 
     /** All columns of the table {@code qualifier}, or of all tables if that is empty. */
@@ -27,10 +31,18 @@ public sealed interface ExpressionSyntax {
 
     record RowConstructor(List<ExpressionSyntax> elements) implements ExpressionSyntax {}
 
-    /** @param type null for DECIMAL without a precision */
+    /**
+     * CAST or the {@code ::} operator.
+     *
+     * @param type null for DECIMAL without a precision
+     */
     record Cast(ExpressionSyntax operand, @Nullable ColumnType type) implements ExpressionSyntax {}
 
-    /** @param unit null if {@code amount} is a string that names its units */
+    /**
+     * An INTERVAL operand of date arithmetic.
+     *
+     * @param unit null if {@code amount} is a string that names its units
+     */
     record Interval(ExpressionSyntax amount, @Nullable TimeField unit) implements ExpressionSyntax {}
 
     record ScalarSubquery(QuerySyntax query) implements ExpressionSyntax {}

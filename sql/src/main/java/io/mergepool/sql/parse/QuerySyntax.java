@@ -6,7 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A query as written. Immutable. */
 public sealed interface QuerySyntax {
-    /** @param groupingSets one set for a plain GROUP BY, and none without that clause */
+    /**
+     * One SELECT block.
+     *
+     * @param groupingSets one set for a plain GROUP BY, and none without that clause
+     */
     record Select(
             boolean isDistinct,
             List<SelectItem> items,
@@ -38,7 +42,11 @@ public sealed interface QuerySyntax {
         EXCEPT
     }
 
-    /** @param text the source of {@code expression}, which names the column if nothing else does */
+    /**
+     * One entry of a select list.
+     *
+     * @param text the source of {@code expression}, which names the column if nothing else does
+     */
     record SelectItem(ExpressionSyntax expression, @Nullable String alias, String text) {}
 
     record OrderItem(ExpressionSyntax expression, boolean isDescending, boolean isNullFirst) {}

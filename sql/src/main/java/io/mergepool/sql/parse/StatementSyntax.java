@@ -15,7 +15,11 @@ public sealed interface StatementSyntax {
 
     record DescribeTable(String tableName) implements StatementSyntax {}
 
-    /** @param columnNames empty for all columns */
+    /**
+     * INSERT with VALUES or a query.
+     *
+     * @param columnNames empty for all columns
+     */
     record Insert(String tableName, List<String> columnNames, QuerySyntax source) implements StatementSyntax {}
 
     /** An UPDATE that assigns {@code values} to {@code columnNames}, or a DELETE if both are empty. */

@@ -13,10 +13,18 @@ public record WindowSyntax(
         List<ExpressionSyntax> partitionKeys,
         List<QuerySyntax.OrderItem> order,
         @Nullable Frame frame) {
-    /** @param isRange true for RANGE, false for ROWS */
+    /**
+     * The rows of a partition that a window function reads.
+     *
+     * @param isRange true for RANGE, false for ROWS
+     */
     public record Frame(boolean isRange, Bound start, Bound end) {}
 
-    /** @param offset present for PRECEDING and FOLLOWING */
+    /**
+     * One end of a frame.
+     *
+     * @param offset present for PRECEDING and FOLLOWING
+     */
     public record Bound(BoundKind kind, @Nullable ExpressionSyntax offset) {}
 
     /** In the order of the rows that they denote. */

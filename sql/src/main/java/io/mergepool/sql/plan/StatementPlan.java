@@ -16,7 +16,11 @@ import org.jspecify.annotations.Nullable;
 public sealed interface StatementPlan {
     record Query(List<Column> columns, PlanNode plan) implements StatementPlan {}
 
-    /** @param sources plans for whole rows in the table's types, in order. Each is planned when it is requested */
+    /**
+     * INSERT with VALUES or a query.
+     *
+     * @param sources plans for whole rows in the table's types, in order. Each is planned when it is requested
+     */
     record Insert(TableDefinition table, Volatility volatility, Iterable<PlanNode> sources) implements StatementPlan {}
 
     /**

@@ -20,19 +20,28 @@ import org.jspecify.annotations.Nullable;
  * but never so that one node sees a column from both occurrences.
  */
 public sealed interface Relation {
-    Relation SINGLE_ROW = new Rows(List.of(), List.<@Nullable Object[]>of(new Object[0]));
 
-    /** @param columns one for each column of {@code table} */
+    /**
+     * All rows of a table.
+     *
+     * @param columns one for each column of {@code table}
+     */
     record Scan(TableDefinition table, List<ColumnReference> columns) implements Relation {}
 
-    record Rows(List<ColumnReference> columns, List<@Nullable Object[]> rows) implements Relation {}
+    record Rows(List<ColumnReference> columns, List<@Nullable Object[]> rows) implements Relation {
+        public static final Relation SINGLE_ROW = new Rows(List.of(), List.<@Nullable Object[]>of(new Object[0]));
+    }
 
     record Filter(Relation input, List<Expression> conjuncts) implements Relation {}
 
     /** The input's columns, and one more for each of {@code expressions}. */
     record Compute(Relation input, List<Expression> expressions, List<ColumnReference> results) implements Relation {}
 
-    /** @param mark the BOOLEAN column that a MARK join adds */
+    /**
+     * A join on the conjunction of {@code conjuncts}.
+     *
+     * @param mark the BOOLEAN column that a MARK join adds
+     */
     record Join(
             JoinKind kind,
             Relation left,
@@ -63,7 +72,11 @@ public sealed interface Relation {
         }
     }
 
-    /** @param inputColumns for each input, the columns that become {@code columns} */
+    /**
+     * UNION ALL.
+     *
+     * @param inputColumns for each input, the columns that become {@code columns}
+     */
     record Union(List<Relation> inputs, List<List<ColumnReference>> inputColumns, List<ColumnReference> columns)
             implements Relation {}
 

@@ -148,7 +148,7 @@ final class SlotAllocator {
         Stream.generate(() -> getSlots(Rank.INDEX).advanceClock(slotLimit / (MAX_CANDIDATE_COUNT + 1)))
                 .limit(candidateCount)
                 .max(Comparator.comparing((Integer slot) -> isIdle(slot, tick))
-                        .thenComparing(slot -> requireNonNull(tables[slot]).getBlockCount()))
+                        .thenComparingInt(slot -> requireNonNull(tables[slot]).getBlockCount()))
                 .ifPresent(victim -> Arrays.stream(listSlots(requireNonNull(tables[victim])))
                         .filter(getSlots(Rank.INDEX).slots::get)
                         .forEach(this::evictBlock));

@@ -23,6 +23,8 @@ public final class KeyResolver {
     public record SkippedSearch(int keyIndex, BaseFile file, int pageIndex) {}
 
     /**
+     * The outcome of searching a batch of keys.
+     *
      * @param rows for each key, the row that has it and was visible, if one was found
      * @param skippedSearches those of the keys for which none was found
      */

@@ -25,6 +25,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -86,7 +87,7 @@ final class MemtableTest {
         }
     }
 
-    private static void verifySnapshot(ShardSnapshot snapshot, TreeMap<byte[], Long> expectedSequences) {
+    private static void verifySnapshot(ShardSnapshot snapshot, SortedMap<byte[], Long> expectedSequences) {
         List<Long> sequences = new ArrayList<>();
         for (MemoryKeyCursor cursor = new MemoryKeyCursor(snapshot, KeyBounds.ALL); cursor.advanceRow(); ) {
             sequences.add(cursor.getSequence());
