@@ -204,7 +204,7 @@ public final class Exchanges {
 
     private Inbox openGatherInbox() {
         Inbox inbox = mailboxes.getInbox(nextExchangeId++);
-        inbox.addParcel(Mailboxes.COORDINATOR, null, true);
+        inbox.addBatch(Mailboxes.COORDINATOR, null, true);
         gatherInboxes.add(inbox);
         return inbox;
     }

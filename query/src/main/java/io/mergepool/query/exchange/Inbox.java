@@ -9,13 +9,13 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The parcels of one exchange that this node has received and not yet read. Thread-safe. */
+/** The batches of one exchange that this node has received and not yet read. Thread-safe. */
 final class Inbox {
     static final int ANY_SENDER = -1;
 
     private final Mailboxes mailboxes;
     private final int exchangeId;
-    private final List<Parcel> parcels = new ArrayList<>();
+    private final List<ReceivedBatch> batches = new ArrayList<>();
     private final BitSet finishedSenders = new BitSet();
 
     /** By sender: the bytes that were read and not yet returned to its window. */
@@ -30,12 +30,12 @@ final class Inbox {
         this.readBytes = new long[mailboxes.getNodeCount()];
     }
 
-    void addParcel(int senderIndex, @Nullable Parcel parcel, boolean isLast) {
+    void addBatch(int senderIndex, @Nullable ReceivedBatch batch, boolean isLast) {
         synchronized (this) {
-            if (parcel != null && !isClosed) {
+            if (batch != null && !isClosed) {
                 // The senders' windows bound these bytes.
-                mailboxes.memory.forceReserveBytes(parcel.sizeBytes());
-                parcels.add(parcel);
+                mailboxes.memory.forceReserveBytes(batch.sizeBytes());
+                batches.add(batch);
             }
             finishedSenders.set(senderIndex, isLast);
         }
@@ -44,7 +44,7 @@ final class Inbox {
 
     /** Returns whether {@code senderIndex}, which may be ANY_SENDER, has nothing more to be read. */
     synchronized boolean isExhausted(int senderIndex) {
-        return findParcel(senderIndex) < 0
+        return findBatch(senderIndex) < 0
                 && (senderIndex == ANY_SENDER
                         ? finishedSenders.cardinality() == readBytes.length
                         : finishedSenders.get(senderIndex));
@@ -54,38 +54,38 @@ final class Inbox {
         return finishedSenders.get(senderIndex);
     }
 
-    private int findParcel(int senderIndex) {
-        return Iterables.indexOf(parcels, parcel -> senderIndex == ANY_SENDER || parcel.senderIndex() == senderIndex);
+    private int findBatch(int senderIndex) {
+        return Iterables.indexOf(batches, batch -> senderIndex == ANY_SENDER || batch.senderIndex() == senderIndex);
     }
 
     /** Returns the next batch of {@code senderIndex}, which may be ANY_SENDER, or null if none has arrived. */
     @Nullable
     RowBatch pollRows(int senderIndex) {
-        Parcel parcel;
+        ReceivedBatch batch;
         long creditBytes = 0;
         synchronized (this) {
-            int position = findParcel(senderIndex);
+            int position = findBatch(senderIndex);
             if (position < 0) {
                 return null;
             }
-            parcel = parcels.remove(position);
-            int sender = parcel.senderIndex();
-            readBytes[sender] += parcel.sizeBytes();
+            batch = batches.remove(position);
+            int sender = batch.senderIndex();
+            readBytes[sender] += batch.sizeBytes();
             if (readBytes[sender] >= mailboxes.getWindowBytes() / 4 && !finishedSenders.get(sender)) {
                 creditBytes = readBytes[sender];
                 readBytes[sender] = 0;
             }
         }
-        mailboxes.memory.releaseBytes(parcel.sizeBytes());
+        mailboxes.memory.releaseBytes(batch.sizeBytes());
         if (creditBytes > 0) {
             mailboxes.sendCredit(
-                    parcel.senderIndex(),
+                    batch.senderIndex(),
                     ExchangeCredit.newBuilder()
                             .setExchangeId(exchangeId)
                             .setSizeBytes(creditBytes)
                             .build());
         }
-        return parcel.rows().get();
+        return batch.rows().get();
     }
 
     /** Suspends {@code worker} until {@code senderIndex} has a batch or is exhausted. */
@@ -93,24 +93,24 @@ final class Inbox {
         waiters.addWorker(worker);
         boolean isReady;
         synchronized (this) {
-            isReady = findParcel(senderIndex) >= 0 || isExhausted(senderIndex);
+            isReady = findBatch(senderIndex) >= 0 || isExhausted(senderIndex);
         }
         if (isReady) {
             waiters.wakeAll();
         }
     }
 
-    /** Discards the unread and all later parcels. */
-    synchronized void discardParcels() {
+    /** Discards the unread and all later batches. */
+    synchronized void discardBatches() {
         isClosed = true;
-        parcels.forEach(parcel -> mailboxes.memory.releaseBytes(parcel.sizeBytes()));
-        parcels.clear();
+        batches.forEach(batch -> mailboxes.memory.releaseBytes(batch.sizeBytes()));
+        batches.clear();
         waiters.removeAll();
     }
 
     /** Tells the senders that no more rows are needed. */
     void closeInbox() {
-        discardParcels();
+        discardBatches();
         for (int sender = 0; sender < readBytes.length; sender++) {
             if (!hasFinished(sender)) {
                 mailboxes.sendCredit(

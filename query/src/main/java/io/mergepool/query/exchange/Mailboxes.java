@@ -107,13 +107,13 @@ public final class Mailboxes {
             return;
         }
         ExchangeRows rows = message.getRows();
-        Parcel parcel = rows.getBatch().isEmpty()
+        ReceivedBatch batch = rows.getBatch().isEmpty()
                 ? null
-                : new Parcel(
+                : new ReceivedBatch(
                         sender,
                         rows.getSizeBytes(),
                         () -> BatchCodec.decode(rows.getBatch().toByteArray()));
-        getInbox(rows.getExchangeId()).addParcel(sender, parcel, rows.getIsLast());
+        getInbox(rows.getExchangeId()).addBatch(sender, batch, rows.getIsLast());
         recordResponse(sender);
     }
 
@@ -129,9 +129,9 @@ public final class Mailboxes {
     void sendRows(int receiverIndex, ExchangeRows message, @Nullable RowBatch rows) {
         if (receiverIndex == nodeIndex) {
             getInbox(message.getExchangeId())
-                    .addParcel(
+                    .addBatch(
                             nodeIndex,
-                            rows == null ? null : new Parcel(nodeIndex, message.getSizeBytes(), () -> rows),
+                            rows == null ? null : new ReceivedBatch(nodeIndex, message.getSizeBytes(), () -> rows),
                             message.getIsLast());
         } else {
             sendMessage(receiverIndex, QueryMessage.newBuilder().setRows(message));
@@ -152,7 +152,7 @@ public final class Mailboxes {
 
     /** Drops the unread rows and the suspended workers of a query that has ended. */
     public void discardContents() {
-        inboxes.values().forEach(Inbox::discardParcels);
+        inboxes.values().forEach(Inbox::discardBatches);
         outboxes.clear();
     }
 }

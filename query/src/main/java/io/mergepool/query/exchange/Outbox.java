@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's sending side of one exchange, with a window of unread bytes for each receiver. Thread-safe. */
 final class Outbox {
-    private static final int PARCEL_OVERHEAD_BYTES = 256;
+    private static final int BATCH_OVERHEAD_BYTES = 256;
 
     private final Mailboxes mailboxes;
     private final int exchangeId;
@@ -70,7 +70,7 @@ final class Outbox {
     private void sendToRange(int firstReceiver, int endReceiver, @Nullable RowBatch rows, boolean endsWorker) {
         ExchangeRows.Builder message = ExchangeRows.newBuilder().setExchangeId(exchangeId);
         if (rows != null) {
-            message.setSizeBytes(PARCEL_OVERHEAD_BYTES + RowBatches.estimateSizeBytes(rows));
+            message.setSizeBytes(BATCH_OVERHEAD_BYTES + RowBatches.estimateSizeBytes(rows));
             if (firstReceiver != mailboxes.nodeIndex || endReceiver > firstReceiver + 1) {
                 message.setBatch(UnsafeByteOperations.unsafeWrap(BatchCodec.encode(rows)));
             }

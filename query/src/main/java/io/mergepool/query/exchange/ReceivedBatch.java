@@ -8,4 +8,4 @@ import java.util.function.Supplier;
  *
  * @param sizeBytes what it takes from its sender's window
  */
-record Parcel(int senderIndex, long sizeBytes, Supplier<RowBatch> rows) {}
+record ReceivedBatch(int senderIndex, long sizeBytes, Supplier<RowBatch> rows) {}
