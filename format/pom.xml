@@ -27,11 +27,6 @@
       <artifactId>zstd-jni</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.airlift</groupId>
-      <artifactId>aircompressor-v3</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
       <groupId>dev.hardwood</groupId>
       <artifactId>hardwood-core</artifactId>
     </dependency>
@@ -62,10 +57,6 @@
             </goals>
             <configuration>
               <argLine>--enable-native-access=ALL-UNNAMED</argLine>
-              <excludes>
-                <!-- The encoder is not used without the Vector API. -->
-                <exclude>**/HuffmanEncoderTest.java</exclude>
-              </excludes>
               <reportNameSuffix>scalar</reportNameSuffix>
             </configuration>
           </execution>

@@ -115,6 +115,7 @@ class RandomPlanTest {
             List<PlanNode> aggregates = Stream.generate(() -> plans.createAggregate(plans.createScan(table), true))
                     .limit(6)
                     .toList();
+            int comparedCount = 0;
             for (int round = 0; round < 20; round++) {
                 group.getShards(table).getFirst().hasLocalIndexes = plans.random.nextInt(4) > 0;
                 changeRows(group, plans, table, 9_000, plans.selectValue(1, 8, 100, 1500));
@@ -135,9 +136,10 @@ class RandomPlanTest {
                                 changeRows(group, plans, table, 9_000, 20);
                                 comparePlan(group, aggregate, 0);
                             };
-                    comparePlan(group, aggregate, 0);
+                    comparedCount += comparePlan(group, aggregate, 0) ? 1 : 0;
                 }
             }
+            assertThat(comparedCount).isGreaterThan(15 * aggregates.size());
         }
     }
 }

@@ -35,7 +35,7 @@ final class FaultInjector {
         CONTEND_FOR_SHARD,
         CANCEL_JOB,
         REQUEST_COMPACTION,
-        DISTURB_DERIVED_DATA,
+        DAMAGE_DERIVED_DATA,
         SUSPECT_NODES
     }
 
@@ -145,7 +145,7 @@ final class FaultInjector {
             case CONTEND_FOR_SHARD ->
                 cluster.getNodes().forEach(each -> callNode(each, () -> each.host.acquireShard(shard)));
             case SUSPECT_NODES -> suspectNodes(node, shard, simulator.random.nextInt(MAX_SUSPICION_COUNT));
-            case DISTURB_DERIVED_DATA -> cluster.getNodes().forEach(this::disturbDerivedData);
+            case DAMAGE_DERIVED_DATA -> cluster.getNodes().forEach(this::damageDerivedData);
             case CANCEL_JOB ->
                 node.getStatus().getJobsList().stream()
                         .findFirst()
@@ -198,7 +198,7 @@ final class FaultInjector {
     }
 
     /** A node keeps these faults until the next ones, so they also meet files that do not exist yet. */
-    private void disturbDerivedData(SimulatedNode node) {
+    private void damageDerivedData(SimulatedNode node) {
         long missingBits = simulator.random.nextLong();
         long corruptBits = Long.rotateLeft(0xFF, simulator.random.nextInt());
         node.fileCache.setDerivedDataFaults(name -> {

@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
  * One term as the leader of a stream: claiming, recovering, serving, and then ended. Requests wait while it is not yet
  * serving. Leader loop only.
  */
+@SuppressWarnings("UndefinedEquals") // CompletableFuture compares by identity.
 final class StreamLeader {
     private record Call(LogRequest request, CompletableFuture<LogResponse> result) {}
 
