@@ -1,0 +1,58 @@
+# One columnar query engine
+
+## Problem
+
+At d327972 the shards ran simple filters and aggregations on columns. Every other operator ran row by row, on one thread of
+the node that received the query. So predicates and aggregates existed twice, and a query's speed depended on which of the
+two it reached. Nothing bounded the memory or CPU of all queries together.
+
+[docs/query-engine.md](../docs/query-engine.md) describes the result. `ScanBenchmark` and `MergeOnReadBenchmark`, which
+[read-path.md](read-path.md) cites, were deleted with the old scan code and exist at d327972.
+
+## Decisions
+
+None of the alternatives was built.
+
+| Chosen | Alternative | Reason |
+|---|---|---|
+| Every owner runs the whole plan, and the nodes agree on each exchange from the actual sizes | The planner fixes stages, and broadcast or partitioning | A wrong estimate cannot broadcast a large input. A lookup is one message each way |
+| Slices of 250 µs on a fixed pool, with a yield after each | A thread for each query, with permits or a lower priority | Only a queue of our own can share by tenant weight |
+| Threads merge their groups into 64 shared partitions | Each thread keeps its groups until the end | Memory grows with the groups, and not also with the threads |
+| A block summary counts the rows that tie for its `min` and `max` | It names one row that holds the extreme | Hiding one of several such rows needs no second read |
+| A wide decimal stays in a `long` while its values fit | 128 bits for every precision above 18 | Products of prices have a high precision and small values |
+| A query that does not fit fails | Spilling | Left for later |
+
+## Measurements
+
+`bench queries`: 22 TPC-H and 22 dashboard queries, each answer compared with DuckDB's. AMD EPYC virtual machines on shared
+hosts. A ratio is our time over DuckDB's on 4 cores. Each row is one run.
+
+| Rows | Storage nodes | Failed | Mean ratio | Worst ratio | Geometric mean |
+|---|---|---|---|---|---|
+| 6M, first version | 1 × 4 cores | 0 | 1.15 | 14.35 | |
+| 6M | 1 × 4 cores | 0 | 0.83 | 2.14 | 88 ms |
+| 60M | 1 × 4 cores | 0 | 0.62 | 1.93 | 289 ms |
+| 60M | 4 × 4 cores, on separate machines | 0 | 0.50 | 1.92 | 225 ms |
+
+The nodes at 60M had a heap of 10 GiB and `--query-memory-bytes 3500000000`.
+
+**Four nodes are only 1.3 times as fast as one; the target is 3.** Long scans gain: q01 2.7 times, `text_search` 5.5.
+Queries that partition most of their input lose: q18 goes from 1,226 to 1,907 ms, and `fact_join` from 514 to 1,553. We did
+not separate the cost of the virtual network from that of encoding the rows.
+
+Beside eight heavy queries of another tenant (`--interference-seconds 10`, 6M rows), a tenant's p99 went from 62 to 73 ms for
+lookups, and from 134 to 150 ms for writes. An earlier build with G1, and all roles on the node's 4 CPUs, went from 51 to 135 ms
+for lookups.
+
+Fifty concurrent `GROUP BY`s of 42M groups, and twelve half-read sorts, ran on a heap of 3 GiB. In three runs, those that did not
+fit failed with a memory error, and no request of another tenant failed.
+
+## What failed
+
+- **Functions without a kernel.** The first version was 14 times slower than DuckDB for a decimal division, and 7 times for a
+  difference of dates. Both now have kernels.
+- **Arrays of 2ⁿ elements.** With its header, such an array exceeds a whole number of G1 regions, so the heap held up to twice
+  the reservation. One of three runs of the fifty `GROUP BY`s ended in `OutOfMemoryError`. Large arrays now leave room for the header.
+- **Join keys as a filter on the preserved side** of an outer join dropped rows.
+- **Short queries cost more than before.** The first version could not keep up with a read-heavy mix of 1,560 queries/s on 4 cores,
+  which d327972 served. Planning each execution, the wait for the log and the engine's setup each took 10 to 15% of the samples.
