@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 abstract class BytesStateAccumulator extends Accumulator {
     private static final int GROUP_OVERHEAD_BYTES = 32;
 
+    /** A larger state grows by half. */
+    private static final int MAX_DOUBLED_BYTES = 16 << 20;
+
     final LongConsumer reserveBytes;
     byte[] @Nullable [] states = new byte[0][];
     int[] lengths = new int[0];
@@ -34,6 +37,9 @@ abstract class BytesStateAccumulator extends Accumulator {
         if (state == null || state.length < length) {
             int previousCapacity = state == null ? 0 : state.length;
             int capacity = ArrayLimits.growCapacity(previousCapacity, length);
+            if (previousCapacity > MAX_DOUBLED_BYTES) {
+                capacity = Math.clamp(3L * previousCapacity / 2, (int) length, capacity);
+            }
             reserveBytes.accept((long) capacity - previousCapacity);
             state = state == null ? new byte[capacity] : Arrays.copyOf(state, capacity);
             states[group] = state;

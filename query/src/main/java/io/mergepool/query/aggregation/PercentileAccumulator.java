@@ -28,6 +28,7 @@ final class PercentileAccumulator extends BytesStateAccumulator {
     private final ColumnType argumentType;
     private final boolean isDouble;
     private final ScanBuffers scratch;
+    private long[] keys = new long[0];
 
     PercentileAccumulator(AggregateCall call, ColumnType argumentType, LongConsumer reserveBytes) {
         super(reserveBytes);
@@ -95,7 +96,10 @@ final class PercentileAccumulator extends BytesStateAccumulator {
                             ColumnBuffer.getSliceEnd(slices.get(rank))));
         }
         int valueCount = length / Long.BYTES;
-        long[] keys = scratch.getValues(valueCount);
+        if (keys.length < valueCount) {
+            reserveBytes.accept((long) Long.BYTES * (valueCount - keys.length));
+            keys = new long[valueCount];
+        }
         for (int index = 0; index < valueCount; index++) {
             keys[index] = Bytes.getLong(state, index * Long.BYTES);
         }
