@@ -72,6 +72,12 @@ class Connection:
         batches = self.stream_batches(sql, timeout_seconds, request_id)
         return [list(row.values()) for batch in batches for row in batch.to_pylist()]
 
+    def get_last_batch_numbers(self, producer_id: str, table_name: str, timeout_seconds: float) -> list[list]:
+        """Returns one row with the producer's highest number, or none."""
+        reference = encode_field(1, producer_id.encode()) + encode_field(2, table_name.encode())
+        results = self.client.do_action(("GetLastBatchNumber", reference), self.create_options(timeout_seconds, None))
+        return [[int(result.body.to_pybytes())] for result in results]
+
     def ingest_rows(self, table_name: str, rows: pyarrow.Table, timeout_seconds: float, request_id: RequestId) -> None:
         command = encode_field(1, APPEND_TO_EXISTING_TABLE) + encode_field(2, table_name.encode())
         descriptor = create_descriptor("CommandStatementIngest", command)

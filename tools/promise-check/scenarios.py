@@ -67,6 +67,11 @@ def check_time_keys(client: StatementClient, is_stopped: threading.Event) -> Non
             client.execute_statement(f"INSERT INTO {table} VALUES {values}", send_count=3)
             sql = f"SELECT count(*), count(DISTINCT id), count(DISTINCT created) FROM {table}"
             client.check_query("time_in_key", sql, [(step * 100, step * 100, step)])
+            numbers = client.complete_request(
+                "GetLastBatchNumber", lambda node, limit: node.get_last_batch_numbers(client.round_id, table, limit)
+            )
+            # Batch 1 created the table.
+            client.check_value("last_batch_number", [[step + 1]], numbers)
 
 
 def check_anonymous_updates(client: StatementClient, is_stopped: threading.Event) -> None:
