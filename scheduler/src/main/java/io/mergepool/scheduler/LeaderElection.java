@@ -63,6 +63,13 @@ final class LeaderElection {
         return lease == null ? CompletableFuture.completedFuture(null) : lease.release();
     }
 
+    /** Takes over without waiting for the lease timeout, if the leader at {@code leaderAddress} still holds the lease. */
+    void handleLeaderExit(String leaderAddress) {
+        if (lease != null) {
+            lease.replaceHolder(leaderAddress);
+        }
+    }
+
     private void contendForLease() {
         if (hasResigned) {
             return;

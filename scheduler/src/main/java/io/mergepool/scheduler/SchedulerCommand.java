@@ -149,6 +149,8 @@ public final class SchedulerCommand implements Callable<Integer> {
                     address,
                     server::setActive,
                     server::setLeaderAddress);
+            server.setLeaderExitListener(
+                    leaderAddress -> leaseLoop.execute(() -> election.handleLeaderExit(leaderAddress)));
             server.publishStatus(
                     statusServer,
                     "%s://%s/dashboard"

@@ -10,6 +10,7 @@ import io.mergepool.scheduler.relay.RelayLink;
 import io.mergepool.scheduler.session.PeerConnector;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +28,7 @@ public final class SchedulerHost {
     private volatile @Nullable Scheduler scheduler;
     private volatile String dashboardUrl = "";
     private volatile Runnable readinessListener = () -> {};
+    private volatile Consumer<String> leaderExitListener = _ -> {};
     /** Confined to the event loop. */
     private @Nullable RelayLink relayLink;
 
@@ -54,6 +56,10 @@ public final class SchedulerHost {
     /** Sets the task that runs on the event loop when a term starts or a relay becomes ready. */
     void setReadinessListener(Runnable listener) {
         readinessListener = listener;
+    }
+
+    void setLeaderExitListener(Consumer<String> listener) {
+        leaderExitListener = listener;
     }
 
     String getDashboardUrl() {
@@ -100,7 +106,13 @@ public final class SchedulerHost {
             }
             if (relayLink == null && !address.isEmpty() && !isActive()) {
                 LOGGER.info("Scheduler {} relays to {}", name, address);
-                relayLink = new RelayLink(loop, channelFactory, address, dashboardUrl, readinessListener);
+                relayLink = new RelayLink(
+                        loop,
+                        channelFactory,
+                        address,
+                        dashboardUrl,
+                        readinessListener,
+                        () -> leaderExitListener.accept(address));
                 relayLink.maintainRelay();
             }
         });

@@ -12,6 +12,7 @@ import io.mergepool.scheduler.autoscale.ExecutorProvider;
 import io.mergepool.scheduler.dashboard.DashboardHandler;
 import io.mergepool.scheduler.dashboard.PoolMonitor;
 import java.io.IOException;
+import java.util.function.Consumer;
 
 /** A scheduler's gRPC listener. It starts as the standby. Thread-safe. */
 public final class SchedulerServer implements AutoCloseable {
@@ -57,6 +58,11 @@ public final class SchedulerServer implements AutoCloseable {
     /** While this scheduler is a standby, relays its peers to {@code address}. An empty address ends the relay. */
     public void setLeaderAddress(String address) {
         host.setLeaderAddress(address);
+    }
+
+    /** {@code listener} receives the address of the scheduler that this standby relayed to, once that has stopped listening. */
+    void setLeaderExitListener(Consumer<String> listener) {
+        host.setLeaderExitListener(listener);
     }
 
     /** Registers the metrics and the dashboard. */

@@ -55,6 +55,18 @@ class LeaderElectionTest {
     }
 
     @Test
+    void replacesOnlyTheLeaderThatHasExitedBeforeItsLeaseExpires() {
+        first.setPaused(true);
+        second.election.handleLeaderExit("third:1");
+        loop.advanceTime(Duration.ofMillis(300));
+        assertThat(second.isActive).isFalse();
+
+        second.election.handleLeaderExit("first:1");
+        loop.advanceTime(Duration.ofMillis(300));
+        assertThat(second.isActive).isTrue();
+    }
+
+    @Test
     void replacesPausedLeaderWhichBecomesStandbyAndCanLeadAgain() {
         first.setPaused(true);
         loop.advanceTime(Duration.ofSeconds(2));

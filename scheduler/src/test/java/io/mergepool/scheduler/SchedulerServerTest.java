@@ -38,6 +38,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.regex.MatchResult;
@@ -124,6 +125,28 @@ class SchedulerServerTest {
             standby.setActive(true);
             awaitQueuedJob(standby);
             queue.close();
+        }
+    }
+
+    @Test
+    void reportsExitOfActiveSchedulerToStandby() throws Exception {
+        try (SchedulerServer standby = startScheduler("scheduler-2", loop)) {
+            String leaderAddress = "127.0.0.1:" + server.getPort();
+            CompletableFuture<String> exitedAddress = new CompletableFuture<>();
+            standby.setLeaderExitListener(exitedAddress::complete);
+            standby.setLeaderAddress(leaderAddress);
+            channels.add(new GrpcChannels(TlsSettings.DISABLED, secrets.clusterSecret())
+                    .createChannel("127.0.0.1:" + standby.getPort()));
+            try (PoolJobQueue queue = PoolJobQueue.connect(
+                    loop, List.of(channels.getLast()), "127.0.0.1:1", NodeStatus::getDefaultInstance)) {
+                queue.submitJob(SchedulerFixture.createJob("tenant", "job", 0));
+                awaitQueuedJob(server);
+                assertThat(exitedAddress).isNotDone();
+
+                server.close();
+
+                assertThat(exitedAddress).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(leaderAddress);
+            }
         }
     }
 

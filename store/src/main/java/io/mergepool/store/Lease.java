@@ -40,7 +40,8 @@ public final class Lease {
     private @Nullable String etag;
     private EventLoop.@Nullable Timer renewalTimer;
     private boolean isWriting;
-    private String observedAddress = "";
+    private LeaseRecord observedHolder = LeaseRecord.getDefaultInstance();
+    private @Nullable String replacedHolderId;
 
     /**
      * @param holder has a holder_id unique to this process incarnation, and its address
@@ -71,7 +72,17 @@ public final class Lease {
 
     /** Returns the address of the holder that this process is waiting to replace, or "" if it knows none. */
     public String getObservedAddress() {
-        return acquisition.isDone() ? "" : observedAddress;
+        return acquisition.isDone() ? "" : observedHolder.getAddress();
+    }
+
+    /**
+     * Takes the lease from the observed holder without waiting for the timeout, if that holder is at {@code address}. A
+     * holder that is alive considers its lease valid until its next renewal, so use this only where two holders are safe.
+     */
+    public void replaceHolder(String address) {
+        if (address.equals(getObservedAddress())) {
+            replacedHolderId = observedHolder.getHolderId();
+        }
     }
 
     /** Completes when this term has ended, for any reason. */
@@ -148,11 +159,13 @@ public final class Lease {
         } else if (observation.get().lease().getHolderId().equals(record.getHolderId())) {
             // The first write landed and was revoked before its outcome was known. Revocation is final.
             loseLease();
-        } else if (observation.get().isAbandoned() || observation.get().lease().getIsRevoked()) {
+        } else if (observation.get().isAbandoned()
+                || observation.get().lease().getIsRevoked()
+                || observation.get().lease().getHolderId().equals(replacedHolderId)) {
             record.setVersion(observation.get().lease().getVersion());
             writeRecord(observation.get().etag());
         } else {
-            observedAddress = observation.get().lease().getAddress();
+            observedHolder = observation.get().lease();
             loop.schedule(configuration.renewalInterval().dividedBy(2), this::pollHolder);
         }
     }

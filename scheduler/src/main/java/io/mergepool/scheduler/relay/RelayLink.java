@@ -6,27 +6,39 @@ import io.mergepool.common.EventLoop;
 import io.mergepool.common.GrpcChannels;
 import io.mergepool.protocol.PoolServiceGrpc;
 import io.mergepool.protocol.RelayBatch;
+import java.net.ConnectException;
 import java.time.Duration;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a {@link Relay} open to one scheduler's address. Confined to the event loop. */
 public final class RelayLink implements AutoCloseable {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+    /** After a ready relay has failed, a connection attempt that fails within this time was refused and did not time out. */
+    private static final Duration REFUSAL_WINDOW = Duration.ofSeconds(3);
 
     private final EventLoop loop;
     private final String address;
     private final String dashboardUrl;
     private final ManagedChannel channel;
     private final Runnable readinessListener;
+    private final Runnable exitListener;
     private Relay relay;
+    private long refusalDeadlineNanos;
 
-    /** @param readinessListener runs whenever a new relay becomes ready */
+    /**
+     * @param readinessListener runs whenever a new relay becomes ready
+     * @param exitListener runs when a ready relay fails and the address then refuses a connection
+     */
     public RelayLink(
             EventLoop loop,
             GrpcChannels channelFactory,
             String address,
             String dashboardUrl,
-            Runnable readinessListener) {
+            Runnable readinessListener,
+            Runnable exitListener) {
+        this.exitListener = exitListener;
+        this.refusalDeadlineNanos = loop.getNanoTime();
         this.loop = loop;
         this.address = address;
         this.dashboardUrl = dashboardUrl;
@@ -50,11 +62,28 @@ public final class RelayLink implements AutoCloseable {
             return;
         }
         if (!relay.isOpen()) {
-            channel.resetConnectBackoff();
-            relay = new Relay(loop, readinessListener);
-            relay.start(PoolServiceGrpc.newStub(channel).connectRelay(new LoopObserver(loop, relay)), dashboardUrl);
+            openRelay();
         }
         loop.schedule(RETRY_INTERVAL, this::maintainRelay);
+    }
+
+    private void openRelay() {
+        channel.resetConnectBackoff();
+        relay = new Relay(loop, readinessListener);
+        relay.start(
+                PoolServiceGrpc.newStub(channel).connectRelay(new LoopObserver(loop, relay, this::handleError)),
+                dashboardUrl);
+    }
+
+    private void handleError(Relay failedRelay, Throwable error) {
+        boolean wasReady = failedRelay.isReady();
+        failedRelay.onError(error);
+        if (wasReady) {
+            refusalDeadlineNanos = loop.getNanoTime() + REFUSAL_WINDOW.toNanos();
+            openRelay();
+        } else if (error.getCause() instanceof ConnectException && refusalDeadlineNanos - loop.getNanoTime() > 0) {
+            exitListener.run();
+        }
     }
 
     @Override
@@ -64,7 +93,8 @@ public final class RelayLink implements AutoCloseable {
     }
 
     /** Moves the calls from the transport thread to the event loop. */
-    private record LoopObserver(EventLoop loop, Relay relay) implements StreamObserver<RelayBatch> {
+    private record LoopObserver(EventLoop loop, Relay relay, BiConsumer<Relay, Throwable> errorHandler)
+            implements StreamObserver<RelayBatch> {
         @Override
         public void onNext(RelayBatch batch) {
             loop.execute(() -> relay.onNext(batch));
@@ -72,7 +102,7 @@ public final class RelayLink implements AutoCloseable {
 
         @Override
         public void onError(Throwable error) {
-            loop.execute(() -> relay.onError(error));
+            loop.execute(() -> errorHandler.accept(relay, error));
         }
 
         @Override
