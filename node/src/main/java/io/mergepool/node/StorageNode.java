@@ -201,7 +201,7 @@ final class StorageNode implements AutoCloseable {
                 host,
                 settings.listener().isFaultInjectionEnabled());
         peerService = new PeerGrpcService(localOwner, host, catalog, membership, requestThreads);
-        server = new CallExecutors(requestThreads, catalog::getSnapshot)
+        server = new CallExecutors(requestThreads, catalog::getSnapshot, catalog::getWaiterCount)
                 .configureBuilder(GrpcServers.configureBuilder(
                         networkThreads.createServerBuilder(bindAddress), settings.listener(), settings.tls()))
                 .intercept(new StoreFailureInterceptor(store.getHealth()))

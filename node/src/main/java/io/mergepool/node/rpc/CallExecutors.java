@@ -25,6 +25,7 @@ import io.netty.util.internal.ThreadExecutorMap;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,9 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
 
     private final Executor blockingExecutor;
     private final Supplier<CatalogSnapshot> catalog;
+    /** Queries that wait for a shard's new owner use no CPU, and have a limit of their own. */
+    private final IntSupplier waitingQueryCount;
+
     private final AtomicInteger busyThreadCount = new AtomicInteger();
 
     /** Follows one call. gRPC creates it on the connection's network thread. */
@@ -66,7 +70,8 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
         }
     }
 
-    public CallExecutors(Executor blockingExecutor, Supplier<CatalogSnapshot> catalog) {
+    public CallExecutors(Executor blockingExecutor, Supplier<CatalogSnapshot> catalog, IntSupplier waitingQueryCount) {
+        this.waitingQueryCount = waitingQueryCount;
         this.catalog = catalog;
         this.blockingExecutor = blockingExecutor;
     }
@@ -109,7 +114,8 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
         CallState state = STATE_KEY.get();
         // A write releases its thread before it waits, so queries blocked on an unavailable shard do not stop ingest.
         boolean isWrite = "DoPut".equals(call.getMethodDescriptor().getBareMethodName());
-        if (busyThreadCount.get() >= (isWrite ? 2 : 1) * MAX_BUSY_THREAD_COUNT) {
+        if (busyThreadCount.get() - Math.min(MAX_BUSY_THREAD_COUNT, waitingQueryCount.getAsInt())
+                >= (isWrite ? 2 : 1) * MAX_BUSY_THREAD_COUNT) {
             state.isRefused = true;
             return null;
         }

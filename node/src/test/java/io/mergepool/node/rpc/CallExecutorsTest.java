@@ -20,17 +20,20 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CallExecutorsTest {
-    @Test
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10})
     @Timeout(120)
-    void refusesCallsWhileEveryRequestThreadIsBusy() throws Exception {
-        CountDownLatch startedCalls = new CountDownLatch(CallExecutors.MAX_BUSY_THREAD_COUNT);
+    void refusesCallsAboveTheLimitWithoutCountingWaitingQueries(int waitingQueryCount) throws Exception {
+        int admittedCallCount = CallExecutors.MAX_BUSY_THREAD_COUNT + waitingQueryCount;
+        CountDownLatch startedCalls = new CountDownLatch(admittedCallCount);
         CompletableFuture<TenantList> response = new CompletableFuture<>();
         ExecutorService threads = Executors.newCachedThreadPool();
-        Server server = new CallExecutors(threads, () -> CatalogSnapshot.EMPTY)
+        Server server = new CallExecutors(threads, () -> CatalogSnapshot.EMPTY, () -> waitingQueryCount)
                 .configureBuilder(
                         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)))
                 .addService(new AdminServiceGrpc.AdminServiceImplBase() {
@@ -48,13 +51,13 @@ class CallExecutorsTest {
                 .build();
         try {
             List<CompletableFuture<TenantList>> calls = Stream.generate(() -> listTenants(channel))
-                    .limit(CallExecutors.MAX_BUSY_THREAD_COUNT)
+                    .limit(admittedCallCount)
                     .toList();
             startedCalls.await();
 
             assertThatThrownBy(listTenants(channel)::join).hasMessageContaining("512 requests");
             response.complete(TenantList.getDefaultInstance());
-            assertThat(Futures.collectResults(calls).join()).hasSize(CallExecutors.MAX_BUSY_THREAD_COUNT);
+            assertThat(Futures.collectResults(calls).join()).hasSize(admittedCallCount);
         } finally {
             channel.shutdownNow();
             server.shutdownNow().awaitTermination();
