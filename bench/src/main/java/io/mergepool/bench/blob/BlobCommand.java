@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.mergepool.bench.ReportOptions;
+import io.mergepool.bench.run.ProcessFaults;
 import io.mergepool.cluster.ClusterConfiguration;
 import io.mergepool.cluster.LocalCluster;
 import io.mergepool.cluster.ProcessStatus;
@@ -19,10 +20,6 @@ import io.mergepool.store.S3ObjectStore;
 import io.mergepool.store.StoreOptions;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -200,7 +197,7 @@ public final class BlobCommand implements Callable<Integer> {
         }
         boolean targetsLeader = fault == Fault.KILL_LEADER || fault == Fault.PAUSE_LEADER;
         ProcessStatus target = cluster.listProcesses(Role.BLOB_SERVER).stream()
-                .filter(server -> isLeader(server) == targetsLeader)
+                .filter(server -> ProcessFaults.isLeader(server) == targetsLeader)
                 .findFirst()
                 .orElseThrow();
         try {
@@ -208,15 +205,6 @@ public final class BlobCommand implements Callable<Integer> {
             return Optional.of(target.name());
         } catch (IOException | InterruptedException error) {
             throw new CompletionException(error);
-        }
-    }
-
-    private static boolean isLeader(ProcessStatus server) {
-        try (InputStream metrics =
-                URI.create(server.statusUrl() + "/metrics").toURL().openStream()) {
-            return new String(metrics.readAllBytes(), StandardCharsets.UTF_8).contains("\nmergepool_blob_is_leader 1");
-        } catch (IOException error) {
-            throw new UncheckedIOException(error);
         }
     }
 

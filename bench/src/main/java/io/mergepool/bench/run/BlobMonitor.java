@@ -84,7 +84,7 @@ final class BlobMonitor {
     }
 
     /** Returns an empty text while the server is down. */
-    private static String fetchMetrics(String statusUrl) {
+    static String fetchMetrics(String statusUrl) {
         try {
             URLConnection connection =
                     URI.create(statusUrl + "/metrics").toURL().openConnection(Proxy.NO_PROXY);

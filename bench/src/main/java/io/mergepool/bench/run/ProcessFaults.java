@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -35,6 +36,8 @@ import java.util.stream.Collectors;
 public final class ProcessFaults {
     private static final Duration EXIT_TIMEOUT = Duration.ofMinutes(1);
     private static final double POLL_INTERVAL_SECONDS = 0.05;
+    private static final Pattern LEADER_PATTERN =
+            Pattern.compile("(?m)^mergepool_(blob_is_leader|wal_led_streams) [1-9]");
 
     private final RunContext context;
     private final LocalCluster cluster;
@@ -53,16 +56,28 @@ public final class ProcessFaults {
                 .filter(process -> process.isRunning() && !heldNames.contains(process.name()))
                 .collect(Collectors.toCollection(ArrayList::new));
         Collections.shuffle(candidates, random);
-        if (target.selection() == Selection.BUSIEST || target.role() == Role.SCHEDULER) {
+        if (target.selection() != Selection.RANDOM || target.role() == Role.SCHEDULER) {
             Optional<PoolStatus> pool = context.cluster().fetchPoolStatus();
             Map<String, Long> loads = new HashMap<>();
-            candidates.forEach(process -> loads.put(process.name(), measureLoad(process, pool)));
+            candidates.forEach(process -> loads.put(
+                    process.name(),
+                    target.selection() == Selection.LEADER && isLeader(process)
+                            ? Long.MAX_VALUE
+                            : measureLoad(process, pool)));
             candidates.sort(Comparator.comparingLong(process -> -loads.getOrDefault(process.name(), 0L)));
         }
         return candidates.stream()
                 .limit(target.count())
                 .map(ProcessStatus::name)
                 .toList();
+    }
+
+    /** Returns whether {@code process} leads a log stream or the blob service. */
+    public static boolean isLeader(ProcessStatus process) {
+        return process.statusUrl() != null
+                && LEADER_PATTERN
+                        .matcher(BlobMonitor.fetchMetrics(process.statusUrl()))
+                        .find();
     }
 
     private long measureLoad(ProcessStatus process, Optional<PoolStatus> pool) {

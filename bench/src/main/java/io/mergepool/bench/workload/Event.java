@@ -13,7 +13,8 @@ public record Event(double atSeconds, Action action) {
 
     public enum Selection {
         RANDOM,
-        BUSIEST
+        BUSIEST,
+        LEADER
     }
 
     public record Target(Role role, int count, Selection selection) {

@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -20,7 +20,7 @@ final class StreamLeaders {
     private final HostContext host;
     private final EventLoop loop;
     private final RandomGenerator random;
-    private final Map<Integer, StreamLeader> leadersByStream = new TreeMap<>();
+    private final Map<Integer, StreamLeader> leadersByStream = new ConcurrentSkipListMap<>();
     private boolean isStopping;
     private boolean isIsolated;
 
@@ -28,6 +28,7 @@ final class StreamLeaders {
         this.host = host;
         this.loop = host.environment.leaderLoop();
         this.random = new SplittableRandom(host.environment.random().nextLong());
+        host.metrics.registerGauge("wal.led.streams", leadersByStream::size);
         var _ = host.termination.thenRunAsync(
                 () -> {
                     isStopping = true;
