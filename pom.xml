@@ -42,6 +42,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Modules whose tests run the vector kernels, as an executor does, set this. -->
     <test.module.options/>
+    <test.fork.count>1</test.fork.count>
     <error-prone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.*</error-prone.options>
     <test.jvm.options>--add-opens=java.base/java.nio=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED -Xmx4g</test.jvm.options>
   </properties>
@@ -399,6 +400,7 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>${test.jvm.options} ${test.module.options}</argLine>
+          <forkCount>${test.fork.count}</forkCount>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <environmentVariables>
             <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>

@@ -9,6 +9,11 @@
   <artifactId>mergepool-blob-server</artifactId>
   <description>A replicated subset of the S3 API</description>
 
+  <properties>
+    <!-- One JVM for every ten CPUs, and at least one. -->
+    <test.fork.count>0.1C</test.fork.count>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.mergepool</groupId>
