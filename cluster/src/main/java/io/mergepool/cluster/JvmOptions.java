@@ -54,13 +54,10 @@ final class JvmOptions {
         return options;
     }
 
-    /** The last value of an option wins, except that the JVM refuses two collectors, and a soft heap limit above -Xmx. */
+    /** The last value of an option wins, except that the JVM refuses two collectors. */
     private static void overrideOptions(List<String> options, List<String> overrides) {
         if (overrides.stream().anyMatch(JvmOptions::isCollectorOption)) {
             options.removeIf(JvmOptions::isCollectorOption);
-        }
-        if (overrides.stream().anyMatch(option -> option.startsWith("-Xmx") || option.startsWith("-XX:MaxHeapSize="))) {
-            options.removeIf(option -> option.startsWith("-XX:SoftMaxHeapSize="));
         }
         options.addAll(overrides);
     }
@@ -92,18 +89,11 @@ final class JvmOptions {
                 };
         // What remains is for native codecs and the page cache.
         return switch (role) {
-            case STORAGE_NODE -> formatNodeMemoryOptions(usableMib, limitMib == 0 ? 50 : 65);
+            case STORAGE_NODE -> formatMemoryOptions(usableMib, limitMib == 0 ? 50 : 65, 15);
             case EXECUTOR -> formatMemoryOptions(usableMib, 65, 20);
             case SCHEDULER -> formatMemoryOptions(usableMib, 70, 20);
             case BLOB_SERVER -> formatMemoryOptions(usableMib, 40, 50);
         };
-    }
-
-    /** Without the soft limit, ZGC lets a quiet node's heap fill to 93%, and a surge of writes then stalls allocations. */
-    private static List<String> formatNodeMemoryOptions(int usableMib, int heapPercent) {
-        List<String> options = new ArrayList<>(formatMemoryOptions(usableMib, heapPercent, 15));
-        options.add("-XX:SoftMaxHeapSize=" + usableMib * heapPercent / 100 * 4 / 5 + "m");
-        return options;
     }
 
     private static List<String> formatMemoryOptions(int usableMib, int heapPercent, int directPercent) {

@@ -75,18 +75,6 @@ class LocalClusterTest {
     }
 
     @Test
-    void dropsTheSoftHeapLimitIfTheHeapSizeIsOverridden() {
-        ClusterConfiguration configuration = DEFAULTS.toBuilder()
-                .updateRole(Role.STORAGE_NODE, settings -> settings.addJvmOptions("-Xmx256m"))
-                .build();
-
-        assertThat(JvmOptions.createOptions(DEFAULTS, Role.STORAGE_NODE))
-                .anyMatch(option -> option.contains("SoftMax"));
-        assertThat(JvmOptions.createOptions(configuration, Role.STORAGE_NODE))
-                .noneMatch(option -> option.contains("SoftMax"));
-    }
-
-    @Test
     void reportsOutputOfProcessThatExitsAtStart() throws IOException {
         LocalCluster cluster = LocalCluster.configure(directory, DEFAULTS);
         cluster.setCommandRewriter((_, _) -> List.of("sh", "-c", "echo Cannot bind; exit 1"));

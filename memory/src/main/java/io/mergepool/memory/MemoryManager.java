@@ -1,10 +1,12 @@
 package io.mergepool.memory;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.VMOption;
 import io.mergepool.common.MergepoolException;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -24,6 +26,11 @@ public final class MemoryManager {
 
     /** The rest is for garbage, which a concurrent collector frees while requests keep allocating. */
     private static final double HEAP_CAPACITY_FRACTION = 0.7;
+
+    /** Without a soft limit, ZGC lets a quiet node's heap fill to 93%, and a surge of writes then stalls allocations. */
+    private static final double SOFT_HEAP_LIMIT_FRACTION = 0.8;
+
+    private static final String SOFT_HEAP_LIMIT_OPTION = "SoftMaxHeapSize";
 
     /** The rest is for transfers with the object store and with other nodes, which cannot be refused. */
     private static final double DIRECT_CAPACITY_FRACTION = 0.6;
@@ -82,12 +89,15 @@ public final class MemoryManager {
         return new MemoryManager(this, handler);
     }
 
-    /** Returns a manager of this JVM's heap and direct memory, with a thread of its own. */
+    /** Returns a manager of this JVM's heap and direct memory, with a thread of its own. Sets the soft heap limit unless the user has. */
     public static MemoryManager createForProcess() {
         long heapBytes = Runtime.getRuntime().maxMemory();
-        long directBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-                .getVMOption("MaxDirectMemorySize")
-                .getValue());
+        HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+        if (Set.of(VMOption.Origin.DEFAULT, VMOption.Origin.ERGONOMIC)
+                .contains(jvm.getVMOption(SOFT_HEAP_LIMIT_OPTION).getOrigin())) {
+            jvm.setVMOption(SOFT_HEAP_LIMIT_OPTION, Long.toString((long) (SOFT_HEAP_LIMIT_FRACTION * heapBytes)));
+        }
+        long directBytes = Long.parseLong(jvm.getVMOption("MaxDirectMemorySize").getValue());
         BufferPoolMXBean directBuffers = ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
                 .filter(pool -> pool.getName().equals("direct"))
                 .findFirst()

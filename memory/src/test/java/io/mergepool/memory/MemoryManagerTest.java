@@ -3,8 +3,10 @@ package io.mergepool.memory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -33,6 +35,17 @@ class MemoryManagerTest {
         assertThatThrownBy(action::run)
                 .hasMessageContaining(expectedText)
                 .matches(error -> MergepoolException.hasCode(error, expectedCode));
+    }
+
+    @Test
+    void setsSoftHeapLimitOfProcess() {
+        var _ = MemoryManager.createForProcess();
+
+        String softLimit = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("SoftMaxHeapSize")
+                .getValue();
+        assertThat(Long.parseLong(softLimit))
+                .isEqualTo((long) (0.8 * Runtime.getRuntime().maxMemory()));
     }
 
     @Test
