@@ -16,6 +16,7 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 final class Neighbor {
     private static final int BATCH_ROW_COUNT = 100;
     private static final Duration REQUEST_INTERVAL = Duration.ofMillis(20);
+    private static final Duration MIN_LOGGED_LATENCY = Duration.ofSeconds(2);
 
     /** @param failedAttempts the attempts that were refused or failed outside the takeovers, by error */
     record Result(
@@ -74,7 +75,12 @@ final class Neighbor {
         requestCount++;
         if (!killer.hasTakeoverSince(requestStartNanos)) {
             requestCountOutsideTakeovers++;
-            maxLatencyNanos = Math.max(maxLatencyNanos, System.nanoTime() - requestStartNanos);
+            Duration latency = Duration.ofNanos(System.nanoTime() - requestStartNanos);
+            maxLatencyNanos = Math.max(maxLatencyNanos, latency.toNanos());
+            if (latency.compareTo(MIN_LOGGED_LATENCY) > 0) {
+                System.err.println(
+                        LocalTime.now(ZoneOffset.UTC) + " The neighbor's request took " + latency.toMillis() + " ms");
+            }
         }
     }
 

@@ -7,6 +7,7 @@ import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.mergepool.bench.load.TaskGroup;
 import io.mergepool.client.MergepoolClient;
+import io.mergepool.client.QueryResult;
 import io.mergepool.cluster.LocalCluster;
 import io.mergepool.cluster.Role;
 import io.mergepool.common.MergepoolException;
@@ -23,7 +24,6 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -80,10 +80,16 @@ final class ScenarioContext implements AutoCloseable {
         List<String> addresses = cluster.listAddresses(Role.STORAGE_NODE);
         nodeAddress = addresses.get(random == null ? 0 : random.nextInt(addresses.size()));
         client = countRetries(tableClient);
-        singleNodeClient = countRetries(MergepoolClient.connect(
-                List.of(nodeAddress), cluster.loadTenantToken(TENANT_NAME), TlsSettings.DISABLED));
-        cleanups.push(singleNodeClient::close);
+        singleNodeClient = connectToSingleNode();
         resetDeadline();
+    }
+
+    /** Returns a client with a connection of its own, which stays open until the scenario ends. */
+    MergepoolClient connectToSingleNode() {
+        MergepoolClient newClient = countRetries(MergepoolClient.connect(
+                List.of(nodeAddress), cluster.loadTenantToken(TENANT_NAME), TlsSettings.DISABLED));
+        cleanups.push(newClient::close);
+        return newClient;
     }
 
     private MergepoolClient countRetries(MergepoolClient original) {
@@ -140,13 +146,18 @@ final class ScenarioContext implements AutoCloseable {
     }
 
     Table createTable(int textColumnCount, int shardCount, String keyColumns) {
+        return createTable(textColumnCount, shardCount, keyColumns, "");
+    }
+
+    /** @param options further entries of the WITH clause, each after a comma */
+    Table createTable(int textColumnCount, int shardCount, String keyColumns, String options) {
         Table table = new Table("t" + LAST_TABLE_NUMBER.incrementAndGet(), textColumnCount);
         tables.add(table);
         String columns = IntStream.range(0, textColumnCount)
                 .mapToObj(index -> ", c" + index + " VARCHAR")
                 .collect(Collectors.joining());
-        tableClient.execute("CREATE TABLE IF NOT EXISTS %s (k BIGINT%s, PRIMARY KEY (%s)) WITH (shard_count = %d)"
-                .formatted(table.name, columns, keyColumns, shardCount));
+        tableClient.execute("CREATE TABLE IF NOT EXISTS %s (k BIGINT%s, PRIMARY KEY (%s)) WITH (shard_count = %d%s)"
+                .formatted(table.name, columns, keyColumns, shardCount, options));
         return table;
     }
 
@@ -197,7 +208,7 @@ final class ScenarioContext implements AutoCloseable {
     void loadRows(Table table, int rowCount, int valueBytes) throws InterruptedException {
         int batchRowCount = Math.min(rowCount, (8 << 20) / (8 + table.textColumnCount * (valueBytes + 4)));
         AtomicLong nextKey = new AtomicLong();
-        runThreads(4, _ -> {
+        runThreads(4, () -> {
             for (long key = nextKey.getAndAdd(batchRowCount);
                     key < rowCount && isRunning();
                     key = nextKey.getAndAdd(batchRowCount)) {
@@ -205,6 +216,15 @@ final class ScenarioContext implements AutoCloseable {
             }
         });
         resetDeadline();
+    }
+
+    /** Runs a statement and reads its result until the deadline. */
+    void readResult(String sql) {
+        runRequest("statement", () -> {
+            try (QueryResult result = client.query(sql)) {
+                while (isRunning() && result.loadNextBatch()) {}
+            }
+        });
     }
 
     /** Reads the first batch of a query, and leaves the rest unread until the scenario ends. */
@@ -237,19 +257,21 @@ final class ScenarioContext implements AutoCloseable {
     /** Calls {@code step} with ascending numbers from {@code threadCount} threads until the deadline. */
     void repeatStep(int threadCount, LongConsumer step) throws InterruptedException {
         AtomicLong nextNumber = new AtomicLong();
-        runThreads(threadCount, _ -> {
+        runThreads(threadCount, () -> {
             while (isRunning()) {
                 step.accept(nextNumber.getAndIncrement());
             }
         });
     }
 
-    void runThreads(int threadCount, IntConsumer task) throws InterruptedException {
-        TaskGroup.runAll(
-                IntStream.range(0, threadCount)
-                        .<TaskGroup.Task>mapToObj(index -> () -> task.accept(index))
-                        .toList(),
-                threadCount);
+    /** Interrupts the threads that still run one retry timeout after the deadline, which cancels their requests. */
+    private void runThreads(int threadCount, TaskGroup.Task task) throws InterruptedException {
+        try (TaskGroup tasks = new TaskGroup()) {
+            for (int index = 0; index < threadCount; index++) {
+                tasks.startPlatformThread("scenario", task);
+            }
+            var _ = tasks.awaitAll(RETRY_TIMEOUT.plusNanos(deadlineNanos - System.nanoTime()));
+        }
     }
 
     @Override
