@@ -1,5 +1,8 @@
 package io.mergepool.node.rpc;
 
+import io.mergepool.memory.MemoryManager;
+import java.util.Optional;
+import static java.util.Objects.requireNonNull;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
@@ -31,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the thread of each gRPC call, on the connection's network thread. While too many request threads are busy, it
- * refuses new calls that could block one for long.
+ * refuses new calls that could block one for long, of the tenants that hold most of them.
  */
 public final class CallExecutors implements ServerCallExecutorSupplier, ServerInterceptor {
     static final int MAX_BUSY_THREAD_COUNT = 512;
@@ -42,15 +45,16 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
     /** A query is one message, and a small DoPut is a schema and one batch. */
     private static final int INITIAL_MESSAGE_COUNT = 2;
 
-    private final Executor blockingExecutor;
+    private final RequestThreads threads;
     private final Supplier<CatalogSnapshot> catalog;
     /** Queries that wait for a shard's new owner use no CPU, and have a limit of their own. */
     private final IntSupplier waitingQueryCount;
 
-    private final AtomicInteger busyThreadCount = new AtomicInteger();
-
     /** Follows one call. gRPC creates it on the connection's network thread. */
     private static final class CallState extends ServerStreamTracer {
+        /** Null if the call is refused, or never blocks. */
+        @Nullable Executor blockingExecutor;
+
         boolean isRefused;
 
         /** Set for a DoPut call that starts on the network thread. */
@@ -73,7 +77,7 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
     public CallExecutors(Executor blockingExecutor, Supplier<CatalogSnapshot> catalog, IntSupplier waitingQueryCount) {
         this.waitingQueryCount = waitingQueryCount;
         this.catalog = catalog;
-        this.blockingExecutor = blockingExecutor;
+        this.threads = new RequestThreads(blockingExecutor);
     }
 
     public NettyServerBuilder configureBuilder(NettyServerBuilder builder) {
@@ -97,9 +101,9 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
             ServerCall.Listener<Q> listener = next.startCall(call, headers);
             return state.ingestFilter == null
                     ? listener
-                    : new IngestListener<>(listener, state.ingestFilter, this::startTask);
+                    : new IngestListener<>(listener, state.ingestFilter, requireNonNull(state.blockingExecutor));
         }
-        String message = "The storage node is running %d requests, which is its limit. Retry after %d ms"
+        String message = "The storage node is running %d requests, which is its limit, and this tenant has its share of them. Retry after %d ms"
                 .formatted(MAX_BUSY_THREAD_COUNT, RETRY_AFTER.toMillis());
         return GrpcErrors.refuseCall(call, new MergepoolException(ErrorCode.RETRY_LATER, message, null, RETRY_AFTER));
     }
@@ -114,13 +118,15 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
         CallState state = STATE_KEY.get();
         // A write releases its thread before it waits, so queries blocked on an unavailable shard do not stop ingest.
         boolean isWrite = "DoPut".equals(call.getMethodDescriptor().getBareMethodName());
-        if (busyThreadCount.get() - Math.min(MAX_BUSY_THREAD_COUNT, waitingQueryCount.getAsInt())
-                >= (isWrite ? 2 : 1) * MAX_BUSY_THREAD_COUNT) {
+        Optional<String> tenantName = findTenantName(headers);
+        RequestThreads.TenantExecutor executor = threads.getExecutor(tenantName.orElse(MemoryManager.NO_TENANT));
+        if (executor.isAtLimit((isWrite ? 2 : 1) * MAX_BUSY_THREAD_COUNT + Math.min(MAX_BUSY_THREAD_COUNT, waitingQueryCount.getAsInt()))) {
             state.isRefused = true;
             return null;
         }
-        state.ingestFilter = isWrite ? createIngestFilter(headers) : null;
-        if (state.ingestFilter != null) {
+        state.blockingExecutor = executor;
+        if (isWrite && tenantName.isPresent()) {
+            state.ingestFilter = createIngestFilter(tenantName.get());
             return null;
         }
         // Requesting the messages here, and starting the handler only after the network thread has read them, passes
@@ -132,34 +138,21 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
                 // Only gRPC's own cleanup remains, which is not worth waking a thread.
                 task.run();
             } else if (networkThread == null) {
-                startTask(task);
+                executor.execute(task);
             } else {
-                networkThread.execute(() -> startTask(task));
+                networkThread.execute(() -> executor.execute(task));
             }
         };
     }
 
-    /** Returns null unless the caller can be authenticated without reading the catalog from the store. */
-    private @Nullable SmallIngestFilter createIngestFilter(Metadata headers) {
-        String token = BearerTokens.parseToken(headers.get(BearerTokens.AUTHORIZATION_KEY));
-        return token == null
-                ? null
-                : catalog.get()
-                        .findTenantName(Tenants.hashToken(token))
-                        .map(tenantName -> new SmallIngestFilter(
-                                tableName -> Tables.findActiveTable(catalog.get(), tenantName, tableName)
-                                        .isPresent()))
-                        .orElse(null);
+    /** The result is empty unless the caller can be authenticated as a tenant without reading the catalog from the store. */
+    private Optional<String> findTenantName(Metadata headers) {
+        return Optional.ofNullable(BearerTokens.parseToken(headers.get(BearerTokens.AUTHORIZATION_KEY)))
+                .flatMap(token -> catalog.get().findTenantName(Tenants.hashToken(token)));
     }
 
-    private void startTask(Runnable task) {
-        busyThreadCount.incrementAndGet();
-        blockingExecutor.execute(() -> {
-            try {
-                task.run();
-            } finally {
-                busyThreadCount.decrementAndGet();
-            }
-        });
+    private SmallIngestFilter createIngestFilter(String tenantName) {
+        return new SmallIngestFilter(tableName ->
+                Tables.findActiveTable(catalog.get(), tenantName, tableName).isPresent());
     }
 }
