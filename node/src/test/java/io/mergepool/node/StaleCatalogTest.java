@@ -1,5 +1,6 @@
 package io.mergepool.node;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.client.MergepoolClient;
@@ -10,6 +11,25 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class StaleCatalogTest {
+    @Test
+    void failsWaitingQueryBeforeItsTimeoutWhenStoreDeniesAccess(@TempDir Path directory) throws Exception {
+        try (TestGroup group = new TestGroup(directory)) {
+            MergepoolClient client = group.connect(group.startNode("a"), group.createTenant("shop"));
+            client.execute("CREATE TABLE items (id BIGINT PRIMARY KEY)");
+
+            group.deniedNodeNames.add("a");
+
+            // The queries succeed until the lease of the log's leader ends, which is before that of the node.
+            assertThatThrownBy(() -> {
+                        while (true) {
+                            client.queryRows("SELECT * FROM items");
+                        }
+                    })
+                    .hasMessageContaining("AccessDenied")
+                    .hasMessageNotContaining("30 s");
+        }
+    }
+
     @Test
     void refusesRequestsOnNodeThatMissedRenameWithoutStore(@TempDir Path directory) throws Exception {
         try (TestGroup group = new TestGroup(directory)) {

@@ -1,5 +1,6 @@
 package io.mergepool.node;
 
+import io.mergepool.store.StoreHealth;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -40,6 +41,9 @@ final class TestGroup implements AutoCloseable {
     final InMemoryObjectStore store = new InMemoryObjectStore();
     /** The nodes whose requests the store never answers. */
     final Set<String> disconnectedNodeNames = ConcurrentHashMap.newKeySet();
+
+    /** The nodes whose requests the store denies, as with a 403. */
+    final Set<String> deniedNodeNames = ConcurrentHashMap.newKeySet();
 
     private final Secrets secrets = Secrets.generate();
     private final List<AutoCloseable> resources = new ArrayList<>();
@@ -124,7 +128,14 @@ final class TestGroup implements AutoCloseable {
     }
 
     private ObjectStore interceptStore(String nodeName) {
+        StoreHealth health = new StoreHealth();
         return Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
+            if (method.getReturnType() == StoreHealth.class) {
+                return health;
+            }
+            if (deniedNodeNames.contains(nodeName) && method.getReturnType() == CompletableFuture.class) {
+                return CompletableFuture.failedFuture(new MergepoolException(ErrorCode.PERMISSION_DENIED, "AccessDenied"));
+            }
             if (disconnectedNodeNames.contains(nodeName) && method.getReturnType() == CompletableFuture.class) {
                 return new CompletableFuture<>();
             }

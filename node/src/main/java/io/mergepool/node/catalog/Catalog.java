@@ -112,13 +112,24 @@ public final class Catalog implements AutoCloseable {
      * without a valid lease, because the name may then have changed its meaning.
      */
     <T> Optional<T> findEntry(Function<CatalogSnapshot, Optional<T>> lookup) {
+        checkLease();
+        return lookup.apply(snapshot).or(() -> lookup.apply(readSnapshot()));
+    }
+
+    /** Throws UNAVAILABLE if the store refuses to renew the lease. Waiting is useless then, because that takes an operator. */
+    public void checkStoreAccess() {
+        if (findStoreRefusal().isPresent()) {
+            checkLease();
+        }
+    }
+
+    private void checkLease() {
         if (!isLeaseValid.getAsBoolean()) {
             throw new MergepoolException(
                     ErrorCode.UNAVAILABLE,
                     "The storage node has no valid lease: "
                             + findStoreRefusal().orElse("it is starting, or cannot reach the object store"));
         }
-        return lookup.apply(snapshot).or(() -> lookup.apply(readSnapshot()));
     }
 
     /** Refreshes the local copy if the stored object's checksum differs, without downloading it otherwise. */

@@ -1,5 +1,6 @@
 package io.mergepool.node.query;
 
+import java.util.concurrent.Executor;
 import com.google.common.base.Suppliers;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -31,6 +32,9 @@ import java.util.stream.Collectors;
 
 /** Gives the query engine this node's shards, the placement and the links to the other members. */
 public final class GroupQueryCluster implements QueryCluster {
+    /** By this time the lease has run out if the store has refused the node since the query started. */
+    private static final Duration STORE_CHECK_DELAY = Duration.ofSeconds(4);
+
     private record LinkId(String nodeId, boolean isBulk) {}
 
     private record Members(CatalogSnapshot snapshot, Map<String, QueryNode> nodesByName) {}
@@ -38,7 +42,7 @@ public final class GroupQueryCluster implements QueryCluster {
     private volatile Members members = new Members(CatalogSnapshot.EMPTY, Map.of());
     /** The queries of one second share a timer, because starting one wakes a thread. */
     private final Supplier<CompletableFuture<Void>> logTimeout =
-            Suppliers.memoizeWithExpiration(GroupQueryCluster::startLogTimeout, Duration.ofSeconds(1));
+            Suppliers.memoizeWithExpiration(this::startLogTimeout, Duration.ofSeconds(1));
 
     private final QueryNode localNode;
     private final ShardHost host;
@@ -113,15 +117,20 @@ public final class GroupQueryCluster implements QueryCluster {
         return host.awaitAcknowledgedWrites(shards).runAfterEither(logTimeout.get(), () -> {});
     }
 
-    private static CompletableFuture<Void> startLogTimeout() {
-        return CompletableFuture.runAsync(
-                () -> {
-                    throw new MergepoolException(
-                            ErrorCode.UNAVAILABLE,
-                            "Timed out after %d s: read the log of the shards"
-                                    .formatted(Futures.REQUEST_TIMEOUT.toSeconds()));
-                },
-                CompletableFuture.delayedExecutor(Futures.REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+    private CompletableFuture<Void> startLogTimeout() {
+        return CompletableFuture.runAsync(catalog::checkStoreAccess, createDelayedExecutor(STORE_CHECK_DELAY))
+                .thenRunAsync(
+                        () -> {
+                            throw new MergepoolException(
+                                    ErrorCode.UNAVAILABLE,
+                                    "Timed out after %d s: read the log of the shards"
+                                            .formatted(Futures.REQUEST_TIMEOUT.toSeconds()));
+                        },
+                        createDelayedExecutor(Futures.REQUEST_TIMEOUT.minus(STORE_CHECK_DELAY)));
+    }
+
+    private static Executor createDelayedExecutor(Duration delay) {
+        return CompletableFuture.delayedExecutor(delay.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     @Override

@@ -89,6 +89,7 @@ public final class GroupQueryRunner implements QueryRunner {
                 if (!isRetryable || Context.current().isCancelled()) {
                     throw error;
                 }
+                catalog.checkStoreAccess();
                 if (System.nanoTime() - deadlineNanos > 0) {
                     throw new MergepoolException(
                             ErrorCode.UNAVAILABLE,

@@ -174,6 +174,7 @@ public final class ShardRouter {
                                 .formatted(table.name(), Futures.REQUEST_TIMEOUT.toSeconds(), cause.getMessage()),
                         cause);
             }
+            catalog.checkStoreAccess();
             if (callContext.isCancelled()) {
                 // The client has already repeated the request elsewhere, so further attempts would multiply the load.
                 throw cause;
