@@ -1,6 +1,5 @@
 package io.mergepool.node;
 
-import io.mergepool.store.StoreHealth;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +21,7 @@ import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.storage.cache.BlockCache;
 import io.mergepool.store.InMemoryObjectStore;
 import io.mergepool.store.ObjectStore;
+import io.mergepool.store.StoreHealth;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -134,7 +134,8 @@ final class TestGroup implements AutoCloseable {
                 return health;
             }
             if (deniedNodeNames.contains(nodeName) && method.getReturnType() == CompletableFuture.class) {
-                return CompletableFuture.failedFuture(new MergepoolException(ErrorCode.PERMISSION_DENIED, "AccessDenied"));
+                return CompletableFuture.failedFuture(
+                        new MergepoolException(ErrorCode.PERMISSION_DENIED, "AccessDenied"));
             }
             if (disconnectedNodeNames.contains(nodeName) && method.getReturnType() == CompletableFuture.class) {
                 return new CompletableFuture<>();

@@ -1,8 +1,7 @@
 package io.mergepool.node.rpc;
 
-import io.mergepool.memory.MemoryManager;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
+
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
@@ -18,6 +17,7 @@ import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.frontend.flight.CallMemory;
 import io.mergepool.frontend.flight.SmallIngestFilter;
+import io.mergepool.memory.MemoryManager;
 import io.mergepool.node.catalog.CatalogSnapshot;
 import io.mergepool.node.catalog.Tables;
 import io.mergepool.node.catalog.Tenants;
@@ -26,8 +26,8 @@ import io.mergepool.protocol.PeerServiceGrpc;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.internal.ThreadExecutorMap;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +53,8 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
     /** Follows one call. gRPC creates it on the connection's network thread. */
     private static final class CallState extends ServerStreamTracer {
         /** Null if the call is refused, or never blocks. */
-        @Nullable Executor blockingExecutor;
+        @Nullable
+        Executor blockingExecutor;
 
         boolean isRefused;
 
@@ -103,8 +104,9 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
                     ? listener
                     : new IngestListener<>(listener, state.ingestFilter, requireNonNull(state.blockingExecutor));
         }
-        String message = "The storage node is running %d requests, which is its limit, and this tenant has its share of them. Retry after %d ms"
-                .formatted(MAX_BUSY_THREAD_COUNT, RETRY_AFTER.toMillis());
+        String message =
+                "The storage node is running %d requests, which is its limit, and this tenant has its share of them. Retry after %d ms"
+                        .formatted(MAX_BUSY_THREAD_COUNT, RETRY_AFTER.toMillis());
         return GrpcErrors.refuseCall(call, new MergepoolException(ErrorCode.RETRY_LATER, message, null, RETRY_AFTER));
     }
 
@@ -120,7 +122,8 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
         boolean isWrite = "DoPut".equals(call.getMethodDescriptor().getBareMethodName());
         Optional<String> tenantName = findTenantName(headers);
         RequestThreads.TenantExecutor executor = threads.getExecutor(tenantName.orElse(MemoryManager.NO_TENANT));
-        if (executor.isAtLimit((isWrite ? 2 : 1) * MAX_BUSY_THREAD_COUNT + Math.min(MAX_BUSY_THREAD_COUNT, waitingQueryCount.getAsInt()))) {
+        if (executor.isAtLimit((isWrite ? 2 : 1) * MAX_BUSY_THREAD_COUNT
+                + Math.min(MAX_BUSY_THREAD_COUNT, waitingQueryCount.getAsInt()))) {
             state.isRefused = true;
             return null;
         }

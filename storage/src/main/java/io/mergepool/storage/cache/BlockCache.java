@@ -53,6 +53,7 @@ public final class BlockCache implements FileCache, AutoCloseable {
     private final BlockFetcher fetcher;
     private final CacheWarmUp warmUp;
     private final LongSupplier pageCacheBytes;
+    private final boolean hasRecoveredFile;
 
     /** Modified only while holding the monitor, which also guards the fields below. */
     private final Map<String, BlockCacheFile> openFiles = new ConcurrentHashMap<>();
@@ -87,6 +88,7 @@ public final class BlockCache implements FileCache, AutoCloseable {
         this.fetcher = new BlockFetcher(store, writer);
         this.warmUp = new CacheWarmUp(writer, fetcher, warmUpBytesPerTick);
         try {
+            hasRecoveredFile = writer.blockFile.countStoredSlots() > 0;
             writer.blockFile.readDescriptors(this::recoverBlock);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot read the descriptors of the block cache: " + e.getMessage(), e);
@@ -169,6 +171,11 @@ public final class BlockCache implements FileCache, AutoCloseable {
                     .filter(file -> file.expiryTickCount <= tickCount)
                     .toList()
                     .forEach(file -> discardClosedFile(file.table.nameHash));
+            if (tickCount == RETENTION_TICK_COUNT && hasRecoveredFile) {
+                // Its unused blocks have just expired, and may be those of a tenant that was deleted while no process
+                // ran.
+                writer.submitTask(writer::eraseFreedSlots);
+            }
         }
         warmUp.requestMissingBlocks(List.copyOf(openFiles.values()));
     }

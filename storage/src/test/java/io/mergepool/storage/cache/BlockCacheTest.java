@@ -1,6 +1,7 @@
 package io.mergepool.storage.cache;
 
 import static io.mergepool.storage.cache.BlockFile.BLOCK_BYTES;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -392,6 +393,23 @@ final class BlockCacheTest {
     void rejectsAStoredObjectWithTheWrongChecksum() {
         FileMetadata file = storeFile("file", 8, 2).toBuilder().setChecksum(1).build();
         assertThatThrownBy(() -> loadFile(file)).hasMessageContaining("expected 00000001");
+    }
+
+    @Test
+    void erasesTheBlocksOfAnEarlierProcessThatNoFileUses() throws IOException {
+        loadFile(storeFile("deleted", 2, 1));
+        FileMetadata keptFile = storeFile("kept", 40, 1);
+        loadFile(keptFile);
+        restartCache(UNLIMITED_BLOCK_COUNT);
+        CachedFile source = cache.openFile(keptFile);
+        deleteObject(keptFile);
+
+        runTicks(BlockCache.RETENTION_TICK_COUNT);
+
+        assertThat(Files.readString(directory.resolve("blocks"), ISO_8859_1)
+                        .indexOf(new String(contents.get("deleted"), 0, 64, ISO_8859_1)))
+                .isEqualTo(-1);
+        verifyFile(keptFile, source);
     }
 
     @Test
