@@ -212,7 +212,7 @@ public final class VisibilityResolver {
                 }
             }
             if (!foundRows.isEmpty()) {
-                hideRows(new ChangeLogEntry(keys, locations, index -> sequences[index]), rows);
+                hideRows(new ChangeLogEntry(keys, locations, index -> sequences[index]).removeIneffectiveWrites(), rows);
             }
         }
     }
