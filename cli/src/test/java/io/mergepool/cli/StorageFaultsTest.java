@@ -84,7 +84,7 @@ class StorageFaultsTest {
             LocalCluster local = cluster.getLocalCluster();
             local.start();
             try (MergepoolClient client = local.connect(local.getSecrets().adminToken());
-                    LoadGenerator generator = new LoadGenerator(workload, new LoadOptions(3, "", 0.2, 0), client)) {
+                    LoadGenerator generator = new LoadGenerator(workload, new LoadOptions(3, "", 0.2, 0, 1), client)) {
                 generator.createTables();
                 generator.preloadTables();
                 generator.startLoad(RunClock.startAfter(Duration.ZERO), collectErrors(errors));

@@ -65,7 +65,7 @@ public final class FaultsCommand implements Callable<Integer> {
                 .withSeed(seed)
                 .withPhases(List.of(new Phase("faults", durationSeconds, 0, true, false, true, Map.of())));
         RunOptions options = new RunOptions(
-                new LoadOptions(rateMultiplier, "", STATEMENT_FRACTION, DUPLICATE_FRACTION),
+                new LoadOptions(rateMultiplier, "", STATEMENT_FRACTION, DUPLICATE_FRACTION, 1),
                 false,
                 ProgressListener.createPrinter(System.err, PROGRESS_INTERVAL_SECONDS));
         options.listener().handleMessage("Seed " + seed);

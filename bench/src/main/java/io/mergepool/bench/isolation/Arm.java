@@ -76,8 +76,7 @@ final class Arm implements AutoCloseable {
         cluster.setCommandRewriter(
                 (name, command) -> name.equals(otherNode.name()) ? createOtherCommand(command) : command);
         this.client = connectToNode(node);
-        this.generator = new LoadGenerator(workload, new LoadOptions(1, ""), client);
-        generator.setAggregateCheckInterval(AGGREGATE_CHECK_INTERVAL);
+        this.generator = new LoadGenerator(workload, new LoadOptions(1, "", 0, 0, AGGREGATE_CHECK_INTERVAL), client);
     }
 
     /** The second node gets a small heap that grows on demand, however large that of the measured node is. */

@@ -46,7 +46,6 @@ public final class LoadGenerator implements AutoCloseable {
     private final List<Tenant> tenants;
     private final List<TenantLoad> loads = Collections.synchronizedList(new ArrayList<>());
     private final CheckResult checkResult = new CheckResult();
-    private int aggregateCheckInterval = 1;
     private @Nullable LoadContext context;
 
     /** @param adminClient has the admin token; the caller closes it */
@@ -125,7 +124,7 @@ public final class LoadGenerator implements AutoCloseable {
                 newContext
                         .tasks()
                         .startVirtualThread(new QueryStream(
-                                newContext, load, query, query.kind().isAggregation() ? aggregateCheckInterval : 1));
+                                newContext, load, query, query.kind().isAggregation() ? options.aggregateCheckInterval() : 1));
             }
         }
     }
@@ -133,11 +132,6 @@ public final class LoadGenerator implements AutoCloseable {
     /** Returns whether every request of the phases finished within {@code timeout}. Throws a permanent error. */
     public boolean awaitRequests(Duration timeout) throws InterruptedException {
         return Objects.requireNonNull(context).tasks().awaitAll(timeout);
-    }
-
-    /** Checks only one in {@code interval} of the aggregate answers from now on: each check reads a whole table. */
-    public void setAggregateCheckInterval(int interval) {
-        aggregateCheckInterval = interval;
     }
 
     /** Returns the totals so far: complete once {@link #checkAnswers} has returned. */

@@ -32,6 +32,12 @@ final class WorkloadOptions {
             description = "Replaces the workload's blob_latency_ms with a log-normal delay, in milliseconds.")
     private @Nullable StoreLatency storeLatency;
 
+    @Option(
+            names = "--aggregate-check-interval",
+            paramLabel = "N",
+            description = "Checks one in N aggregate answers, because each check reads a whole table. Default: 1.")
+    private int aggregateCheckInterval = 1;
+
     @Mixin
     private LocalClusterOptions localOptions;
 
@@ -73,7 +79,7 @@ final class WorkloadOptions {
                 ? ""
                 : "run_" + UUID.randomUUID().toString().substring(0, 8) + "_";
         RunOptions options = new RunOptions(
-                new LoadOptions(rateMultiplier, tenantNamePrefix),
+                new LoadOptions(rateMultiplier, tenantNamePrefix, 0, 0, aggregateCheckInterval),
                 stopsEarly,
                 ProgressListener.createPrinter(System.err, PROGRESS_INTERVAL_SECONDS));
         try (BenchCluster cluster = openCluster(workload)) {
