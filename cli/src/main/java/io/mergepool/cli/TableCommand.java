@@ -1,5 +1,6 @@
 package io.mergepool.cli;
 
+import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.AdminServiceGrpc;
@@ -105,7 +106,10 @@ final class TableCommand {
             name = "verify",
             description = "Checks every live file, and recomputes row visibility and the key indexes.")
     void verifyTable(@Mixin TableOptions table, @Mixin ConnectionOptions connection) throws IOException {
-        VerificationResult result = connection.callNodes(AdminServiceGrpc.getVerifyTableMethod(), table.getReference());
+        VerificationResult result;
+        try (MergepoolClient client = connection.connectAsAdmin()) {
+            result = client.verifyTable(table.getReference());
+        }
         PrintWriter output = spec.commandLine().getOut();
         result.getProblemsList().forEach(output::println);
         if (result.getProblemsCount() > 0) {

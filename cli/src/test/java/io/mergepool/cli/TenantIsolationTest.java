@@ -17,6 +17,7 @@ import io.mergepool.protocol.PoolAdminServiceGrpc;
 import io.mergepool.protocol.QueryList;
 import io.mergepool.protocol.QuerySelection;
 import io.mergepool.protocol.TableReference;
+import io.mergepool.protocol.VerificationRequest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -32,7 +33,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 class TenantIsolationTest {
     // These accept a tenant's token for its own tables and queries.
     private static final List<String> TENANT_METHODS =
-            List.of("Compact", "GetManifests", "VerifyTable", "SelectQueries");
+            List.of("Compact", "GetManifests", "VerifyShard", "SelectQueries");
 
     private final TestCluster cluster;
     private final LocalCluster processes;
@@ -80,7 +81,9 @@ class TenantIsolationTest {
                             .getManifestsCount())
                     .isEqualTo(4);
             assertRefused(() -> other.callAdmin(AdminServiceGrpc.getGetManifestsMethod(), table));
-            assertRefused(() -> other.callAdmin(AdminServiceGrpc.getVerifyTableMethod(), table));
+            assertRefused(() -> other.callAdmin(
+                    AdminServiceGrpc.getVerifyShardMethod(),
+                    VerificationRequest.newBuilder().setTable(table).build()));
             assertRefused(() -> other.requestCompaction(table, true));
             assertRefused(() -> owner.withToken("unknown").queryRows("SELECT * FROM orders"));
         }

@@ -13,6 +13,7 @@ import io.mergepool.protocol.CompactionProgress;
 import io.mergepool.protocol.ProducerReference;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.TableReference;
+import io.mergepool.protocol.VerificationResult;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -264,6 +265,11 @@ public final class MergepoolClient implements AutoCloseable {
             Thread.sleep(COMPACTION_POLL_INTERVAL);
             progress = callAdmin(AdminServiceGrpc.getCompactMethod(), pollRequest);
         }
+    }
+
+    /** Checks the files, bitmaps and key indexes of every shard, however long that takes. */
+    public VerificationResult verifyTable(TableReference table) {
+        return new TableVerifier(this, table).verifyShards();
     }
 
     /** Calls a unary method, such as {@code AdminServiceGrpc.getListTenantsMethod()}, on any server, with retries. */

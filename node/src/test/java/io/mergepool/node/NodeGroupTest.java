@@ -14,6 +14,7 @@ import io.mergepool.protocol.ManifestSummary;
 import io.mergepool.protocol.TableReference;
 import io.mergepool.protocol.TenantReference;
 import io.mergepool.protocol.TenantUpdate;
+import io.mergepool.protocol.VerificationRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -254,12 +255,33 @@ class NodeGroupTest {
     }
 
     @Test
+    void verificationHasOneCallPerShard() {
+        insertRows(24);
+        group.drainNode("b");
+        List<ManifestSummary> manifests = listManifests();
+        VerificationRequest.Builder request = VerificationRequest.newBuilder().setTable(ITEMS);
+
+        long shardBytes = 0;
+        for (ManifestSummary manifest : manifests) {
+            shardBytes += admin.callAdmin(
+                            AdminServiceGrpc.getVerifyShardMethod(),
+                            request.setShardIndex(manifest.getShardIndex()).build())
+                    .getSizeBytes();
+        }
+
+        assertThat(admin.verifyTable(ITEMS).getSizeBytes()).isPositive().isEqualTo(shardBytes);
+        assertFails(
+                ErrorCode.INVALID_ARGUMENT,
+                () -> admin.callAdmin(
+                        AdminServiceGrpc.getVerifyShardMethod(),
+                        request.setShardIndex(manifests.size()).build()));
+    }
+
+    @Test
     void verificationNamesAMissingFile() {
         insertRows(24);
         group.drainNode("b");
-        assertThat(admin.callAdmin(AdminServiceGrpc.getVerifyTableMethod(), ITEMS)
-                        .getProblemsList())
-                .isEmpty();
+        assertThat(admin.verifyTable(ITEMS).getProblemsList()).isEmpty();
         String fileName = listManifests().stream()
                 .flatMap(manifest -> manifest.getFilesList().stream())
                 .findFirst()
@@ -268,8 +290,7 @@ class NodeGroupTest {
 
         group.store.delete(List.of(fileName)).join();
 
-        assertThat(admin.callAdmin(AdminServiceGrpc.getVerifyTableMethod(), ITEMS)
-                        .getProblemsList())
+        assertThat(admin.verifyTable(ITEMS).getProblemsList())
                 .singleElement()
                 .asString()
                 .contains(fileName, "is missing");

@@ -63,7 +63,7 @@ public final class BucketAudit {
         for (TableReference table : context.generator().listTables()) {
             context.cluster()
                     .getAdminClient()
-                    .callAdmin(AdminServiceGrpc.getVerifyTableMethod(), table)
+                    .verifyTable(table)
                     .getProblemsList()
                     .forEach(problem -> context.failures().addFailure(Failures.Kind.BUCKET_AUDIT, problem, problem));
         }

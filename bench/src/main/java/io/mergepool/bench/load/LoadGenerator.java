@@ -124,7 +124,10 @@ public final class LoadGenerator implements AutoCloseable {
                 newContext
                         .tasks()
                         .startVirtualThread(new QueryStream(
-                                newContext, load, query, query.kind().isAggregation() ? options.aggregateCheckInterval() : 1));
+                                newContext,
+                                load,
+                                query,
+                                query.kind().isAggregation() ? options.aggregateCheckInterval() : 1));
             }
         }
     }

@@ -11,7 +11,11 @@ package io.mergepool.bench.load;
  * @param aggregateCheckInterval one in this many aggregate answers is checked: each check reads a whole table
  */
 public record LoadOptions(
-        double rateMultiplier, String tenantNamePrefix, double statementFraction, double duplicateFraction, int aggregateCheckInterval) {
+        double rateMultiplier,
+        String tenantNamePrefix,
+        double statementFraction,
+        double duplicateFraction,
+        int aggregateCheckInterval) {
     public LoadOptions {
         if (!(rateMultiplier > 0) || Double.isInfinite(rateMultiplier)) {
             throw new IllegalArgumentException("Expected a positive number: rateMultiplier=" + rateMultiplier);

@@ -22,7 +22,7 @@ public final class AdminAuthorization implements ServerInterceptor {
             AdminServiceGrpc.getCompactMethod().getFullMethodName(),
             AdminServiceGrpc.getSelectQueriesMethod().getFullMethodName(),
             AdminServiceGrpc.getGetManifestsMethod().getFullMethodName(),
-            AdminServiceGrpc.getVerifyTableMethod().getFullMethodName());
+            AdminServiceGrpc.getVerifyShardMethod().getFullMethodName());
 
     private final Secrets secrets;
     private final Tenants tenants;

@@ -31,6 +31,7 @@ import io.mergepool.protocol.TenantPolicy;
 import io.mergepool.protocol.TenantReference;
 import io.mergepool.protocol.TenantToken;
 import io.mergepool.protocol.TenantUpdate;
+import io.mergepool.protocol.VerificationRequest;
 import io.mergepool.protocol.VerificationResult;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.shard.ShardHost;
@@ -119,14 +120,15 @@ public final class AdminGrpcService extends AdminServiceGrpc.AdminServiceImplBas
     }
 
     @Override
-    public void verifyTable(TableReference table, StreamObserver<VerificationResult> observer) {
+    public void verifyShard(VerificationRequest request, StreamObserver<VerificationResult> observer) {
         Futures.respondNow(observer, () -> {
-            TableDefinition definition = getTable(table);
-            VerificationResult files = maintenance.verifyTable(definition);
+            TableDefinition definition = getTable(request.getTable());
+            VerificationResult files = maintenance.verifyFiles(definition, request.getShardIndex());
             return files.getProblemsCount() > 0
                     ? files
                     : files.toBuilder()
-                            .addAllProblems(new DerivedDataVerifier(peers, host).findProblems(definition))
+                            .addAllProblems(new DerivedDataVerifier(peers, host)
+                                    .findProblems(definition, request.getShardIndex()))
                             .build();
         });
     }

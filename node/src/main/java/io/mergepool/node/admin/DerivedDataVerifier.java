@@ -1,6 +1,5 @@
 package io.mergepool.node.admin;
 
-import com.google.common.collect.Lists;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.node.catalog.CatalogSnapshot;
@@ -13,12 +12,10 @@ import io.mergepool.protocol.VerificationResult;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.shard.ShardHost;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
-/** Has the owners of a table's shards recompute their visibility bitmaps and key indexes. */
+/** Has the owner of a shard recompute its visibility bitmaps and key indexes. */
 final class DerivedDataVerifier {
     private static final Duration SHARD_TIMEOUT = Duration.ofHours(1);
 
@@ -30,22 +27,13 @@ final class DerivedDataVerifier {
         this.host = host;
     }
 
-    /** Returns the first difference in each shard. Blocks, and takes about one core on each node. */
-    List<String> findProblems(TableDefinition table) {
-        List<Integer> shardIndexes =
-                IntStream.range(0, table.shardCount()).boxed().toList();
-        List<String> problems = new ArrayList<>();
-        for (List<Integer> group :
-                Lists.partition(shardIndexes, Math.max(1, host.getLiveNodes().size()))) {
-            List<CompletableFuture<VerificationResult>> results = group.stream()
-                    .map(shardIndex -> verifyShard(CatalogSnapshot.createShardId(table.tableId(), shardIndex)))
-                    .toList();
-            for (VerificationResult result : Futures.awaitResult(
-                    Futures.collectResults(results), SHARD_TIMEOUT, "verify table " + table.name())) {
-                problems.addAll(result.getProblemsList());
-            }
-        }
-        return problems;
+    /** Returns the first difference, if any. Blocks, and takes one core of the owner. */
+    List<String> findProblems(TableDefinition table, int shardIndex) {
+        return Futures.awaitResult(
+                        verifyShard(CatalogSnapshot.createShardId(table.tableId(), shardIndex)),
+                        SHARD_TIMEOUT,
+                        "verify shard %d of table %s".formatted(shardIndex, table.name()))
+                .getProblemsList();
     }
 
     private CompletableFuture<VerificationResult> verifyShard(ShardId shard) {

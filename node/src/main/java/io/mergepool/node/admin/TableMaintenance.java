@@ -106,18 +106,21 @@ public final class TableMaintenance {
         });
     }
 
-    /** Blocks while it reads every live file. It holds no pins, so it skips files that a merge replaces meanwhile. */
-    VerificationResult verifyTable(TableDefinition table) {
+    /** Blocks while it reads every live file of one shard. It holds no pins, so it skips files that a merge replaces meanwhile. */
+    VerificationResult verifyFiles(TableDefinition table, int shardIndex) {
+        if (shardIndex < 0 || shardIndex >= table.shardCount()) {
+            throw new MergepoolException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "Expected 0 <= shard_index < %d: shard_index=%d".formatted(table.shardCount(), shardIndex));
+        }
         VerificationResult.Builder result = VerificationResult.newBuilder();
-        for (int shardIndex = 0; shardIndex < table.shardCount(); shardIndex++) {
-            for (FileMetadata file : listFiles(table, shardIndex)) {
-                Optional<String> problem = findProblem(file);
-                if (problem.isEmpty() || listFiles(table, shardIndex).contains(file)) {
-                    result.setFileCount(result.getFileCount() + 1)
-                            .setSizeBytes(result.getSizeBytes() + file.getSizeBytes());
-                    if (problem.isPresent()) {
-                        result.addProblems("Shard %d: file %s %s".formatted(shardIndex, file.getName(), problem.get()));
-                    }
+        for (FileMetadata file : listFiles(table, shardIndex)) {
+            Optional<String> problem = findProblem(file);
+            if (problem.isEmpty() || listFiles(table, shardIndex).contains(file)) {
+                result.setFileCount(result.getFileCount() + 1)
+                        .setSizeBytes(result.getSizeBytes() + file.getSizeBytes());
+                if (problem.isPresent()) {
+                    result.addProblems("Shard %d: file %s %s".formatted(shardIndex, file.getName(), problem.get()));
                 }
             }
         }

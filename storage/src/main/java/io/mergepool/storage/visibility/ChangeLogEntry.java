@@ -1,10 +1,9 @@
 package io.mergepool.storage.visibility;
 
-import java.util.stream.IntStream;
-import io.mergepool.format.vector.ColumnBuilder;
-
 import io.mergepool.format.vector.BytesVector;
+import io.mergepool.format.vector.ColumnBuilder;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,19 +29,28 @@ public final class ChangeLogEntry {
     }
 
     /**
- * Returns an equivalent entry, without the writes that hid no row if those are most. A deferred write is searched in
- * every run, and an install that waits retains each entry.
- */
-ChangeLogEntry removeIneffectiveWrites() {
- int[] indexes = IntStream.range(0, hiddenLocations.length).filter(index -> hiddenLocations[index] != Segment.NO_LOCATION).toArray();
- if (2 * indexes.length >= hiddenLocations.length) { return this; }
- ColumnBuilder selectedKeys = new ColumnBuilder(true, indexes.length);
- for (int index : indexes) { selectedKeys.appendBytes(keys.data(), keys.getStart(index), keys.getEnd(index)); }
- long[] sequences = IntStream.of(indexes).mapToLong(getSequence).toArray();
- return new ChangeLogEntry((BytesVector) selectedKeys.build(), IntStream.of(indexes).mapToLong(index -> hiddenLocations[index]).toArray(), index -> sequences[index]);
-}
+     * Returns an equivalent entry, without the writes that hid no row if those are the majority. A deferred write is searched in
+     * every run, and a waiting install retains each entry, so it would otherwise hold one copy of the key per run.
+     */
+    ChangeLogEntry removeIneffectiveWrites() {
+        int[] indexes = IntStream.range(0, hiddenLocations.length)
+                .filter(index -> hiddenLocations[index] != Segment.NO_LOCATION)
+                .toArray();
+        if (2 * indexes.length >= hiddenLocations.length) {
+            return this;
+        }
+        ColumnBuilder selectedKeys = new ColumnBuilder(true, indexes.length);
+        for (int index : indexes) {
+            selectedKeys.appendBytes(keys.data(), keys.getStart(index), keys.getEnd(index));
+        }
+        long[] sequences = IntStream.of(indexes).mapToLong(getSequence).toArray();
+        return new ChangeLogEntry(
+                (BytesVector) selectedKeys.build(),
+                IntStream.of(indexes).mapToLong(index -> hiddenLocations[index]).toArray(),
+                index -> sequences[index]);
+    }
 
-public static ChangeLogEntry createEmpty() {
+    public static ChangeLogEntry createEmpty() {
         return new ChangeLogEntry(new BytesVector(new byte[0], new int[1], null, null), new long[0], _ -> 0);
     }
 }

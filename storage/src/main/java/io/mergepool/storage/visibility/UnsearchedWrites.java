@@ -105,7 +105,9 @@ public final class UnsearchedWrites {
             locations[index] = row == null ? Segment.NO_LOCATION : row.getLocation();
             hiddenRowLog.replaceLocation(selectedSequences[index], locations[index]);
         }
-        resolver.hideRows(new ChangeLogEntry(keys, locations, index -> selectedSequences[index]).removeIneffectiveWrites(), result.rows());
+        resolver.hideRows(
+                new ChangeLogEntry(keys, locations, index -> selectedSequences[index]).removeIneffectiveWrites(),
+                result.rows());
         List<KeyResolver.SkippedSearch> skippedSearches = result.skippedSearches();
         if (!skippedSearches.isEmpty()) {
             skippedSearches.sort(Comparator.comparingLong(search -> selectedSequences[search.keyIndex()]));

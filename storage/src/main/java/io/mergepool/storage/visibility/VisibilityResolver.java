@@ -212,7 +212,8 @@ public final class VisibilityResolver {
                 }
             }
             if (!foundRows.isEmpty()) {
-                hideRows(new ChangeLogEntry(keys, locations, index -> sequences[index]).removeIneffectiveWrites(), rows);
+                hideRows(
+                        new ChangeLogEntry(keys, locations, index -> sequences[index]).removeIneffectiveWrites(), rows);
             }
         }
     }
