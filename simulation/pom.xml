@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>io.mergepool</groupId>
+      <artifactId>mergepool-frontend</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.mergepool</groupId>
       <artifactId>mergepool-shard</artifactId>
     </dependency>
     <dependency>

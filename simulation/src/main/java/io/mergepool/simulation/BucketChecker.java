@@ -225,13 +225,13 @@ final class BucketChecker implements SimulatedBucket.Listener {
                         == 0;
     }
 
-    /** Returns the objects other than live files, manifests, leases and fences. */
+    /** Returns the objects other than live files, manifests, leases, fences and statement records. */
     List<String> listGarbage() {
         return bucket.getContents().list("").join().stream()
                 .filter(object ->
                         !(object.key().contains("/wal/") && object.sizeBytes() == StoredMessages.ENVELOPE_BYTES))
                 .map(ObjectSummary::key)
-                .filter(key -> !isStreamState(key))
+                .filter(key -> !isStreamState(key) && !key.startsWith(SimulatedCluster.STATEMENT_PREFIX))
                 .filter(key ->
                         !liveNames.contains(key) && !historiesByKey.containsKey(key) && !key.startsWith(leasePrefix))
                 .toList();

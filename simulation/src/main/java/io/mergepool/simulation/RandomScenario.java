@@ -26,6 +26,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** One seed: a random cluster under random load and faults, then the checks of progress and of leaks. */
 final class RandomScenario {
@@ -33,13 +34,14 @@ final class RandomScenario {
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(10);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+    private static final long FIRST_TABLE_ID = 7;
     private static final long MAX_QUERY_MILLIS = 25_000;
     private static final long MAX_RESTART_MILLIS = 10_000;
 
     private final Simulator simulator;
     private final SimulatedCluster cluster;
     private final List<ReferenceShard> references = new ArrayList<>();
-    private final List<SimulatedClient> clients = new ArrayList<>();
+    private final List<Client> clients = new ArrayList<>();
     private final Placement placement;
     private boolean isRecovering;
 
@@ -103,7 +105,15 @@ final class RandomScenario {
 
     /** Returns the finished simulator, or throws the first violation. */
     Simulator runScenario() {
-        createShards();
+        boolean hasStatementClient = simulator.drawBoolean(0.25);
+        SimulatedNode firstNode = cluster.startNode("node0");
+        simulator.waitUntil(firstNode::isRunning, RECOVERY_TIMEOUT, () -> "the first node starts");
+        if (hasStatementClient) {
+            createStatementClient(firstNode);
+        } else {
+            createShardClients(firstNode);
+        }
+        simulator.waitForResult(firstNode.host.stop());
         simulator.addInvariantCheck(this::checkAnswers);
         IntStream.range(0, simulator.random.nextInt(2, 4)).forEach(index -> superviseNode("node" + index));
         IntStream.range(0, simulator.random.nextInt(1, 4)).forEach(index -> superviseExecutor("executor" + index));
@@ -113,9 +123,9 @@ final class RandomScenario {
         });
         FaultInjector faults = new FaultInjector(cluster, placement);
         faults.start();
-        clients.forEach(SimulatedClient::scheduleRequest);
+        clients.forEach(Client::scheduleRequest);
         scheduleLongQuery();
-        if (references.size() > 1 && simulator.drawBoolean(0.2)) {
+        if (!hasStatementClient && references.size() > 1 && simulator.drawBoolean(0.2)) {
             simulator.loop.schedule(
                     simulator.drawMillis(0, FAULT_PHASE_DURATION.toMillis()), references.getLast()::beginDrop);
         }
@@ -123,9 +133,9 @@ final class RandomScenario {
 
         isRecovering = true;
         faults.stop();
-        clients.forEach(SimulatedClient::stopWriting);
+        clients.forEach(Client::stopWriting);
         simulator.waitUntil(
-                () -> clients.stream().noneMatch(SimulatedClient::isBusy), RECOVERY_TIMEOUT, this::describeNodes);
+                () -> clients.stream().noneMatch(Client::isBusy), RECOVERY_TIMEOUT, this::describeNodes);
         // Delayed requests, pauses and restarts of the fault phase end within this time.
         simulator.advanceTime(Duration.ofMillis(MAX_QUERY_MILLIS));
         pollUntil(
@@ -144,28 +154,36 @@ final class RandomScenario {
         return simulator;
     }
 
-    private void createShards() {
-        SimulatedNode node = cluster.startNode("node0");
-        simulator.waitUntil(node::isRunning, RECOVERY_TIMEOUT, () -> "the first node starts");
+    private ReferenceShard createShard(SimulatedNode node, long tableId, int shardIndex, int writerCount) {
+        ShardId id = ShardId.newBuilder().setTableId(tableId).setShardIndex(shardIndex).build();
+        ReferenceShard reference = new ReferenceShard(simulator, id, writerCount);
+        references.add(reference);
+        simulator.waitForResult(node.host.createShard(id, "tenant" + shardIndex % 2, "table", cluster.table.schema()));
+        placement.assignShard(id, "node" + simulator.random.nextInt(2));
+        return reference;
+    }
+
+    private void createShardClients(SimulatedNode node) {
         int shardCount = simulator.random.nextInt(1, 4);
         long maxIdleMillis = simulator.drawElement(List.of(2000L, 5000L));
         for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
-            ShardId id =
-                    ShardId.newBuilder().setTableId(7).setShardIndex(shardIndex).build();
-            ReferenceShard reference = new ReferenceShard(simulator, id, simulator.random.nextInt(1, 4));
-            references.add(reference);
-            simulator.waitForResult(
-                    node.host.createShard(id, "tenant" + shardIndex % 2, "table", cluster.table.schema()));
-            simulator.waitForResult(node.host.acquireShard(id));
+            ReferenceShard reference = createShard(node, FIRST_TABLE_ID, shardIndex, simulator.random.nextInt(1, 4));
+            simulator.waitForResult(node.host.acquireShard(reference.id));
             RowBatch counterRow = cluster.table.createBatch(
                     List.of(Map.entry(ReferenceShard.COUNTER_ID, Optional.of(new TestTable.Row(0, 0)))));
-            simulator.waitForResult(node.host.write(id, BatchCodec.encode(counterRow), null));
-            placement.assignShard(id, "node" + simulator.random.nextInt(2));
+            simulator.waitForResult(node.host.write(reference.id, BatchCodec.encode(counterRow), null));
             for (int writerIndex = 0; writerIndex < reference.getWriterCount(); writerIndex++) {
                 clients.add(new SimulatedClient(cluster, reference, writerIndex, maxIdleMillis));
             }
         }
-        simulator.waitForResult(node.host.stop());
+    }
+
+    /** The second table replaces the first one under the same name. */
+    private void createStatementClient(SimulatedNode node) {
+        List<List<ReferenceShard>> tables = LongStream.of(FIRST_TABLE_ID, FIRST_TABLE_ID + 1)
+                .mapToObj(tableId -> List.of(createShard(node, tableId, 0, 1), createShard(node, tableId, 1, 1)))
+                .toList();
+        clients.add(new StatementClient(cluster, tables));
     }
 
     private void superviseProcess(Supplier<SimulatedProcess> starter) {

@@ -19,11 +19,9 @@ import io.mergepool.shard.wal.GroupLog;
 import io.mergepool.simulation.InvariantViolation.Invariant;
 import io.mergepool.storage.scan.RowMutation;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -33,13 +31,11 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** One producer on one shard. It sends a request at a time and repeats it, with the same id, until it is answered. */
-final class SimulatedClient {
+final class SimulatedClient implements Client {
     /** About 9 rows, so that a DELETE has one part, as the reference requires, and a wide UPDATE has several. */
     static final long MUTATION_PART_BYTES = 800;
 
     private static final int ID_COUNT = 48;
-    private static final Set<ErrorCode> RETRIABLE_CODES =
-            EnumSet.of(ErrorCode.NOT_OWNER, ErrorCode.UNAVAILABLE, ErrorCode.RETRY_LATER);
 
     private final SimulatedCluster cluster;
     private final Simulator simulator;
@@ -71,17 +67,24 @@ final class SimulatedClient {
         this.process = new SimulatedProcess(simulator, "client");
     }
 
-    void scheduleRequest() {
+    static boolean isRetriable(Throwable error) {
+        return error instanceof MergepoolException exception && exception.getCode().isRetriable();
+    }
+
+    @Override
+    public void scheduleRequest() {
         isBusy = false;
         // Bursts make requests of different clients share WAL slots and conflict with each other.
         process.schedule(simulator.drawMillis(0, simulator.drawBoolean(0.6) ? 10 : maxIdleMillis), this::startRequest);
     }
 
-    void stopWriting() {
+    @Override
+    public void stopWriting() {
         isStopping = true;
     }
 
-    boolean isBusy() {
+    @Override
+    public boolean isBusy() {
         return isBusy;
     }
 
@@ -284,10 +287,8 @@ final class SimulatedClient {
                         return;
                     }
                     mutationTable = readTable();
-                    boolean isRetriable = error instanceof MergepoolException exception
-                            && RETRIABLE_CODES.contains(exception.getCode());
                     simulator.checkInvariant(
-                            isRetriable || !node.isProtected(),
+                            isRetriable(error) || !node.isProtected(),
                             Invariant.NO_UNEXPECTED_ERROR,
                             () -> Throwables.getStackTraceAsString(error));
                     simulator.recordEvent(

@@ -30,7 +30,11 @@ import org.jspecify.annotations.Nullable;
 /** The table of a simulation. A row is identified by its id alone; its day is derived from the id. The millions of its value are the number of added columns in which it is not NULL. */
 record TestTable(TableSchema schema) {
     /** The columns that writes change. */
-    record Row(long value, long counter) {}
+    record Row(long value, long counter) {
+        Row incrementValue() {
+            return new Row(value + 1, counter);
+        }
+    }
 
     enum Layout {
         PARTITIONED_BY_FIRST_KEY,

@@ -34,6 +34,9 @@ class RandomScenarioTest {
                         "merge resumed",
                         "report COMPLETED rejected",
                         "write refused",
+                        "statement acknowledged",
+                        "retention enforced",
+                        "table replaced",
                         "long query");
     }
 
