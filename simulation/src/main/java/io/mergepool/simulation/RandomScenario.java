@@ -134,8 +134,7 @@ final class RandomScenario {
         isRecovering = true;
         faults.stop();
         clients.forEach(Client::stopWriting);
-        simulator.waitUntil(
-                () -> clients.stream().noneMatch(Client::isBusy), RECOVERY_TIMEOUT, this::describeNodes);
+        simulator.waitUntil(() -> clients.stream().noneMatch(Client::isBusy), RECOVERY_TIMEOUT, this::describeNodes);
         // Delayed requests, pauses and restarts of the fault phase end within this time.
         simulator.advanceTime(Duration.ofMillis(MAX_QUERY_MILLIS));
         pollUntil(
@@ -155,7 +154,10 @@ final class RandomScenario {
     }
 
     private ReferenceShard createShard(SimulatedNode node, long tableId, int shardIndex, int writerCount) {
-        ShardId id = ShardId.newBuilder().setTableId(tableId).setShardIndex(shardIndex).build();
+        ShardId id = ShardId.newBuilder()
+                .setTableId(tableId)
+                .setShardIndex(shardIndex)
+                .build();
         ReferenceShard reference = new ReferenceShard(simulator, id, writerCount);
         references.add(reference);
         simulator.waitForResult(node.host.createShard(id, "tenant" + shardIndex % 2, "table", cluster.table.schema()));

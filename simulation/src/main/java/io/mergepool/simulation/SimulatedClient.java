@@ -68,7 +68,8 @@ final class SimulatedClient implements Client {
     }
 
     static boolean isRetriable(Throwable error) {
-        return error instanceof MergepoolException exception && exception.getCode().isRetriable();
+        return error instanceof MergepoolException exception
+                && exception.getCode().isRetriable();
     }
 
     @Override

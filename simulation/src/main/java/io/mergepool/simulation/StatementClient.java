@@ -246,7 +246,8 @@ final class StatementClient implements Client {
     private void beginWrite(List<Map.Entry<Long, Optional<Row>>> changes) {
         TestTable.applyChanges(expectedRows, changes);
         int[] shardIndexes = new KeyCodec(cluster.table.schema())
-                .computeShardIndexes(cluster.table.createBatch(changes), getShards().size());
+                .computeShardIndexes(
+                        cluster.table.createBatch(changes), getShards().size());
         for (ReferenceShard shard : getShards()) {
             shard.beginWrite(
                     0,
@@ -268,7 +269,9 @@ final class StatementClient implements Client {
             long rowCount,
             Runnable continuation) {
         Request request = new Request(
-                warehouse -> executeStatement(warehouse, requestId, planner), rowCount, getTable().tableId());
+                warehouse -> executeStatement(warehouse, requestId, planner),
+                rowCount,
+                getTable().tableId());
         sendRequest(request, () -> {
             answeredRequests.add(request);
             simulator.recordEvent("statement acknowledged", "");
