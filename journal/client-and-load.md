@@ -25,7 +25,7 @@ Seconds to check and stage 3 million rows of 13 columns (CSV 493 MB, JSON Lines 
 | ISO dates and times parsed directly | 7.6 | 7.2 | 6.0 |
 | Conversion on three threads, in chunks | 3.0 | 5.2 | 3.8 |
 
-Sending now takes most of the time, and the client is idle for most of it: each 16 MiB batch waits for decoding, forwarding and the WAL in turn. Lanes by key hash would overlap these and keep each key's order, at the price of the known prefix; they were not built. [docs/cli.md](../docs/cli.md#speed) has the totals.
+Sending now takes most of the time, and the client is idle for most of it: each 16 MiB batch waits for decoding, forwarding and the WAL in turn. Lanes by key hash would overlap these and keep each key's order, at the price of the known prefix; they were not built. [The last section](#command-times-as-published-at-d327972) has the totals.
 
 Printing a large result has a flat profile (boxing, number and time formatting, CSV quoting) and was left on one thread.
 

@@ -63,7 +63,7 @@ range scan still rose from 9 to 40 ms. The model starts from one run per range, 
 
 ## Result
 
-Two full hours at `0b6740e` kept lookup p99 at or below 36 ms after the first five minutes; [docs/endurance.md](../docs/endurance.md)
+Two full hours at `0b6740e` kept lookup p99 at or below 36 ms after the first five minutes; [the next section](#endurance-results-as-published-at-d327972)
 has them. The file count went from 687 to 756 and from 716 to 784, mostly in the first 20 minutes. Whether it stops with the
 `hot_spot` trigger needs a longer run.
 

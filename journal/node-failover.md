@@ -53,7 +53,7 @@ Each row is one run. The last also had blob servers with twice the cores, on whi
 
 ## Result
 
-Three alternating pairs on the same six virtual machines, in the layout of [the scale-out](../docs/scaling.md#scale-out), at
+Three alternating pairs on the same six virtual machines, in the layout of [the scale-out](scale-out.md#scale-out-results-as-published-at-d327972), at
 240,000 rows/s. The node was killed about 65 s into the sale and started again 20 s later. No answer was wrong.
 
 | | `1c7122a` | With the changes |

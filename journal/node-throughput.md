@@ -100,7 +100,7 @@ Flushing only once the backlog is at 45% of its bound, instead of whenever 20% i
 
 ## Result of the second pass
 
-`e257eac` passes multiplier 3.4 on three seeds and fails at 3.78 and 4.2: 1.55x to 1.72x the baseline, against a target of 3x. Node CPU per million rows fell from 13.7 to about 9.7 s. [docs/performance.md](../docs/performance.md) has the runs.
+`e257eac` passes multiplier 3.4 on three seeds and fails at 3.78 and 4.2: 1.55x to 1.72x the baseline, against a target of 3x. Node CPU per million rows fell from 13.7 to about 9.7 s.
 
 ## What limited the second pass
 

@@ -51,5 +51,5 @@ every node retained up to 96 MiB: 0.85 times the live data for six nodes. At mul
 first, and the three runs peaked at 1.68, 1.87 and 1.69.
 
 Replaced files are deleted within a second of their last pin, which we estimate at 0.1 times the live data. Deleting four times
-as often was rejected: one batch delete a second already takes 0.6% of a node's CPU. [Performance](../docs/performance.md) has the peak at
+as often was rejected: one batch delete a second already takes 0.6% of a node's CPU. [write-latency.md](write-latency.md#flash-sale-results-as-published-at-d327972) has the peak at
 the highest rate.

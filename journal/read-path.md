@@ -252,7 +252,7 @@ chunks, got a test.
 
 ### The evaluation at both bounds
 
-At `0b6740e`; [docs/latency.md](../docs/latency.md#results) has the tables. Fifty machines ran one pair each, at the same time,
+At `0b6740e`; [the last section](#isolation-results-as-published-at-d327972) has the tables. Fifty machines ran one pair each, at the same time,
 and nothing was repeated.
 
 | Run | Worst upper limit at 10 pairs | At 20 |

@@ -58,7 +58,7 @@ runs on two new groups, at `4b94da5`, varied TCP's settings. All had a minimum r
 | 1 | 120 s | CUBIC, 420 KB receive window on the routes between the machines | 372 | 340 ms | 28 ms |
 | 1 | 120 s | CUBIC, 200 KB receive window on those routes | 191 | 178 ms | 22 ms |
 
-The last run was the first on separate machines to meet every limit, and [the scale-out](../docs/scaling.md) uses its
+The last run was the first on separate machines to meet every limit, and [the scale-out](#scale-out-results-as-published-at-d327972) uses its
 settings. Each row is one run, and the last two had different machines. Nearly all retransmissions came from the blob
 servers' machine, which sends whole files to executors and nodes. The window bounds the burst that one connection can put
 into the tunnel. At multiplier 2 the group still acknowledged the whole offered 480,000 rows/s, with no machine over 70% busy

@@ -100,7 +100,7 @@ The first two change when a write becomes visible or durable, and together would
 ## Result
 
 `0b6740e` passes multiplier 5.2 on three seeds and fails 5.46, alternating with the baseline at 2.1: 2.5x, against a target of
-3x. [docs/performance.md](../docs/performance.md) has the runs. Shortened sales without events had passed 5.5.
+3x. [The last section](#flash-sale-results-as-published-at-d327972) has the runs. Shortened sales without events had passed 5.5.
 
 Two costs are open:
 
