@@ -17,12 +17,16 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A table's user columns, primary key, partition column and version column. Names are unique without regard to case. */
+/**
+ * A table's user columns, primary key, partition column and version column. Names are unique without regard to case.
+ *
+ * @param distributionColumnCount the number of leading key columns whose hash selects a row's shard
+ */
 public record TableSchema(
         List<Column> columns,
         List<Integer> keyColumnIndexes,
         OptionalInt partitionColumnIndex,
-        @Nullable Versioning versioning) {
+        @Nullable Versioning versioning, int distributionColumnCount) {
     public static final String SEQUENCE_COLUMN_NAME = "_seq";
     public static final String DELETED_COLUMN_NAME = "_deleted";
     public static final int MAX_COLUMN_COUNT = 1024;
@@ -51,8 +55,9 @@ public record TableSchema(
         checkValid(
                 partitionColumnIndex.isEmpty() || keyColumnIndexes.contains(partitionColumnIndex.getAsInt()),
                 "The PARTITION BY column must be part of the PRIMARY KEY");
-        if (versioning != null) {
-            Column column = columns.get(versioning.getColumnIndex());
+        checkValid(distributionColumnCount >= 1 && distributionColumnCount <= keyColumnIndexes.size(),
+"Expected 1 to %d distribution columns: distributionColumnCount=%d".formatted(keyColumnIndexes.size(), distributionColumnCount));
+if (versioning != null) { Column column = columns.get(versioning.getColumnIndex());
             checkValid(
                     !keyColumnIndexes.contains(versioning.getColumnIndex())
                             && !column.isNullable()
@@ -64,8 +69,11 @@ public record TableSchema(
     }
 
     public TableSchema(List<Column> columns, List<Integer> keyColumnIndexes, OptionalInt partitionColumnIndex) {
-        this(columns, keyColumnIndexes, partitionColumnIndex, null);
-    }
+        this(columns, keyColumnIndexes, partitionColumnIndex, null, keyColumnIndexes.size()); }
+
+public List<Integer> getDistributionColumnIndexes() { return keyColumnIndexes.subList(0, distributionColumnCount); }
+
+public boolean isDistributedByWholeKey() { return distributionColumnCount == keyColumnIndexes.size(); }
 
     public boolean isVersionColumn(int columnIndex) {
         return versioning != null && versioning.getColumnIndex() == columnIndex;
@@ -102,7 +110,7 @@ public record TableSchema(
                 message.hasPartitionColumnIndex()
                         ? OptionalInt.of(message.getPartitionColumnIndex())
                         : OptionalInt.empty(),
-                message.hasVersioning() ? message.getVersioning() : null));
+                message.hasVersioning() ? message.getVersioning() : null, message.getDistributionColumnCount() == 0 ? message.getKeyColumnIndexesCount() : message.getDistributionColumnCount()));
     }
 
     public SchemaMessage toMessage() {
@@ -119,6 +127,6 @@ public record TableSchema(
         if (versioning != null) {
             message.setVersioning(versioning);
         }
-        return message.build();
+        return message.setDistributionColumnCount(isDistributedByWholeKey() ? 0 : distributionColumnCount).build();
     }
 }

@@ -11,7 +11,7 @@ public final class SqlOptions {
     @Option(
             names = "--query-memory-bytes",
             paramLabel = "BYTES",
-            description = "The memory limit of one statement. Default: 512 MiB, at most a sixth of the heap limit.")
+            description = "The memory limit of one statement. Default: a third of the heap limit.")
     private long queryMemoryBytes = DEFAULTS.queryMemoryBytes();
 
     @Option(

@@ -50,7 +50,10 @@ final class EngineGroup implements AutoCloseable {
     static final QueryOptions OPTIONS = new QueryOptions("tenant", "", Long.MAX_VALUE, Duration.ofSeconds(60));
 
     final List<Member> members = new ArrayList<>();
-    final AtomicInteger messageCount = new AtomicInteger();
+    /** Moves each shard of a table by this many nodes. */
+final Map<Long, Integer> rotationsByTableId = new ConcurrentHashMap<>();
+
+final AtomicInteger messageCount = new AtomicInteger();
     final AtomicLong messageBytes = new AtomicLong();
 
     /** Runs on a node after it has taken its snapshots. */
@@ -90,7 +93,7 @@ final class EngineGroup implements AutoCloseable {
             byte[] key = TestShard.encodeKey(table.schema(), row);
             rowsByTable.get((int) table.tableId()).compute(key, (_, _) -> isDelete ? null : row);
             rowsByShard
-                    .computeIfAbsent(KeyCodec.getShardIndex(key, table.shardCount()), _ -> new ArrayList<>())
+                    .computeIfAbsent(new KeyCodec(table.schema()).computeShardIndex(key, table.shardCount()), _ -> new ArrayList<>())
                     .add(row);
         }
         rowsByShard.forEach(
@@ -200,7 +203,7 @@ final class EngineGroup implements AutoCloseable {
 
         @Override
         public IntFunction<QueryNode> getOwners(TableDefinition table) {
-            return shardIndex -> members.get(shardIndex % members.size()).node;
+            return shardIndex -> members.get((shardIndex + rotationsByTableId.getOrDefault(table.tableId(), 0)) % members.size()).node;
         }
 
         @Override

@@ -1,5 +1,7 @@
 package io.mergepool.query;
 
+import io.mergepool.format.TableSchema;
+import java.util.OptionalInt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -217,7 +219,7 @@ class QueryLifecycleTest {
     @Test
     void lookupTakesOneMessageEachWay() {
         Object[] row = GROUP.getRows(TABLE).stream()
-                .filter(candidate -> KeyCodec.getShardIndex(TestShard.encodeKey(RandomPlans.SCHEMA, candidate), 3) == 2)
+                .filter(candidate -> new KeyCodec(RandomPlans.SCHEMA).computeShardIndex(TestShard.encodeKey(RandomPlans.SCHEMA, candidate), 3) == 2)
                 .findFirst()
                 .orElseThrow();
         PlanNode lookup = new PlanNode.Scan(
@@ -235,7 +237,19 @@ class QueryLifecycleTest {
     }
 
     @Test
-    void aggregatesAndLimitsOnTheOwners() {
+void joinOfEquallyDistributedTablesMovesNoRows() {
+TableSchema schema = new TableSchema(RandomPlans.SCHEMA.columns(), List.of(RandomPlans.ID, 0), OptionalInt.empty(), null, 1);
+List<PlanNode> scans = Stream.generate(() -> GROUP.createTable(schema, 3)).limit(2).<PlanNode>map(table -> {
+GROUP.writeRows(table, GROUP.getRows(TABLE), false);
+return new PlanNode.Scan(table, RandomPlans.ALL_COLUMNS, Expression.TRUE);
+}).toList();
+PlanNode join = countRows(new PlanNode.Join(JoinKind.FULL, scans.getFirst(), scans.getLast(), List.of(new JoinKey(RandomPlans.ID, RandomPlans.ID, false)), Expression.TRUE, 1, 1));
+
+assertThat(GROUP.runPlan(join).getFirst()).containsExactly((long) GROUP.getRows(TABLE).size());
+assertThat(measureMessageBytes(join)).isLessThan(measureMessageBytes(scans.getFirst()) / 50);
+}
+
+@Test void aggregatesAndLimitsOnTheOwners() {
         PlanNode rows = new PlanNode.Scan(TABLE, RandomPlans.ALL_COLUMNS, Expression.TRUE);
         List<AggregateCall> counts = RandomPlans.ALL_COLUMNS.stream()
                 .map(column -> new AggregateCall(AggregateCall.Kind.COUNT, column, false, -1, 0, ColumnType.BIGINT))
@@ -264,7 +278,7 @@ class QueryLifecycleTest {
                 skewed,
                 GROUP.getRows(TABLE).stream()
                         .filter(row -> (Long) row[1] > 2000
-                                || KeyCodec.getShardIndex(TestShard.encodeKey(RandomPlans.SCHEMA, row), 3) == 1)
+                                || new KeyCodec(RandomPlans.SCHEMA).computeShardIndex(TestShard.encodeKey(RandomPlans.SCHEMA, row), 3) == 1)
                         .toList(),
                 false);
         new ReferenceEngine(GROUP)

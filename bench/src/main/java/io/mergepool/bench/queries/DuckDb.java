@@ -43,7 +43,7 @@ final class DuckDb implements AutoCloseable {
         executeStatement(String.join(";", sections.remove("macros")));
         for (Map.Entry<String, List<String>> table : sections.entrySet()) {
             // DuckDB's own TPC-H tables have no primary keys either.
-            executeStatement(table.getValue().getFirst().replaceFirst(",\\s+PRIMARY KEY \\([^)]*\\)", ""));
+            executeStatement(table.getValue().getFirst().replaceFirst(",\\s+PRIMARY KEY .*", ")"));
             executeStatement(
                     "INSERT INTO " + table.getKey() + " " + table.getValue().getLast());
         }

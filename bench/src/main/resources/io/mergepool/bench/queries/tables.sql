@@ -53,7 +53,7 @@ SELECT i, concat_ws(' ', color(i, 30), color(i, 31), color(i, 32), color(i, 33),
 
 -- name: partsupp
 CREATE TABLE partsupp (ps_partkey BIGINT, ps_suppkey BIGINT, ps_availqty INT, ps_supplycost DECIMAL(15, 2),
-  ps_comment VARCHAR, PRIMARY KEY (ps_partkey, ps_suppkey));
+  ps_comment VARCHAR, PRIMARY KEY (ps_partkey, ps_suppkey)) DISTRIBUTED BY (ps_partkey);
 SELECT i // 4 + 1, part_supplier(i // 4 + 1, i % 4), draw(i, 50, 1, 9999), money(draw(i, 51, 100, 100000)),
   phrase(i, 52) || ' ' || phrase(i, 56) FROM range(4 * scaled(200000)) t(i);
 
@@ -70,7 +70,7 @@ FROM range(scaled(1500000)) t(i);
 CREATE TABLE lineitem (l_orderkey BIGINT, l_partkey BIGINT, l_suppkey BIGINT, l_linenumber INT, l_quantity DECIMAL(15, 2),
   l_extendedprice DECIMAL(15, 2), l_discount DECIMAL(15, 2), l_tax DECIMAL(15, 2), l_returnflag VARCHAR, l_linestatus VARCHAR,
   l_shipdate DATE, l_commitdate DATE, l_receiptdate DATE, l_shipinstruct VARCHAR, l_shipmode VARCHAR, l_comment VARCHAR,
-  PRIMARY KEY (l_orderkey, l_linenumber));
+  PRIMARY KEY (l_orderkey, l_linenumber)) DISTRIBUTED BY (l_orderkey);
 SELECT order_key(i // 8), part, part_supplier(part, draw(i, 75, 0, 3)), i % 8 + 1, quantity, money(quantity * retail_cents(part)),
   money(draw(i, 76, 0, 10)), money(draw(i, 77, 0, 8)), if(shipped + transit <= DATE '1995-06-17', pick(i, 78, 'R,A'), 'N'),
   if(shipped > DATE '1995-06-17', 'O', 'F'), shipped, order_date(i // 8) + draw(i, 79, 30, 90)::INT, shipped + transit,

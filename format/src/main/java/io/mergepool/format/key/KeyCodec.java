@@ -34,16 +34,20 @@ public final class KeyCodec {
     private final List<Integer> keyColumnIndexes;
     private final List<ColumnType> keyTypes;
     private final int fixedLength;
+/** Encodes the leading key columns that select a shard. It is this codec if all of them do. */
+private final KeyCodec distributionCodec;
 
     public KeyCodec(TableSchema schema) {
-        this(schema.getColumnTypes(), schema.keyColumnIndexes());
+        this(schema.getColumnTypes(), schema.keyColumnIndexes(), schema.distributionColumnCount());
     }
 
     /** Creates a codec for batches that have {@code columnTypes}, such as the result of a projection. */
-    public KeyCodec(List<ColumnType> columnTypes, List<Integer> keyColumnIndexes) {
-        this.keyColumnIndexes = List.copyOf(keyColumnIndexes);
+    public KeyCodec(List<ColumnType> columnTypes, List<Integer> keyColumnIndexes) { this(columnTypes, keyColumnIndexes, keyColumnIndexes.size()); }
+
+private KeyCodec(List<ColumnType> columnTypes, List<Integer> keyColumnIndexes, int distributionColumnCount) { this.keyColumnIndexes = List.copyOf(keyColumnIndexes);
         this.keyTypes = ImmutableList.copyOf(Lists.transform(keyColumnIndexes, columnTypes::get));
         this.fixedLength = Iterables.any(keyTypes, ColumnType::isBytes) ? -1 : keyTypes.size() * Long.BYTES;
+this.distributionCodec = distributionColumnCount == keyColumnIndexes.size() ? this : new KeyCodec(columnTypes, keyColumnIndexes.subList(0, distributionColumnCount));
     }
 
     /** Returns 8 times the key column count if every key column is a {@link LongVector}, and otherwise -1. */
@@ -197,21 +201,23 @@ public final class KeyCodec {
         return values;
     }
 
-    /** Returns the shard of the normalized key {@code data[start, end)}. Stored data depends on this function. */
+    /** Returns the shard of the encoded distribution columns {@code data[start, end)}. Stored data depends on this function. */
     public static int getShardIndex(byte[] data, int start, int end, int shardCount) {
         return (int) Math.unsignedMultiplyHigh(
                 SHARD_HASH.hashBytes(data, start, end - start).asLong(), shardCount);
     }
 
-    public static int getShardIndex(byte[] key, int shardCount) {
-        return getShardIndex(key, 0, key.length, shardCount);
-    }
+    /** Returns the shard of a whole normalized key. */
+public int computeShardIndex(byte[] key, int shardCount) {
+int distributionColumnCount = distributionCodec.keyTypes.size();
+byte[] prefix = distributionColumnCount == keyTypes.size() ? key : encodePrefix(decodeKey(key).subList(0, distributionColumnCount));
+return getShardIndex(prefix, 0, prefix.length, shardCount); }
 
     /** Returns the shard of each row. */
     public int[] computeShardIndexes(RowBatch batch, int shardCount) {
         int[] shardIndexes = new int[batch.rowCount()];
         if (shardCount > 1) {
-            BytesVector keys = encodeKeys(batch);
+            BytesVector keys = distributionCodec.encodeKeys(batch);
             int[] offsets = keys.offsets();
             for (int rowIndex = 0; rowIndex < shardIndexes.length; rowIndex++) {
                 shardIndexes[rowIndex] =

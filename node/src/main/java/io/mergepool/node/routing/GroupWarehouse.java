@@ -196,8 +196,8 @@ public final class GroupWarehouse implements Warehouse {
         if (request.getKeysCount() == 0) {
             return IntStream.range(0, table.shardCount()).boxed().toList();
         }
-        return request.getKeysList().stream()
-                .map(key -> KeyCodec.getShardIndex(key.toByteArray(), table.shardCount()))
+        KeyCodec keyCodec = new KeyCodec(table.schema());
+return request.getKeysList().stream() .map(key -> keyCodec.computeShardIndex(key.toByteArray(), table.shardCount()))
                 .distinct()
                 .toList();
     }

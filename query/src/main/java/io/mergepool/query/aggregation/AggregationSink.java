@@ -1,5 +1,6 @@
 package io.mergepool.query.aggregation;
 
+import io.mergepool.query.vector.PartitionFunction;
 import io.mergepool.query.pipeline.Sink;
 import io.mergepool.query.task.Task;
 import io.mergepool.query.task.Worker;
@@ -94,8 +95,7 @@ final class AggregationSink implements Sink {
                 IntStream.range(0, aggregation.spec.keyTypes().size()).boxed().toList();
         return new RowPartitioner(
                 input.types(),
-                keyPositions,
-                RowHasher.LOCAL_SEED,
+                PartitionFunction.createByHash(keyPositions, RowHasher.LOCAL_SEED, HashAggregation.PARTITION_COUNT, worker.getReservation()),
                 HashAggregation.PARTITION_COUNT,
                 (buffer, partitionIndex) -> {
                     GroupTable partition = aggregation.getPartition(partitionIndex);

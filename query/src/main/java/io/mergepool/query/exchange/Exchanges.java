@@ -1,5 +1,6 @@
 package io.mergepool.query.exchange;
 
+import io.mergepool.query.vector.PartitionFunction;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -227,15 +228,18 @@ public final class Exchanges {
         return received;
     }
 
-    /** Returns on each node the rows of all nodes whose columns {@code keyIndexes} hash to it. */
-    public Pipeline partitionRows(Pipeline rows, List<Integer> keyIndexes) {
+    /**
+ * Returns on each node the rows of all nodes whose columns {@code keyIndexes} hash to it.
+ *
+ * @param shardOwners the node index of each shard, to place rows as a table does; empty for a hash of this query
+ */
+public Pipeline partitionRows(Pipeline rows, List<Integer> keyIndexes, List<Integer> shardOwners) {
         Pipeline received = receiveFromAll(rows.types(), Long.MAX_VALUE);
         startSenders(rows, getNodeCount(), (outbox, worker) -> {
             RowPartitioner partitioner = new RowPartitioner(
                     rows.types(),
-                    keyIndexes,
-                    getSeed(),
-                    getNodeCount(),
+                    shardOwners.isEmpty() ? PartitionFunction.createByHash(keyIndexes, getSeed(), getNodeCount(), worker.getReservation())
+: PartitionFunction.createByShard(rows.types(), keyIndexes, shardOwners, worker.getReservation()), getNodeCount(),
                     (buffer, receiver) -> outbox.sendRows(receiver, buffer.takeRows()),
                     worker.getReservation());
             return new Sink() {

@@ -150,7 +150,7 @@ final class AggregateExecutor {
         long groupCount = partial.countGroups();
         long maxGroupCount =
                 keyIndexes.isEmpty() ? 1 : exchanges.combineValues(new long[] {groupCount}, List.of(Long::max))[0];
-        Relation moved = new Relation(states, false, List.of(), maxGroupCount)
+        Relation moved = new Relation(states, false, Distribution.UNKNOWN, maxGroupCount)
                 .colocateRows(
                         maxGroupCount * exchanges.getNodeCount() <= MAX_GATHERED_GROUP_COUNT
                                 ? List.of()

@@ -1,5 +1,7 @@
 package io.mergepool.query.execution;
 
+import com.google.common.collect.Iterables;
+import io.mergepool.query.TableDefinition;
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import io.mergepool.format.ColumnType;
@@ -86,21 +88,35 @@ final class PlanExecutor {
     }
 
     TableScan createScan(PlanNode.Scan scan, List<RuntimeFilter> filters, boolean cachesProjection) {
-        return new TableScan(
-                scan,
+        List<RuntimeFilter> tableFilters = RuntimeFilter.mapColumns(filters, scan.columnIndexes()::get);
+return new TableScan( scan,
                 fragment.scanPlans.getPlan(scan),
                 fragment.getSnapshots(scan.table()),
-                RuntimeFilter.mapColumns(filters, scan.columnIndexes()::get),
-                fragment.caches.pages(),
+                tableFilters.isEmpty() ? tableFilters : tableFilters.stream().filter(filter -> isApplicable(filter, scan.table())).toList(), fragment.caches.pages(),
                 cachesProjection);
     }
 
-    Relation createRelation(TableScan scan, Pipeline rows) {
+    private boolean isApplicable(RuntimeFilter filter, TableDefinition table) {
+return filter.shardOwners().isEmpty() || fragment.getDistribution(table).satisfies(Distribution.create(List.of(filter.columnIndex()), filter.shardOwners()));
+}
+
+/** Returns the distribution that the rows of {@code node} have if no operator moves them from their shards. */
+Distribution predictDistribution(PlanNode node) {
+return switch (node) {
+case PlanNode.Scan scan -> fragment.getDistribution(scan.table()).mapColumns(scan.columnIndexes()::indexOf);
+case PlanNode.Filter _, PlanNode.Project _, PlanNode.Shared _ -> predictDistribution(node.getInputs().getFirst()).mapColumns(column -> findOutputColumn(node, column));
+case PlanNode.Aggregate aggregate -> predictDistribution(aggregate.input()).mapColumns(aggregate.groupIndexes()::indexOf);
+case PlanNode.Join join -> JoinExecutor.predictDistribution(join, this);
+default -> Distribution.UNKNOWN;
+};
+}
+
+Relation createRelation(TableScan scan, Pipeline rows) {
         int keyCount = scan.plan().request().getKeysCount();
         return new Relation(
                         rows,
                         exchanges.getNodeCount() == 1,
-                        scan.plan().schema().keyColumnIndexes(),
+                        fragment.getDistribution(scan.node().table()),
                         keyCount > 0 ? keyCount : Long.MAX_VALUE)
                 .mapColumns(rows, scan.node().columnIndexes()::indexOf);
     }
@@ -127,20 +143,22 @@ final class PlanExecutor {
         return columnIndex;
     }
 
-    static Operator createRowOperator(PlanNode node, List<ColumnType> types, Operator input, Worker worker) {
+    /** The inverse of {@link #findInputColumn}. */
+private static int findOutputColumn(PlanNode node, int inputColumnIndex) {
+return node instanceof PlanNode.Project project ? Iterables.indexOf(project.expressions(), expression -> expression instanceof Expression.ColumnReference column && column.index() == inputColumnIndex) : inputColumnIndex;
+}
+
+static Operator createRowOperator(PlanNode node, List<ColumnType> types, Operator input, Worker worker) {
         return node instanceof PlanNode.Project project
                 ? StreamingOperators.createProjection(input, worker, types, project.expressions())
                 : StreamingOperators.createFilter(input, worker, types, ((PlanNode.Filter) node).condition());
     }
 
     static Relation addRowOperator(PlanNode node, Relation input) {
-        List<ColumnType> inputTypes = input.rows().types();
-        List<ColumnType> types = node instanceof PlanNode.Project ? node.getColumnTypes() : inputTypes;
+        List<ColumnType> types = node instanceof PlanNode.Project ? node.getColumnTypes() : input.rows().types();
         return input.mapColumns(
                 input.rows().addOperator(types, (rows, worker) -> createRowOperator(node, types, rows, worker)),
-                column -> node instanceof PlanNode.Project project
-                        ? project.expressions().indexOf(new Expression.ColumnReference(column, inputTypes.get(column)))
-                        : column);
+                column -> findOutputColumn(node, column));
     }
 
     private List<RowBatch> buildBatches(PlanNode.Values values) {
@@ -172,8 +190,7 @@ final class PlanExecutor {
         return new Relation(
                 Pipeline.concatenatePipelines(
                         inputs.stream().map(Relation::rows).toList()),
-                inputs.stream().allMatch(Relation::isOnCoordinator),
-                List.of(),
+                inputs.stream().allMatch(Relation::isOnCoordinator), Distribution.UNKNOWN,
                 inputs.stream().mapToLong(Relation::maxRowCount).reduce(0, LongMath::saturatedAdd));
     }
 

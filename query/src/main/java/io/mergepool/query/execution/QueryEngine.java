@@ -131,8 +131,10 @@ public final class QueryEngine implements AutoCloseable {
                 .setTenantName(options.tenantName())
                 .setOnlyCopiesRows(scanPlans.onlyCopiesRows(plan))
                 .setMemoryLimitBytes(options.memoryLimitBytes());
-        Fragment fragment = registerFragment(
-                ThreadLocalRandom.current().nextLong(),
+        if (nodes.size() > 1 && ScanPlans.hasJoin(plan)) {
+message.putAllOwnersByTableId(scanPlans.listShardOwners(shards));
+}
+Fragment fragment = registerFragment( ThreadLocalRandom.current().nextLong(),
                 message.build(),
                 shards,
                 scanPlans,

@@ -44,7 +44,7 @@ final class StatisticsRows {
         List<ColumnType> types = Collections.nCopies(values.size(), ColumnType.BIGINT);
         RowBatchBuilder row = new RowBatchBuilder(types, 1);
         row.appendValues(values, false);
-        return new Relation(Pipeline.fromBatches(types, List.of(row.build()), 1), false, List.of(), 1);
+        return new Relation(Pipeline.fromBatches(types, List.of(row.build()), 1), false, Distribution.UNKNOWN, 1);
     }
 
     static TableStatistics readStatistics(BatchIterator result) {

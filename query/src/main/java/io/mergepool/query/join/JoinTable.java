@@ -20,11 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rows of a join's build side that may have a key. Rows with one hash form a chain. A single integer key of a
- * dense range is its own hash, and then every row of a chain matches. Read-only once it is built.
+ * dense range is its own hash, and that of a sparser range is replaced by its rank. In both cases every row of a chain matches. Read-only once it is built.
  */
 final class JoinTable {
     private static final VarHandle HEADS = MethodHandles.arrayElementVarHandle(int[].class);
-    private static final int MAX_DIRECT_SLOTS_PER_ROW = 8;
+    private static final int MAX_DIRECT_SLOTS_PER_ROW = 2;
+/** A hash table of fewer rows stays in the processor's cache. */
+private static final int MIN_RANKED_ROW_COUNT = 4096;
     private static final int ALWAYS_ALLOWED_DIRECT_SLOT_COUNT = 1 << 18;
 
     final RowStore rows;
@@ -36,8 +38,9 @@ final class JoinTable {
     private final List<Boolean> matchesNulls;
     private final boolean isDirect;
     private final long minKey;
+private final @Nullable KeyRanks ranks;
 
-    /** By slot: the first row of its chain + 1, or 0. A direct table ends with an empty slot for all other keys. */
+    /** By slot: the first row of its chain + 1, or 0. A direct or ranked table ends with an empty slot for all other keys. */
     private final int[] heads;
 
     private volatile boolean hasChains;
@@ -48,7 +51,7 @@ final class JoinTable {
             List<Integer> keyIndexes,
             List<Boolean> matchesNulls,
             KeyFilter.@Nullable KeyRange keyRange,
-            MemoryReservation memory) {
+            MemoryReservation memory, TaskGroup tasks) {
         this.rows = rows;
         this.keyIndexes = keyIndexes;
         this.matchesNulls = matchesNulls;
@@ -60,15 +63,17 @@ final class JoinTable {
                         Math.min(ALWAYS_ALLOWED_DIRECT_SLOT_COUNT, 256L * rows.rowCount())
                                 + (long) MAX_DIRECT_SLOTS_PER_ROW * rows.rowCount());
         minKey = keyRange == null ? 0 : keyRange.min();
-        int slotCount = isDirect
-                ? (int) directSlotCount + 1
-                : Integer.highestOneBit(Math.clamp(4L * rows.rowCount(), 1024, 1 << 30));
+        ranks = !isDirect && keyRange != null && directSlotCount < Long.MAX_VALUE && rows.rowCount() >= MIN_RANKED_ROW_COUNT && KeyFilter.fitsBitmap(keyRange, rows.rowCount())
+? new KeyRanks((LongVector) rows.columns().get(keyIndexes.getFirst()), rows.rowCount(), keyRange, memory, tasks) : null;
+int slotCount = isDirect ? (int) directSlotCount + 1 : ranks != null ? ranks.getKeyCount() + 1 : Integer.highestOneBit(Math.clamp(4L * rows.rowCount(), 1024, 1 << 30));
         memory.reserveBytes(Integer.BYTES * ((long) slotCount + rows.rowCount()));
         heads = new int[slotCount];
         links = new int[rows.rowCount()];
     }
 
-    boolean hasChains() {
+    private boolean isSlotExact() { return isDirect || ranks != null; }
+
+boolean hasChains() {
         return hasChains;
     }
 
@@ -116,13 +121,11 @@ final class JoinTable {
         int count = batch.getRowCount();
         int[] slots = buffers.getCodes(count);
         int lastSlot = heads.length - 1;
-        if (isDirect) {
-            LongVector keys = (LongVector) batch.getColumn(batchKeyIndexes.getFirst());
+        if (isSlotExact()) { LongVector keys = (LongVector) batch.getColumn(batchKeyIndexes.getFirst());
             long[] values = keys.values();
-            for (int index = 0; index < count; index++) {
-                long offset = values[index] - minKey;
-                slots[index] = lastSlot + (((int) offset - lastSlot) & -Selections.isBelow(offset, lastSlot));
-            }
+            if (ranks != null) { ranks.findRanks(values, count, slots); } else {
+for (int index = 0; index < count; index++) { long offset = values[index] - minKey;
+slots[index] = lastSlot + (((int) offset - lastSlot) & -Selections.isBelow(offset, lastSlot)); } }
             boolean[] nulls = keys.nulls();
             if (nulls != null) {
                 for (int index = 0; index < count; index++) {
@@ -157,7 +160,7 @@ final class JoinTable {
     /** Keeps the pairs of rows whose keys are equal, and returns their number. */
     int retainEqualKeys(Batch probe, List<Integer> probeKeyIndexes, int[] probeRows, int[] buildRows, int count) {
         int keptCount = count;
-        for (int keyIndex = 0; !isDirect && keyIndex < keyIndexes.size(); keyIndex++) {
+        for (int keyIndex = 0; !isSlotExact() && keyIndex < keyIndexes.size(); keyIndex++) {
             ColumnVector probeKeys = probe.getColumn(probeKeyIndexes.get(keyIndex));
             ColumnVector buildKeys = rows.columns().get(keyIndexes.get(keyIndex));
             ColumnType type = rows.types().get(keyIndexes.get(keyIndex));

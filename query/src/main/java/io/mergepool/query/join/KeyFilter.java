@@ -30,7 +30,7 @@ public final class KeyFilter implements ValueTest {
     private final KeyRange range;
     private final long seed;
     private final boolean isBitmap;
-    private final long[] words;
+    final long[] words;
 
     /** The inclusive bounds of the keys. Without keys, {@code min} is above {@code max}. */
     public record KeyRange(long min, long max) {
@@ -69,8 +69,7 @@ public final class KeyFilter implements ValueTest {
     public KeyFilter(KeyRange range, long keyCount, long seed, MemoryReservation memory) {
         this.range = range;
         this.seed = seed;
-        this.isBitmap = range.countValues()
-                <= Math.min(MAX_BITMAP_BITS, ALWAYS_ALLOWED_BITMAP_BITS + MAX_BITMAP_BITS_PER_KEY * keyCount);
+        this.isBitmap = fitsBitmap(range, keyCount);
         long wordCount = isBitmap
                 ? range.countValues() / Long.SIZE + 1
                 : Long.highestOneBit(Math.clamp(2 * BLOOM_BITS_PER_KEY * keyCount, 128, MAX_BITMAP_BITS)) / Long.SIZE;
@@ -78,7 +77,13 @@ public final class KeyFilter implements ValueTest {
         this.words = new long[(int) wordCount];
     }
 
-    /** Adds the rows [start, end) of {@code keys}. */
+    static boolean fitsBitmap(KeyRange range, long keyCount) {
+return range.countValues() <= Math.min(MAX_BITMAP_BITS, ALWAYS_ALLOWED_BITMAP_BITS + MAX_BITMAP_BITS_PER_KEY * keyCount);
+}
+
+public int getWordCount() { return words.length; }
+
+/** Adds the rows [start, end) of {@code keys}. */
     void addKeys(LongVector keys, int start, int end) {
         long[] values = keys.values();
         int shift = Long.numberOfLeadingZeros(words.length - 1);

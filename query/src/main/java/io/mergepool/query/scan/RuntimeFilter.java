@@ -13,11 +13,12 @@ import java.util.function.LongConsumer;
  * @param testFactory creates one worker's test, given the function that reserves its memory
  * @param keepsNulls whether rows with NULL are needed although the test rejects them
  * @param prefersLastRows whether the test becomes selective sooner if the table is read from its last key
+ * @param shardOwners unless empty, the test knows only the values whose shard this node owns, so it is valid only for a table with these owners that is distributed by the column
  */
 public record RuntimeFilter(
-        int columnIndex, Function<LongConsumer, ValueTest> testFactory, boolean keepsNulls, boolean prefersLastRows) {
+        int columnIndex, Function<LongConsumer, ValueTest> testFactory, boolean keepsNulls, boolean prefersLastRows, List<Integer> shardOwners) {
     public RuntimeFilter withColumnIndex(int otherIndex) {
-        return new RuntimeFilter(otherIndex, testFactory, keepsNulls, prefersLastRows);
+        return new RuntimeFilter(otherIndex, testFactory, keepsNulls, prefersLastRows, shardOwners);
     }
 
     /** Returns the filters for an input. {@code findInputColumn} gives the column to test there, or a negative number. */

@@ -61,7 +61,7 @@ public final class TopN {
 
     public RuntimeFilter createRuntimeFilter() {
         return new RuntimeFilter(
-                firstKey.columnIndex(), BoundTest::new, firstKey.isNullFirst(), firstKey.isDescending());
+                firstKey.columnIndex(), BoundTest::new, firstKey.isNullFirst(), firstKey.isDescending(), List.of());
     }
 
     /** Returns in no order a few rows of {@code input} that include its first ones. */

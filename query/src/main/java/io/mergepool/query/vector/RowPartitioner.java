@@ -7,12 +7,11 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.ObjIntConsumer;
 
-/** Distributes rows to partitions by the hash of key columns, and passes on each buffer that is full. */
+/** Distributes rows to partitions by their key columns, and passes on each buffer that is full. */
 public final class RowPartitioner {
     private static final int TOTAL_BUFFER_BYTES = 2 << 20;
 
-    private final List<Integer> keyIndexes;
-    private final long seed;
+    private final PartitionFunction function;
     private final RowBuffer[] buffers;
     private final ObjIntConsumer<RowBuffer> consumer;
     private final ScanBuffers scratch;
@@ -26,13 +25,11 @@ public final class RowPartitioner {
     /** @param consumer receives a buffer, which it must empty, and its partition index */
     public RowPartitioner(
             List<ColumnType> types,
-            List<Integer> keyIndexes,
-            long seed,
+            PartitionFunction function,
             int partitionCount,
             ObjIntConsumer<RowBuffer> consumer,
             LongConsumer reserveBytes) {
-        this.keyIndexes = keyIndexes;
-        this.seed = seed;
+        this.function = function;
         this.consumer = consumer;
         this.scratch = new ScanBuffers(reserveBytes);
         this.positions = new int[partitionCount + 1];
@@ -47,8 +44,7 @@ public final class RowPartitioner {
     public void startBatch(Batch rows) {
         batch = rows;
         endPosition = rows.getRowCount();
-        sortedRows = sortByPartition(
-                RowHasher.hashRows(rows, keyIndexes, seed, scratch.getValues(endPosition)), endPosition);
+        sortedRows = sortByPartition(endPosition);
         nextPosition = 0;
         nextPartition = 0;
     }
@@ -70,15 +66,12 @@ public final class RowPartitioner {
     }
 
     /** Returns the rows in the order of their partitions, and leaves the end of each partition in positions. */
-    private int[] sortByPartition(long[] hashes, int count) {
-        int[] partitions = scratch.getCodes(count);
+    private int[] sortByPartition(int count) { int[] partitions = scratch.getCodes(count); function.assignPartitions(batch, partitions);
         int[] nextPositions = positions;
         int partitionCount = buffers.length;
         Arrays.fill(nextPositions, 0);
         for (int index = 0; index < count; index++) {
-            int partition = (int) (((hashes[index] >>> 32) * partitionCount) >>> 32);
-            partitions[index] = partition;
-            nextPositions[partition + 1]++;
+            nextPositions[partitions[index] + 1]++;
         }
         for (int partition = 0; partition < partitionCount; partition++) {
             nextPositions[partition + 1] += nextPositions[partition];

@@ -1,5 +1,6 @@
 package io.mergepool.sql.parse;
 
+import java.util.Collections;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import io.mergepool.format.Column;
@@ -46,7 +47,8 @@ final class CreateTableParser {
             columns.set(columnIndex, new Column(column.name(), column.type(), false));
         }
         OptionalInt partitionColumnIndex = OptionalInt.empty();
-        boolean hasOptions = false;
+        List<Integer> distributionIndexes = List.of();
+boolean hasOptions = false;
         while (true) {
             if (partitionColumnIndex.isEmpty() && tokens.acceptText("PARTITION", "BY")) {
                 List<String> names = tokens.isAt("(") ? tokens.parseColumnNames() : List.of(tokens.parseName());
@@ -54,17 +56,28 @@ final class CreateTableParser {
                     throw createInvalidArgument("PARTITION BY takes one column; found " + names);
                 }
                 partitionColumnIndex = OptionalInt.of(findColumn("PARTITION BY", names.getFirst()));
-            } else if (!hasOptions && tokens.acceptText("WITH")) {
+            } else if (distributionIndexes.isEmpty() && tokens.acceptText("DISTRIBUTED", "BY")) {
+distributionIndexes = parseDistributionColumns(keyColumnIndexes);
+} else if (!hasOptions && tokens.acceptText("WITH")) {
                 hasOptions = true;
                 parseOptions();
             } else {
-                TableSchema schema = new TableSchema(columns, keyColumnIndexes, partitionColumnIndex, versioning);
+                TableSchema schema = new TableSchema(columns, keyColumnIndexes, partitionColumnIndex, versioning, (distributionIndexes.isEmpty() ? keyColumnIndexes : distributionIndexes).size());
                 return new StatementSyntax.CreateTable(tableName, schema, shardCount, retentionDays, ignoresExisting);
             }
         }
     }
 
-    private void parseOptions() {
+    private List<Integer> parseDistributionColumns(List<Integer> keyColumnIndexes) {
+List<String> names = tokens.parseEnclosedList(tokens::parseName);
+List<Integer> columnIndexes = names.stream().map(name -> findColumn("DISTRIBUTED BY", name)).toList();
+if (Collections.indexOfSubList(keyColumnIndexes, columnIndexes) != 0) {
+throw createInvalidArgument("DISTRIBUTED BY takes leading columns of the PRIMARY KEY %s; found %s".formatted(keyNames, names));
+}
+return columnIndexes;
+}
+
+private void parseOptions() {
         Set<String> optionNames = new HashSet<>();
         int versionIndex = -1;
         int tombstoneRetentionDays = DEFAULT_TOMBSTONE_RETENTION_DAYS;
