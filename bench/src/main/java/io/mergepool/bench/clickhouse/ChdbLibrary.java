@@ -1,5 +1,6 @@
 package io.mergepool.bench.clickhouse;
 
+import java.util.ArrayList;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -24,7 +25,8 @@ final class ChdbLibrary {
     private static final Map<String, FunctionDescriptor> SIGNATURES = Map.ofEntries(
             Map.entry("set_signal_handlers_enabled", FunctionDescriptor.ofVoid(JAVA_INT)),
             Map.entry("connect", FunctionDescriptor.of(ADDRESS, JAVA_INT, ADDRESS)),
-            Map.entry("query", FunctionDescriptor.of(ADDRESS, ADDRESS, ADDRESS, ADDRESS)),
+            Map.entry("close_conn", FunctionDescriptor.ofVoid(ADDRESS)),
+Map.entry("query", FunctionDescriptor.of(ADDRESS, ADDRESS, ADDRESS, ADDRESS)),
             Map.entry("result_error", FunctionDescriptor.of(ADDRESS, ADDRESS)),
             Map.entry("result_buffer", FunctionDescriptor.of(ADDRESS, ADDRESS)),
             Map.entry("result_length", FunctionDescriptor.of(JAVA_LONG, ADDRESS)),
@@ -37,6 +39,7 @@ final class ChdbLibrary {
 
     private final Map<String, MethodHandle> functions = new HashMap<>();
     private final List<String> arguments;
+private final List<MemorySegment> connectionHandles = new ArrayList<>();
 
     ChdbLibrary(Path libraryFile, Path dataDirectory, Path configurationFile) {
         SymbolLookup lookup = SymbolLookup.libraryLookup(libraryFile, Arena.global());
@@ -61,12 +64,19 @@ final class ChdbLibrary {
         if (handle.address() == 0) {
             throw new IllegalStateException("chdb_connect failed: arguments=" + arguments);
         }
-        MemorySegment connection = handle.reinterpret(ADDRESS.byteSize()).get(ADDRESS, 0);
+        connectionHandles.add(handle);
+MemorySegment connection = handle.reinterpret(ADDRESS.byteSize()).get(ADDRESS, 0);
         runQuery(connection, "SET " + assignments);
         return connection;
     }
 
-    /** Returns the result as an Arrow IPC stream. */
+    /** No connection may be in use. */
+synchronized void closeConnections() {
+connectionHandles.forEach(handle -> callFunction("close_conn", handle));
+connectionHandles.clear();
+}
+
+/** Returns the result as an Arrow IPC stream. */
     byte[] runQuery(MemorySegment connection, String sql) {
         try (Arena arena = Arena.ofConfined()) {
             return readResult(callFunction("query", connection, arena.allocateFrom(sql), arena.allocateFrom(FORMAT)));

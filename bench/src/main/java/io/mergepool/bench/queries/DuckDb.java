@@ -1,5 +1,14 @@
 package io.mergepool.bench.queries;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.time.LocalDate;
+import org.apache.arrow.vector.BaseIntVector;
+import org.apache.arrow.vector.BitVector;
+import org.apache.arrow.vector.DateDayVector;
+import org.apache.arrow.vector.DecimalVector;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.VarCharVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -26,11 +35,11 @@ final class DuckDb implements AutoCloseable {
         executeStatement("SET threads = " + threadCount);
     }
 
-    Connection openConnection() throws SQLException {
+    private Connection openConnection() throws SQLException {
         return DriverManager.getConnection(url);
     }
 
-    private void executeStatement(String sql) throws SQLException {
+    void executeStatement(String sql) throws SQLException {
         try (Statement statement = connection.createStatement()) {
             statement.execute(sql);
         }
@@ -66,8 +75,35 @@ final class DuckDb implements AutoCloseable {
         }
     }
 
-    @Override
-    public void close() throws SQLException {
+    /** Fills {@code batch} with the leading columns of a result without NULLs. Thread-safe. */
+void readBatch(String sql, VectorSchemaRoot batch) throws SQLException {
+try (Connection reader = openConnection(); Statement statement = reader.createStatement(); ResultSet rows = statement.executeQuery(sql)) {
+List<FieldVector> vectors = batch.getFieldVectors();
+            int rowIndex = 0;
+            for (; rows.next(); rowIndex++) {
+                for (int column = 1; column <= vectors.size(); column++) {
+                    switch (vectors.get(column - 1)) {
+                        case BaseIntVector vector -> vector.setWithPossibleTruncate(rowIndex, rows.getLong(column));
+                        case BitVector vector -> vector.setSafe(rowIndex, rows.getBoolean(column) ? 1 : 0);
+case DecimalVector vector ->
+                            vector.setSafe(
+                                    rowIndex,
+                                    rows.getBigDecimal(column)
+                                            .movePointRight(vector.getScale())
+                                            .longValueExact());
+                        case DateDayVector vector ->
+                            vector.setSafe(rowIndex, (int) ((LocalDate) rows.getObject(column)).toEpochDay());
+                        case FieldVector vector ->
+                            ((VarCharVector) vector)
+                                    .setSafe(rowIndex, rows.getString(column).getBytes(UTF_8));
+                    }
+                }
+            }
+            batch.setRowCount(rowIndex);
+            }
+}
+
+@Override public void close() throws SQLException {
         connection.close();
     }
 }

@@ -1,5 +1,7 @@
 package io.mergepool.bench.queries;
 
+import com.google.common.collect.Maps;
+import io.mergepool.bench.clickhouse.EmbeddedClickHouse;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
@@ -48,7 +50,8 @@ public final class QueriesCommand implements Callable<Integer> {
     private static final double MAX_MEAN_TIME_RATIO = 1.5;
     private static final double MAX_TIME_RATIO = 5;
     private static final double MAX_INTERFERENCE_RATIO = 2;
-    private static final String TENANT_NAME = "bench-queries";
+    private static final double MIN_SALE_SPEEDUP = 2;
+private static final String TENANT_NAME = "bench-queries";
 
     @Mixin
     private ReportOptions reportOptions;
@@ -89,8 +92,13 @@ public final class QueriesCommand implements Callable<Integer> {
                     "Also time another tenant's lookups and writes beside 8 running queries, in 6 windows of this length.")
     private int interferenceSeconds;
 
-    @Option(
-            names = "--node",
+    @Option(names = "--chdb-library", paramLabel = "FILE", description = "Also time ClickHouse with FINAL while both systems take changes. For libchdb.so, see peers/README.md.")
+private @Nullable Path chdbLibraryFile;
+
+@Option(names = "--changes-per-second", paramLabel = "N", description = "With --chdb-library: upserted and deleted rows. Default: ${DEFAULT-VALUE}.")
+private int changesPerSecond = 40_000;
+
+@Option( names = "--node",
             paramLabel = "HOST:PORT",
             split = ",",
             description =
@@ -116,13 +124,12 @@ public final class QueriesCommand implements Callable<Integer> {
             double geometricMeanMs,
             double scale,
             int coreCount,
-            InterferenceTrial.@Nullable Result interference,
-            List<String> failures,
+            InterferenceTrial.@Nullable Result interference, SaleTrial.@Nullable Result sale, List<String> failures,
             List<QueryComparison.Result> queries) {}
 
     @Override
     public Integer call() throws Exception {
-        List<QueryTemplate> templates = QueryTemplate.readTemplates().stream()
+        List<QueryTemplate> templates = QueryTemplate.readTemplates("tpch.sql", "dashboard.sql").stream()
                 .filter(template -> namePattern.matcher(template.name()).matches())
                 .toList();
         if (scale.signum() <= 0 || coreCount < 1 || roundCount < 1 || templates.isEmpty()) {
@@ -136,8 +143,7 @@ public final class QueriesCommand implements Callable<Integer> {
         try (BenchCluster cluster = openCluster(cpus, directory);
                 DuckDb duckDb = new DuckDb(directory.resolve("tables.duckdb"), coreCount);
                 MergepoolClient client = connectTenant(cluster, TENANT_NAME)) {
-            loadTables(duckDb, client);
-            if (!cpus.isEmpty()) {
+            Map<String, String> keyColumnsByTable = loadTables(duckDb, client); if (!cpus.isEmpty()) {
                 CpuSets.setAffinity(ProcessHandle.current(), cpus);
             }
             List<QueryComparison> comparisons =
@@ -148,13 +154,14 @@ public final class QueriesCommand implements Callable<Integer> {
                     comparison.runQuery(client, duckDb, round, scale, round >= warmUpRoundCount);
                 }
             }
-            if (allowedCpus.size() > cpus.size()) {
+            SaleTrial.Result sale = chdbLibraryFile == null ? null : measureSale(duckDb, client, templates, keyColumnsByTable, chdbLibraryFile, directory);
+if (allowedCpus.size() > cpus.size()) {
                 // The neighbor's client should not wait for the CPUs that the queries fill.
                 CpuSets.setAffinity(ProcessHandle.current(), allowedCpus.subList(cpus.size(), allowedCpus.size()));
             }
             return reportOptions.publishReport(createReport(
                     comparisons.stream().map(QueryComparison::getResult).toList(),
-                    interferenceSeconds > 0 ? measureInterference(cluster, client, templates) : null));
+                    interferenceSeconds > 0 ? measureInterference(cluster, client, templates) : null, sale));
         } finally {
             MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
         }
@@ -169,19 +176,16 @@ public final class QueriesCommand implements Callable<Integer> {
                     Objects.requireNonNullElse(System.getenv("MERGEPOOL_TOKEN"), ""),
                     TlsSettings.DISABLED);
         }
-        // Up to scale 1, a node has its default memory.
-        int memoryMib = scale.doubleValue() <= 1 ? 0 : 6144 + (int) (1024 * scale.doubleValue() / storageNodeCount);
-        BenchCluster cluster = BenchCluster.configureLocal(
-                ClusterConfiguration.createBuilder()
-                        .setStorageNodeCount(storageNodeCount)
-                        .setSchedulerCount(1)
-                        .setBlobServerCount(1)
-                        .setMaxExecutorCount(1)
-                        .updateRole(
-                                Role.STORAGE_NODE,
-                                settings -> settings.withCpuIndexes(cpus).withMemoryMib(memoryMib))
-                        .build(),
-                Optional.empty(),
+        // Above scale 1, a node has the default heap of a machine with 4 GiB for each of its cores.
+String[] heapOptions = scale.doubleValue() <= 1 ? new String[0] : new String[] {"-Xmx%dm".formatted(2048 * coreCount / storageNodeCount)};
+ClusterConfiguration.Builder configuration = ClusterConfiguration.createBuilder().setStorageNodeCount(storageNodeCount).setSchedulerCount(1).setBlobServerCount(1).setMaxExecutorCount(1)
+.updateRole(Role.STORAGE_NODE, settings -> settings.addJvmOptions(heapOptions));
+// ClickHouse writes and merges on the CPUs of its queries, so in that comparison every role does.
+for (Role role : chdbLibraryFile == null ? List.of(Role.STORAGE_NODE) : List.of(Role.values())) {
+configuration.updateRole(role, settings -> settings.withCpuIndexes(cpus));
+}
+BenchCluster cluster = BenchCluster.configureLocal(configuration.build(),
+Optional.empty(),
                 directory,
                 false);
         cluster.findLocalCluster().orElseThrow().start();
@@ -207,10 +211,12 @@ public final class QueriesCommand implements Callable<Integer> {
                 .withRetryTimeout(Duration.ofMinutes(2));
     }
 
-    private void loadTables(DuckDb duckDb, MergepoolClient client)
+    /** Returns the primary key of each table. */
+private Map<String, String> loadTables(DuckDb duckDb, MergepoolClient client)
             throws IOException, SQLException, InterruptedException {
         System.err.println("Generating the tables");
-        for (Map.Entry<String, String> table : duckDb.generateTables(scale).entrySet()) {
+        Map<String, String> definitions = duckDb.generateTables(scale);
+for (Map.Entry<String, String> table : definitions.entrySet()) {
             if (!skipsLoad) {
                 System.err.println("Loading " + table.getKey());
                 client.execute(table.getValue());
@@ -221,10 +227,23 @@ public final class QueriesCommand implements Callable<Integer> {
                                 .setTableName(table.getKey())
                                 .build(),
                         true,
-                        _ -> {});
-            }
-        }
-    }
+                        _ -> {}); } }
+return Maps.transformValues(definitions, sql -> sql.replaceFirst("(?s).*PRIMARY KEY \\(([^)]*)\\).*", "$1"));
+}
+
+private SaleTrial.Result measureSale(DuckDb duckDb, MergepoolClient client, List<QueryTemplate> templates, Map<String, String> keyColumnsByTable, Path libraryFile, Path directory) throws IOException, SQLException, InterruptedException {
+System.err.println("Loading ClickHouse");
+List<SaleChanges> changes = SaleChanges.generateChanges(duckDb, client, keyColumnsByTable, changesPerSecond);
+try (EmbeddedClickHouse clickHouse = new EmbeddedClickHouse(libraryFile, directory.resolve("clickhouse"), coreCount, client.getAllocator())) {
+SaleTrial trial = new SaleTrial(duckDb, client, clickHouse, changes, templates, scale);
+for (Map.Entry<String, String> table : keyColumnsByTable.entrySet()) {
+trial.loadClickHouse(table.getKey(), table.getValue(), directory);
+}
+return trial.runTrial(warmUpRoundCount, roundCount);
+} finally {
+changes.forEach(SaleChanges::close);
+}
+}
 
     private InterferenceTrial.Result measureInterference(
             BenchCluster cluster, MergepoolClient client, List<QueryTemplate> templates) throws InterruptedException {
@@ -237,7 +256,7 @@ public final class QueriesCommand implements Callable<Integer> {
         }
     }
 
-    private Report createReport(List<QueryComparison.Result> results, InterferenceTrial.@Nullable Result interference) {
+    private Report createReport(List<QueryComparison.Result> results, InterferenceTrial.@Nullable Result interference, SaleTrial.@Nullable Result sale) {
         results.forEach(result -> System.err.printf(
                 "%-32s %9.1f ms, DuckDB %9.1f ms, ratio %5.2f%n",
                 result.name(), result.mergepoolMs(), result.duckdbMs(), result.timeRatio()));
@@ -273,7 +292,13 @@ public final class QueriesCommand implements Callable<Integer> {
                 }
             });
         }
-        return new Report(
+        if (sale != null) {
+sale.mergepoolFailures().forEach((name, failure) -> failures.add(name + " in the sale: " + failure));
+if (sale.meanSpeedup() < MIN_SALE_SPEEDUP) {
+failures.add("The mean speedup over ClickHouse is %.2f; the minimum is %.1f".formatted(sale.meanSpeedup(), MIN_SALE_SPEEDUP));
+}
+}
+return new Report(
                 failures.isEmpty(),
                 meanRatio,
                 worstRatio,
@@ -281,9 +306,7 @@ public final class QueriesCommand implements Callable<Integer> {
                 results.size() - timed.size(),
                 computeGeometricMean(timed, QueryComparison.Result::mergepoolMs),
                 scale.doubleValue(),
-                coreCount,
-                interference,
-                failures,
+                coreCount, interference, sale, failures,
                 results);
     }
 

@@ -14,16 +14,15 @@ import java.util.regex.Pattern;
 record QueryTemplate(String name, String text) {
     private static final Pattern PLACEHOLDER = Pattern.compile("\\{(?:(\\d+)\\.\\.(\\d+)|([^}]+))}");
 
-    static List<QueryTemplate> readTemplates() throws IOException {
-        List<QueryTemplate> templates = new ArrayList<>();
-        for (String resourceName : List.of("tpch.sql", "dashboard.sql")) {
-            SqlScript.readSections(resourceName)
-                    .forEach((name, statements) -> templates.add(new QueryTemplate(name, statements.getFirst())));
-        }
-        return templates;
-    }
+    static List<QueryTemplate> readTemplates(String... resourceNames) throws IOException {
+List<QueryTemplate> templates = new ArrayList<>();
+for (String resourceName : resourceNames) {
+SqlScript.readSections(resourceName).forEach((name, statements) -> templates.add(new QueryTemplate(name, statements.getFirst())));
+}
+return templates;
+}
 
-    String formatQuery(int runIndex, BigDecimal scale) {
+String formatQuery(int runIndex, BigDecimal scale) {
         return PLACEHOLDER.matcher(text).replaceAll(match -> {
             if (match.group(1) != null) {
                 int low = Integer.parseInt(match.group(1));

@@ -37,33 +37,9 @@ record TableCopier(DuckDb source, MergepoolClient target, String tableName) {
     }
 
     private void copyBatch(Schema schema, long firstRow) throws SQLException {
-        try (Connection connection = source.openConnection();
-                Statement statement = connection.createStatement();
-                ResultSet rows = statement.executeQuery("SELECT * FROM %s WHERE rowid >= %d AND rowid < %d"
-                        .formatted(tableName, firstRow, firstRow + BATCH_ROW_COUNT));
-                VectorSchemaRoot batch = VectorSchemaRoot.create(schema, target.getAllocator())) {
-            List<FieldVector> vectors = batch.getFieldVectors();
-            int rowIndex = 0;
-            for (; rows.next(); rowIndex++) {
-                for (int column = 1; column <= vectors.size(); column++) {
-                    switch (vectors.get(column - 1)) {
-                        case BaseIntVector vector -> vector.setWithPossibleTruncate(rowIndex, rows.getLong(column));
-                        case DecimalVector vector ->
-                            vector.setSafe(
-                                    rowIndex,
-                                    rows.getBigDecimal(column)
-                                            .movePointRight(vector.getScale())
-                                            .longValueExact());
-                        case DateDayVector vector ->
-                            vector.setSafe(rowIndex, (int) ((LocalDate) rows.getObject(column)).toEpochDay());
-                        case FieldVector vector ->
-                            ((VarCharVector) vector)
-                                    .setSafe(rowIndex, rows.getString(column).getBytes(UTF_8));
-                    }
-                }
-            }
-            batch.setRowCount(rowIndex);
-            target.ingest(tableName, batch);
-        }
-    }
+        try (VectorSchemaRoot batch = VectorSchemaRoot.create(schema, target.getAllocator())) {
+source.readBatch("SELECT * FROM %s WHERE rowid >= %d AND rowid < %d".formatted(tableName, firstRow, firstRow + BATCH_ROW_COUNT), batch);
+target.ingest(tableName, batch);
+}
+}
 }
