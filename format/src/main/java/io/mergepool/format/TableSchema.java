@@ -26,7 +26,8 @@ public record TableSchema(
         List<Column> columns,
         List<Integer> keyColumnIndexes,
         OptionalInt partitionColumnIndex,
-        @Nullable Versioning versioning, int distributionColumnCount) {
+        @Nullable Versioning versioning,
+        int distributionColumnCount) {
     public static final String SEQUENCE_COLUMN_NAME = "_seq";
     public static final String DELETED_COLUMN_NAME = "_deleted";
     public static final int MAX_COLUMN_COUNT = 1024;
@@ -55,9 +56,12 @@ public record TableSchema(
         checkValid(
                 partitionColumnIndex.isEmpty() || keyColumnIndexes.contains(partitionColumnIndex.getAsInt()),
                 "The PARTITION BY column must be part of the PRIMARY KEY");
-        checkValid(distributionColumnCount >= 1 && distributionColumnCount <= keyColumnIndexes.size(),
-"Expected 1 to %d distribution columns: distributionColumnCount=%d".formatted(keyColumnIndexes.size(), distributionColumnCount));
-if (versioning != null) { Column column = columns.get(versioning.getColumnIndex());
+        checkValid(
+                distributionColumnCount >= 1 && distributionColumnCount <= keyColumnIndexes.size(),
+                "Expected 1 to %d distribution columns: distributionColumnCount=%d"
+                        .formatted(keyColumnIndexes.size(), distributionColumnCount));
+        if (versioning != null) {
+            Column column = columns.get(versioning.getColumnIndex());
             checkValid(
                     !keyColumnIndexes.contains(versioning.getColumnIndex())
                             && !column.isNullable()
@@ -69,11 +73,16 @@ if (versioning != null) { Column column = columns.get(versioning.getColumnIndex(
     }
 
     public TableSchema(List<Column> columns, List<Integer> keyColumnIndexes, OptionalInt partitionColumnIndex) {
-        this(columns, keyColumnIndexes, partitionColumnIndex, null, keyColumnIndexes.size()); }
+        this(columns, keyColumnIndexes, partitionColumnIndex, null, keyColumnIndexes.size());
+    }
 
-public List<Integer> getDistributionColumnIndexes() { return keyColumnIndexes.subList(0, distributionColumnCount); }
+    public List<Integer> getDistributionColumnIndexes() {
+        return keyColumnIndexes.subList(0, distributionColumnCount);
+    }
 
-public boolean isDistributedByWholeKey() { return distributionColumnCount == keyColumnIndexes.size(); }
+    public boolean isDistributedByWholeKey() {
+        return distributionColumnCount == keyColumnIndexes.size();
+    }
 
     public boolean isVersionColumn(int columnIndex) {
         return versioning != null && versioning.getColumnIndex() == columnIndex;
@@ -110,7 +119,10 @@ public boolean isDistributedByWholeKey() { return distributionColumnCount == key
                 message.hasPartitionColumnIndex()
                         ? OptionalInt.of(message.getPartitionColumnIndex())
                         : OptionalInt.empty(),
-                message.hasVersioning() ? message.getVersioning() : null, message.getDistributionColumnCount() == 0 ? message.getKeyColumnIndexesCount() : message.getDistributionColumnCount()));
+                message.hasVersioning() ? message.getVersioning() : null,
+                message.getDistributionColumnCount() == 0
+                        ? message.getKeyColumnIndexesCount()
+                        : message.getDistributionColumnCount()));
     }
 
     public SchemaMessage toMessage() {
@@ -127,6 +139,7 @@ public boolean isDistributedByWholeKey() { return distributionColumnCount == key
         if (versioning != null) {
             message.setVersioning(versioning);
         }
-        return message.setDistributionColumnCount(isDistributedByWholeKey() ? 0 : distributionColumnCount).build();
+        return message.setDistributionColumnCount(isDistributedByWholeKey() ? 0 : distributionColumnCount)
+                .build();
     }
 }

@@ -138,6 +138,7 @@ class StatementTest {
             CREATE TABLE u (k BLOB) => line 1, column 19: expected a type
             CREATE TABLE u (k INT, PRIMARY KEY (j)) => PRIMARY KEY names the column j
             CREATE TABLE u (k INT PRIMARY KEY, j INT) PARTITION BY (j) => must be part of the PRIMARY KEY
+            CREATE TABLE u (k INT, j INT, PRIMARY KEY (k, j)) DISTRIBUTED BY (j) => leading columns of the PRIMARY KEY
             CREATE TABLE u (k INT PRIMARY KEY) WITH (shards = 2) => expected shard_count, retention_days, version_column or tombstone_retention_days, found 'shards'
             DROP TABLE u => Table u does not exist
             CREATE FUNCTION f AS 'java.lang.System' => expected 'TABLE'

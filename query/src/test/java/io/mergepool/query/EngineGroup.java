@@ -51,9 +51,9 @@ final class EngineGroup implements AutoCloseable {
 
     final List<Member> members = new ArrayList<>();
     /** Moves each shard of a table by this many nodes. */
-final Map<Long, Integer> rotationsByTableId = new ConcurrentHashMap<>();
+    final Map<Long, Integer> rotationsByTableId = new ConcurrentHashMap<>();
 
-final AtomicInteger messageCount = new AtomicInteger();
+    final AtomicInteger messageCount = new AtomicInteger();
     final AtomicLong messageBytes = new AtomicLong();
 
     /** Runs on a node after it has taken its snapshots. */
@@ -93,7 +93,9 @@ final AtomicInteger messageCount = new AtomicInteger();
             byte[] key = TestShard.encodeKey(table.schema(), row);
             rowsByTable.get((int) table.tableId()).compute(key, (_, _) -> isDelete ? null : row);
             rowsByShard
-                    .computeIfAbsent(new KeyCodec(table.schema()).computeShardIndex(key, table.shardCount()), _ -> new ArrayList<>())
+                    .computeIfAbsent(
+                            new KeyCodec(table.schema()).computeShardIndex(key, table.shardCount()),
+                            _ -> new ArrayList<>())
                     .add(row);
         }
         rowsByShard.forEach(
@@ -203,7 +205,9 @@ final AtomicInteger messageCount = new AtomicInteger();
 
         @Override
         public IntFunction<QueryNode> getOwners(TableDefinition table) {
-            return shardIndex -> members.get((shardIndex + rotationsByTableId.getOrDefault(table.tableId(), 0)) % members.size()).node;
+            return shardIndex -> members.get(
+                            (shardIndex + rotationsByTableId.getOrDefault(table.tableId(), 0)) % members.size())
+                    .node;
         }
 
         @Override

@@ -1,7 +1,5 @@
 package io.mergepool.query;
 
-import io.mergepool.format.TableSchema;
-import java.util.OptionalInt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +7,7 @@ import io.grpc.Context;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.ColumnType;
+import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.memory.MemoryManager;
@@ -26,6 +25,7 @@ import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.plan.SortKey;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -219,7 +219,9 @@ class QueryLifecycleTest {
     @Test
     void lookupTakesOneMessageEachWay() {
         Object[] row = GROUP.getRows(TABLE).stream()
-                .filter(candidate -> new KeyCodec(RandomPlans.SCHEMA).computeShardIndex(TestShard.encodeKey(RandomPlans.SCHEMA, candidate), 3) == 2)
+                .filter(candidate -> new KeyCodec(RandomPlans.SCHEMA)
+                                .computeShardIndex(TestShard.encodeKey(RandomPlans.SCHEMA, candidate), 3)
+                        == 2)
                 .findFirst()
                 .orElseThrow();
         PlanNode lookup = new PlanNode.Scan(
@@ -237,19 +239,32 @@ class QueryLifecycleTest {
     }
 
     @Test
-void joinOfEquallyDistributedTablesMovesNoRows() {
-TableSchema schema = new TableSchema(RandomPlans.SCHEMA.columns(), List.of(RandomPlans.ID, 0), OptionalInt.empty(), null, 1);
-List<PlanNode> scans = Stream.generate(() -> GROUP.createTable(schema, 3)).limit(2).<PlanNode>map(table -> {
-GROUP.writeRows(table, GROUP.getRows(TABLE), false);
-return new PlanNode.Scan(table, RandomPlans.ALL_COLUMNS, Expression.TRUE);
-}).toList();
-PlanNode join = countRows(new PlanNode.Join(JoinKind.FULL, scans.getFirst(), scans.getLast(), List.of(new JoinKey(RandomPlans.ID, RandomPlans.ID, false)), Expression.TRUE, 1, 1));
+    void joinOfEquallyDistributedTablesMovesNoRows() {
+        TableSchema schema =
+                new TableSchema(RandomPlans.SCHEMA.columns(), List.of(RandomPlans.ID, 0), OptionalInt.empty(), null, 1);
+        List<PlanNode> scans = Stream.generate(() -> GROUP.createTable(schema, 3))
+                .limit(2)
+                .<PlanNode>map(table -> {
+                    GROUP.writeRows(table, GROUP.getRows(TABLE), false);
+                    return new PlanNode.Scan(table, RandomPlans.ALL_COLUMNS, Expression.TRUE);
+                })
+                .toList();
+        PlanNode join = countRows(new PlanNode.Join(
+                JoinKind.FULL,
+                scans.getFirst(),
+                scans.getLast(),
+                List.of(new JoinKey(RandomPlans.ID, RandomPlans.ID, false)),
+                Expression.TRUE,
+                1,
+                1));
 
-assertThat(GROUP.runPlan(join).getFirst()).containsExactly((long) GROUP.getRows(TABLE).size());
-assertThat(measureMessageBytes(join)).isLessThan(measureMessageBytes(scans.getFirst()) / 50);
-}
+        assertThat(GROUP.runPlan(join).getFirst())
+                .containsExactly((long) GROUP.getRows(TABLE).size());
+        assertThat(measureMessageBytes(join)).isLessThan(measureMessageBytes(scans.getFirst()) / 50);
+    }
 
-@Test void aggregatesAndLimitsOnTheOwners() {
+    @Test
+    void aggregatesAndLimitsOnTheOwners() {
         PlanNode rows = new PlanNode.Scan(TABLE, RandomPlans.ALL_COLUMNS, Expression.TRUE);
         List<AggregateCall> counts = RandomPlans.ALL_COLUMNS.stream()
                 .map(column -> new AggregateCall(AggregateCall.Kind.COUNT, column, false, -1, 0, ColumnType.BIGINT))
@@ -278,7 +293,9 @@ assertThat(measureMessageBytes(join)).isLessThan(measureMessageBytes(scans.getFi
                 skewed,
                 GROUP.getRows(TABLE).stream()
                         .filter(row -> (Long) row[1] > 2000
-                                || new KeyCodec(RandomPlans.SCHEMA).computeShardIndex(TestShard.encodeKey(RandomPlans.SCHEMA, row), 3) == 1)
+                                || new KeyCodec(RandomPlans.SCHEMA)
+                                                .computeShardIndex(TestShard.encodeKey(RandomPlans.SCHEMA, row), 3)
+                                        == 1)
                         .toList(),
                 false);
         new ReferenceEngine(GROUP)

@@ -1,12 +1,12 @@
 package io.mergepool.query;
 
-import io.mergepool.format.TableSchema;
-import java.util.OptionalInt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.common.MergepoolException;
+import io.mergepool.format.TableSchema;
 import io.mergepool.query.plan.PlanNode;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -20,9 +20,13 @@ class RandomPlanTest {
         return IntStream.range(0, Integer.getInteger("query.seeds", 2));
     }
 
-    private static TableDefinition createTable(EngineGroup group, RandomPlans plans, int rowCount, int shardCount) { return createTable(group, plans, RandomPlans.SCHEMA, rowCount, shardCount); }
+    private static TableDefinition createTable(EngineGroup group, RandomPlans plans, int rowCount, int shardCount) {
+        return createTable(group, plans, RandomPlans.SCHEMA, rowCount, shardCount);
+    }
 
-private static TableDefinition createTable(EngineGroup group, RandomPlans plans, TableSchema schema, int rowCount, int shardCount) { TableDefinition table = group.createTable(schema, shardCount);
+    private static TableDefinition createTable(
+            EngineGroup group, RandomPlans plans, TableSchema schema, int rowCount, int shardCount) {
+        TableDefinition table = group.createTable(schema, shardCount);
         group.writeRows(
                 table, IntStream.range(0, rowCount).mapToObj(plans::createRow).toList(), false);
         for (Consumer<TestShard> change : List.<Consumer<TestShard>>of(
@@ -98,27 +102,44 @@ private static TableDefinition createTable(EngineGroup group, RandomPlans plans,
     }
 
     @ParameterizedTest
-@MethodSource("listSeeds")
-void joinsOfDistributedTablesMatchTheReference(int seed) {
-RandomPlans plans = new RandomPlans(seed);
-TableSchema schema = new TableSchema(RandomPlans.SCHEMA.columns(), List.of(RandomPlans.ID, 0), OptionalInt.empty(), null, 1);
-try (EngineGroup group = new EngineGroup(3, 1L << 40)) {
-List<TableDefinition> tables = Stream.of(3, 3, 3, 4).map(shardCount -> createTable(group, plans, schema, 26_000, shardCount)).toList();
-group.rotationsByTableId.put(tables.get(2).tableId(), 1);
-Supplier<PlanNode> scans = () -> plans.createScan(tables.get(plans.random.nextInt(tables.size())));
+    @MethodSource("listSeeds")
+    void joinsOfDistributedTablesMatchTheReference(int seed) {
+        RandomPlans plans = new RandomPlans(seed);
+        TableSchema schema =
+                new TableSchema(RandomPlans.SCHEMA.columns(), List.of(RandomPlans.ID, 0), OptionalInt.empty(), null, 1);
+        try (EngineGroup group = new EngineGroup(3, 1L << 40)) {
+            List<TableDefinition> tables = Stream.of(3, 3, 3, 4)
+                    .map(shardCount -> createTable(group, plans, schema, 26_000, shardCount))
+                    .toList();
+            group.rotationsByTableId.put(tables.get(2).tableId(), 1);
+            Supplier<PlanNode> scans = () -> plans.createScan(tables.get(plans.random.nextInt(tables.size())));
 
-Supplier<PlanNode> joins = () -> new PlanNode.Project(plans.createJoin(scans.get(), scans.get(), false), RandomPlans.ALL_COLUMNS.stream().map(RandomPlans::createColumn).toList());
-int comparedCount = 0;
-for (int index = 0; index < 16; index++) {
-PlanNode join = plans.createJoin(plans.selectValue(scans, joins).get(), plans.selectValue(scans, joins).get(), false);
-comparedCount += comparePlan(group, index % 2 == 0 ? join : new PlanNode.Aggregate(join, List.of(RandomPlans.ID), List.of()), index % 3) ? 1 : 0;
-}
-assertThat(comparedCount).isGreaterThan(10);
-group.waitUntilIdle();
-}
-}
+            Supplier<PlanNode> joins = () -> new PlanNode.Project(
+                    plans.createJoin(scans.get(), scans.get(), false),
+                    RandomPlans.ALL_COLUMNS.stream()
+                            .map(RandomPlans::createColumn)
+                            .toList());
+            int comparedCount = 0;
+            for (int index = 0; index < 16; index++) {
+                PlanNode join = plans.createJoin(
+                        plans.selectValue(scans, joins).get(),
+                        plans.selectValue(scans, joins).get(),
+                        false);
+                comparedCount += comparePlan(
+                                group,
+                                index % 2 == 0
+                                        ? join
+                                        : new PlanNode.Aggregate(join, List.of(RandomPlans.ID), List.of()),
+                                index % 3)
+                        ? 1
+                        : 0;
+            }
+            assertThat(comparedCount).isGreaterThan(10);
+            group.waitUntilIdle();
+        }
+    }
 
-/** Returns false if a value makes the plan fail. The engine need not reach that row. */
+    /** Returns false if a value makes the plan fail. The engine need not reach that row. */
     private static boolean comparePlan(EngineGroup group, PlanNode plan, int nodeIndex) {
         List<Object[]> expected;
         try {

@@ -1,6 +1,5 @@
 package io.mergepool.bench.clickhouse;
 
-import java.util.ArrayList;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -15,6 +14,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +26,7 @@ final class ChdbLibrary {
             Map.entry("set_signal_handlers_enabled", FunctionDescriptor.ofVoid(JAVA_INT)),
             Map.entry("connect", FunctionDescriptor.of(ADDRESS, JAVA_INT, ADDRESS)),
             Map.entry("close_conn", FunctionDescriptor.ofVoid(ADDRESS)),
-Map.entry("query", FunctionDescriptor.of(ADDRESS, ADDRESS, ADDRESS, ADDRESS)),
+            Map.entry("query", FunctionDescriptor.of(ADDRESS, ADDRESS, ADDRESS, ADDRESS)),
             Map.entry("result_error", FunctionDescriptor.of(ADDRESS, ADDRESS)),
             Map.entry("result_buffer", FunctionDescriptor.of(ADDRESS, ADDRESS)),
             Map.entry("result_length", FunctionDescriptor.of(JAVA_LONG, ADDRESS)),
@@ -39,7 +39,7 @@ Map.entry("query", FunctionDescriptor.of(ADDRESS, ADDRESS, ADDRESS, ADDRESS)),
 
     private final Map<String, MethodHandle> functions = new HashMap<>();
     private final List<String> arguments;
-private final List<MemorySegment> connectionHandles = new ArrayList<>();
+    private final List<MemorySegment> connectionHandles = new ArrayList<>();
 
     ChdbLibrary(Path libraryFile, Path dataDirectory, Path configurationFile) {
         SymbolLookup lookup = SymbolLookup.libraryLookup(libraryFile, Arena.global());
@@ -65,18 +65,18 @@ private final List<MemorySegment> connectionHandles = new ArrayList<>();
             throw new IllegalStateException("chdb_connect failed: arguments=" + arguments);
         }
         connectionHandles.add(handle);
-MemorySegment connection = handle.reinterpret(ADDRESS.byteSize()).get(ADDRESS, 0);
+        MemorySegment connection = handle.reinterpret(ADDRESS.byteSize()).get(ADDRESS, 0);
         runQuery(connection, "SET " + assignments);
         return connection;
     }
 
     /** No connection may be in use. */
-synchronized void closeConnections() {
-connectionHandles.forEach(handle -> callFunction("close_conn", handle));
-connectionHandles.clear();
-}
+    synchronized void closeConnections() {
+        connectionHandles.forEach(handle -> callFunction("close_conn", handle));
+        connectionHandles.clear();
+    }
 
-/** Returns the result as an Arrow IPC stream. */
+    /** Returns the result as an Arrow IPC stream. */
     byte[] runQuery(MemorySegment connection, String sql) {
         try (Arena arena = Arena.ofConfined()) {
             return readResult(callFunction("query", connection, arena.allocateFrom(sql), arena.allocateFrom(FORMAT)));

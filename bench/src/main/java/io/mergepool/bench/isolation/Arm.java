@@ -82,7 +82,8 @@ final class Arm implements AutoCloseable {
     /** The second node gets a small heap that grows on demand, however large that of the measured node is. */
     private static List<String> createOtherCommand(List<String> command) {
         return Stream.concat(command.stream(), Stream.of("--group", "other"))
-                .filter(argument -> !argument.matches("-Xms.*|-XX:(\\+AlwaysPreTouch|InitialRAMPercentage=.*|SoftMaxHeapSize=.*)"))
+                .filter(argument ->
+                        !argument.matches("-Xms.*|-XX:(\\+AlwaysPreTouch|InitialRAMPercentage=.*|SoftMaxHeapSize=.*)"))
                 .map(argument -> argument.startsWith("-Xmx") ? "-Xmx2g" : argument)
                 .toList();
     }

@@ -1,14 +1,7 @@
 package io.mergepool.bench.queries;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.time.LocalDate;
-import org.apache.arrow.vector.BaseIntVector;
-import org.apache.arrow.vector.BitVector;
-import org.apache.arrow.vector.DateDayVector;
-import org.apache.arrow.vector.DecimalVector;
-import org.apache.arrow.vector.FieldVector;
-import org.apache.arrow.vector.VarCharVector;
-import org.apache.arrow.vector.VectorSchemaRoot;
+
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -18,9 +11,17 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.arrow.vector.BaseIntVector;
+import org.apache.arrow.vector.BitVector;
+import org.apache.arrow.vector.DateDayVector;
+import org.apache.arrow.vector.DecimalVector;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.VarCharVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
 import org.jspecify.annotations.Nullable;
 
 /** An embedded DuckDB database in a file, which generates the tables and gives the expected answers. */
@@ -76,16 +77,18 @@ final class DuckDb implements AutoCloseable {
     }
 
     /** Fills {@code batch} with the leading columns of a result without NULLs. Thread-safe. */
-void readBatch(String sql, VectorSchemaRoot batch) throws SQLException {
-try (Connection reader = openConnection(); Statement statement = reader.createStatement(); ResultSet rows = statement.executeQuery(sql)) {
-List<FieldVector> vectors = batch.getFieldVectors();
+    void readBatch(String sql, VectorSchemaRoot batch) throws SQLException {
+        try (Connection reader = openConnection();
+                Statement statement = reader.createStatement();
+                ResultSet rows = statement.executeQuery(sql)) {
+            List<FieldVector> vectors = batch.getFieldVectors();
             int rowIndex = 0;
             for (; rows.next(); rowIndex++) {
                 for (int column = 1; column <= vectors.size(); column++) {
                     switch (vectors.get(column - 1)) {
                         case BaseIntVector vector -> vector.setWithPossibleTruncate(rowIndex, rows.getLong(column));
                         case BitVector vector -> vector.setSafe(rowIndex, rows.getBoolean(column) ? 1 : 0);
-case DecimalVector vector ->
+                        case DecimalVector vector ->
                             vector.setSafe(
                                     rowIndex,
                                     rows.getBigDecimal(column)
@@ -100,10 +103,11 @@ case DecimalVector vector ->
                 }
             }
             batch.setRowCount(rowIndex);
-            }
-}
+        }
+    }
 
-@Override public void close() throws SQLException {
+    @Override
+    public void close() throws SQLException {
         connection.close();
     }
 }

@@ -1,12 +1,12 @@
 package io.mergepool.bench.queries;
 
-import com.google.common.collect.Maps;
-import io.mergepool.bench.clickhouse.EmbeddedClickHouse;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.mergepool.bench.ReportOptions;
+import io.mergepool.bench.clickhouse.EmbeddedClickHouse;
 import io.mergepool.bench.run.BenchCluster;
 import io.mergepool.bench.run.CpuSets;
 import io.mergepool.client.MergepoolClient;
@@ -51,7 +51,7 @@ public final class QueriesCommand implements Callable<Integer> {
     private static final double MAX_TIME_RATIO = 5;
     private static final double MAX_INTERFERENCE_RATIO = 2;
     private static final double MIN_SALE_SPEEDUP = 2;
-private static final String TENANT_NAME = "bench-queries";
+    private static final String TENANT_NAME = "bench-queries";
 
     @Mixin
     private ReportOptions reportOptions;
@@ -92,13 +92,21 @@ private static final String TENANT_NAME = "bench-queries";
                     "Also time another tenant's lookups and writes beside 8 running queries, in 6 windows of this length.")
     private int interferenceSeconds;
 
-    @Option(names = "--chdb-library", paramLabel = "FILE", description = "Also time ClickHouse with FINAL while both systems take changes. For libchdb.so, see peers/README.md.")
-private @Nullable Path chdbLibraryFile;
+    @Option(
+            names = "--chdb-library",
+            paramLabel = "FILE",
+            description =
+                    "Also time ClickHouse with FINAL while both systems take changes. For libchdb.so, see peers/README.md.")
+    private @Nullable Path chdbLibraryFile;
 
-@Option(names = "--changes-per-second", paramLabel = "N", description = "With --chdb-library: upserted and deleted rows. Default: ${DEFAULT-VALUE}.")
-private int changesPerSecond = 40_000;
+    @Option(
+            names = "--changes-per-second",
+            paramLabel = "N",
+            description = "With --chdb-library: upserted and deleted rows. Default: ${DEFAULT-VALUE}.")
+    private int changesPerSecond = 40_000;
 
-@Option( names = "--node",
+    @Option(
+            names = "--node",
             paramLabel = "HOST:PORT",
             split = ",",
             description =
@@ -124,7 +132,9 @@ private int changesPerSecond = 40_000;
             double geometricMeanMs,
             double scale,
             int coreCount,
-            InterferenceTrial.@Nullable Result interference, SaleTrial.@Nullable Result sale, List<String> failures,
+            InterferenceTrial.@Nullable Result interference,
+            SaleTrial.@Nullable Result sale,
+            List<String> failures,
             List<QueryComparison.Result> queries) {}
 
     @Override
@@ -143,7 +153,8 @@ private int changesPerSecond = 40_000;
         try (BenchCluster cluster = openCluster(cpus, directory);
                 DuckDb duckDb = new DuckDb(directory.resolve("tables.duckdb"), coreCount);
                 MergepoolClient client = connectTenant(cluster, TENANT_NAME)) {
-            Map<String, String> keyColumnsByTable = loadTables(duckDb, client); if (!cpus.isEmpty()) {
+            Map<String, String> keyColumnsByTable = loadTables(duckDb, client);
+            if (!cpus.isEmpty()) {
                 CpuSets.setAffinity(ProcessHandle.current(), cpus);
             }
             List<QueryComparison> comparisons =
@@ -154,14 +165,17 @@ private int changesPerSecond = 40_000;
                     comparison.runQuery(client, duckDb, round, scale, round >= warmUpRoundCount);
                 }
             }
-            SaleTrial.Result sale = chdbLibraryFile == null ? null : measureSale(duckDb, client, templates, keyColumnsByTable, chdbLibraryFile, directory);
-if (allowedCpus.size() > cpus.size()) {
+            SaleTrial.Result sale = chdbLibraryFile == null
+                    ? null
+                    : measureSale(duckDb, client, templates, keyColumnsByTable, chdbLibraryFile, directory);
+            if (allowedCpus.size() > cpus.size()) {
                 // The neighbor's client should not wait for the CPUs that the queries fill.
                 CpuSets.setAffinity(ProcessHandle.current(), allowedCpus.subList(cpus.size(), allowedCpus.size()));
             }
             return reportOptions.publishReport(createReport(
                     comparisons.stream().map(QueryComparison::getResult).toList(),
-                    interferenceSeconds > 0 ? measureInterference(cluster, client, templates) : null, sale));
+                    interferenceSeconds > 0 ? measureInterference(cluster, client, templates) : null,
+                    sale));
         } finally {
             MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
         }
@@ -177,17 +191,20 @@ if (allowedCpus.size() > cpus.size()) {
                     TlsSettings.DISABLED);
         }
         // Above scale 1, a node has the default heap of a machine with 4 GiB for each of its cores.
-String[] heapOptions = scale.doubleValue() <= 1 ? new String[0] : new String[] {"-Xmx%dm".formatted(2048 * coreCount / storageNodeCount)};
-ClusterConfiguration.Builder configuration = ClusterConfiguration.createBuilder().setStorageNodeCount(storageNodeCount).setSchedulerCount(1).setBlobServerCount(1).setMaxExecutorCount(1)
-.updateRole(Role.STORAGE_NODE, settings -> settings.addJvmOptions(heapOptions));
-// ClickHouse writes and merges on the CPUs of its queries, so in that comparison every role does.
-for (Role role : chdbLibraryFile == null ? List.of(Role.STORAGE_NODE) : List.of(Role.values())) {
-configuration.updateRole(role, settings -> settings.withCpuIndexes(cpus));
-}
-BenchCluster cluster = BenchCluster.configureLocal(configuration.build(),
-Optional.empty(),
-                directory,
-                false);
+        String[] heapOptions = scale.doubleValue() <= 1
+                ? new String[0]
+                : new String[] {"-Xmx%dm".formatted(2048 * coreCount / storageNodeCount)};
+        ClusterConfiguration.Builder configuration = ClusterConfiguration.createBuilder()
+                .setStorageNodeCount(storageNodeCount)
+                .setSchedulerCount(1)
+                .setBlobServerCount(1)
+                .setMaxExecutorCount(1)
+                .updateRole(Role.STORAGE_NODE, settings -> settings.addJvmOptions(heapOptions));
+        // ClickHouse writes and merges on the CPUs of its queries, so in that comparison every role does.
+        for (Role role : chdbLibraryFile == null ? List.of(Role.STORAGE_NODE) : List.of(Role.values())) {
+            configuration.updateRole(role, settings -> settings.withCpuIndexes(cpus));
+        }
+        BenchCluster cluster = BenchCluster.configureLocal(configuration.build(), Optional.empty(), directory, false);
         cluster.findLocalCluster().orElseThrow().start();
         return cluster;
     }
@@ -212,11 +229,11 @@ Optional.empty(),
     }
 
     /** Returns the primary key of each table. */
-private Map<String, String> loadTables(DuckDb duckDb, MergepoolClient client)
+    private Map<String, String> loadTables(DuckDb duckDb, MergepoolClient client)
             throws IOException, SQLException, InterruptedException {
         System.err.println("Generating the tables");
         Map<String, String> definitions = duckDb.generateTables(scale);
-for (Map.Entry<String, String> table : definitions.entrySet()) {
+        for (Map.Entry<String, String> table : definitions.entrySet()) {
             if (!skipsLoad) {
                 System.err.println("Loading " + table.getKey());
                 client.execute(table.getValue());
@@ -227,23 +244,33 @@ for (Map.Entry<String, String> table : definitions.entrySet()) {
                                 .setTableName(table.getKey())
                                 .build(),
                         true,
-                        _ -> {}); } }
-return Maps.transformValues(definitions, sql -> sql.replaceFirst("(?s).*PRIMARY KEY \\(([^)]*)\\).*", "$1"));
-}
+                        _ -> {});
+            }
+        }
+        return Maps.transformValues(definitions, sql -> sql.replaceFirst("(?s).*PRIMARY KEY \\(([^)]*)\\).*", "$1"));
+    }
 
-private SaleTrial.Result measureSale(DuckDb duckDb, MergepoolClient client, List<QueryTemplate> templates, Map<String, String> keyColumnsByTable, Path libraryFile, Path directory) throws IOException, SQLException, InterruptedException {
-System.err.println("Loading ClickHouse");
-List<SaleChanges> changes = SaleChanges.generateChanges(duckDb, client, keyColumnsByTable, changesPerSecond);
-try (EmbeddedClickHouse clickHouse = new EmbeddedClickHouse(libraryFile, directory.resolve("clickhouse"), coreCount, client.getAllocator())) {
-SaleTrial trial = new SaleTrial(duckDb, client, clickHouse, changes, templates, scale);
-for (Map.Entry<String, String> table : keyColumnsByTable.entrySet()) {
-trial.loadClickHouse(table.getKey(), table.getValue(), directory);
-}
-return trial.runTrial(warmUpRoundCount, roundCount);
-} finally {
-changes.forEach(SaleChanges::close);
-}
-}
+    private SaleTrial.Result measureSale(
+            DuckDb duckDb,
+            MergepoolClient client,
+            List<QueryTemplate> templates,
+            Map<String, String> keyColumnsByTable,
+            Path libraryFile,
+            Path directory)
+            throws IOException, SQLException, InterruptedException {
+        System.err.println("Loading ClickHouse");
+        List<SaleChanges> changes = SaleChanges.generateChanges(duckDb, client, keyColumnsByTable, changesPerSecond);
+        try (EmbeddedClickHouse clickHouse = new EmbeddedClickHouse(
+                libraryFile, directory.resolve("clickhouse"), coreCount, client.getAllocator())) {
+            SaleTrial trial = new SaleTrial(duckDb, client, clickHouse, changes, templates, scale);
+            for (Map.Entry<String, String> table : keyColumnsByTable.entrySet()) {
+                trial.loadClickHouse(table.getKey(), table.getValue(), directory);
+            }
+            return trial.runTrial(warmUpRoundCount, roundCount);
+        } finally {
+            changes.forEach(SaleChanges::close);
+        }
+    }
 
     private InterferenceTrial.Result measureInterference(
             BenchCluster cluster, MergepoolClient client, List<QueryTemplate> templates) throws InterruptedException {
@@ -256,7 +283,10 @@ changes.forEach(SaleChanges::close);
         }
     }
 
-    private Report createReport(List<QueryComparison.Result> results, InterferenceTrial.@Nullable Result interference, SaleTrial.@Nullable Result sale) {
+    private Report createReport(
+            List<QueryComparison.Result> results,
+            InterferenceTrial.@Nullable Result interference,
+            SaleTrial.@Nullable Result sale) {
         results.forEach(result -> System.err.printf(
                 "%-32s %9.1f ms, DuckDB %9.1f ms, ratio %5.2f%n",
                 result.name(), result.mergepoolMs(), result.duckdbMs(), result.timeRatio()));
@@ -293,12 +323,13 @@ changes.forEach(SaleChanges::close);
             });
         }
         if (sale != null) {
-sale.mergepoolFailures().forEach((name, failure) -> failures.add(name + " in the sale: " + failure));
-if (sale.meanSpeedup() < MIN_SALE_SPEEDUP) {
-failures.add("The mean speedup over ClickHouse is %.2f; the minimum is %.1f".formatted(sale.meanSpeedup(), MIN_SALE_SPEEDUP));
-}
-}
-return new Report(
+            sale.mergepoolFailures().forEach((name, failure) -> failures.add(name + " in the sale: " + failure));
+            if (sale.meanSpeedup() < MIN_SALE_SPEEDUP) {
+                failures.add("The mean speedup over ClickHouse is %.2f; the minimum is %.1f"
+                        .formatted(sale.meanSpeedup(), MIN_SALE_SPEEDUP));
+            }
+        }
+        return new Report(
                 failures.isEmpty(),
                 meanRatio,
                 worstRatio,
@@ -306,7 +337,10 @@ return new Report(
                 results.size() - timed.size(),
                 computeGeometricMean(timed, QueryComparison.Result::mergepoolMs),
                 scale.doubleValue(),
-                coreCount, interference, sale, failures,
+                coreCount,
+                interference,
+                sale,
+                failures,
                 results);
     }
 

@@ -15,14 +15,15 @@ record QueryTemplate(String name, String text) {
     private static final Pattern PLACEHOLDER = Pattern.compile("\\{(?:(\\d+)\\.\\.(\\d+)|([^}]+))}");
 
     static List<QueryTemplate> readTemplates(String... resourceNames) throws IOException {
-List<QueryTemplate> templates = new ArrayList<>();
-for (String resourceName : resourceNames) {
-SqlScript.readSections(resourceName).forEach((name, statements) -> templates.add(new QueryTemplate(name, statements.getFirst())));
-}
-return templates;
-}
+        List<QueryTemplate> templates = new ArrayList<>();
+        for (String resourceName : resourceNames) {
+            SqlScript.readSections(resourceName)
+                    .forEach((name, statements) -> templates.add(new QueryTemplate(name, statements.getFirst())));
+        }
+        return templates;
+    }
 
-String formatQuery(int runIndex, BigDecimal scale) {
+    String formatQuery(int runIndex, BigDecimal scale) {
         return PLACEHOLDER.matcher(text).replaceAll(match -> {
             if (match.group(1) != null) {
                 int low = Integer.parseInt(match.group(1));

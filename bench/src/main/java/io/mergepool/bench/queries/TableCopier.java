@@ -1,22 +1,11 @@
 package io.mergepool.bench.queries;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.mergepool.bench.load.TaskGroup;
 import io.mergepool.client.MergepoolClient;
-import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.time.LocalDate;
-import java.util.List;
 import java.util.stream.LongStream;
-import org.apache.arrow.vector.BaseIntVector;
-import org.apache.arrow.vector.DateDayVector;
-import org.apache.arrow.vector.DecimalVector;
-import org.apache.arrow.vector.FieldVector;
-import org.apache.arrow.vector.VarCharVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.Schema;
 
@@ -38,8 +27,11 @@ record TableCopier(DuckDb source, MergepoolClient target, String tableName) {
 
     private void copyBatch(Schema schema, long firstRow) throws SQLException {
         try (VectorSchemaRoot batch = VectorSchemaRoot.create(schema, target.getAllocator())) {
-source.readBatch("SELECT * FROM %s WHERE rowid >= %d AND rowid < %d".formatted(tableName, firstRow, firstRow + BATCH_ROW_COUNT), batch);
-target.ingest(tableName, batch);
-}
-}
+            source.readBatch(
+                    "SELECT * FROM %s WHERE rowid >= %d AND rowid < %d"
+                            .formatted(tableName, firstRow, firstRow + BATCH_ROW_COUNT),
+                    batch);
+            target.ingest(tableName, batch);
+        }
+    }
 }

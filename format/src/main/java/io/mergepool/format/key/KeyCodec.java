@@ -34,20 +34,25 @@ public final class KeyCodec {
     private final List<Integer> keyColumnIndexes;
     private final List<ColumnType> keyTypes;
     private final int fixedLength;
-/** Encodes the leading key columns that select a shard. It is this codec if all of them do. */
-private final KeyCodec distributionCodec;
+    /** Encodes the leading key columns that select a shard. It is this codec if all of them do. */
+    private final KeyCodec distributionCodec;
 
     public KeyCodec(TableSchema schema) {
         this(schema.getColumnTypes(), schema.keyColumnIndexes(), schema.distributionColumnCount());
     }
 
     /** Creates a codec for batches that have {@code columnTypes}, such as the result of a projection. */
-    public KeyCodec(List<ColumnType> columnTypes, List<Integer> keyColumnIndexes) { this(columnTypes, keyColumnIndexes, keyColumnIndexes.size()); }
+    public KeyCodec(List<ColumnType> columnTypes, List<Integer> keyColumnIndexes) {
+        this(columnTypes, keyColumnIndexes, keyColumnIndexes.size());
+    }
 
-private KeyCodec(List<ColumnType> columnTypes, List<Integer> keyColumnIndexes, int distributionColumnCount) { this.keyColumnIndexes = List.copyOf(keyColumnIndexes);
+    private KeyCodec(List<ColumnType> columnTypes, List<Integer> keyColumnIndexes, int distributionColumnCount) {
+        this.keyColumnIndexes = List.copyOf(keyColumnIndexes);
         this.keyTypes = ImmutableList.copyOf(Lists.transform(keyColumnIndexes, columnTypes::get));
         this.fixedLength = Iterables.any(keyTypes, ColumnType::isBytes) ? -1 : keyTypes.size() * Long.BYTES;
-this.distributionCodec = distributionColumnCount == keyColumnIndexes.size() ? this : new KeyCodec(columnTypes, keyColumnIndexes.subList(0, distributionColumnCount));
+        this.distributionCodec = distributionColumnCount == keyColumnIndexes.size()
+                ? this
+                : new KeyCodec(columnTypes, keyColumnIndexes.subList(0, distributionColumnCount));
     }
 
     /** Returns 8 times the key column count if every key column is a {@link LongVector}, and otherwise -1. */
@@ -208,10 +213,13 @@ this.distributionCodec = distributionColumnCount == keyColumnIndexes.size() ? th
     }
 
     /** Returns the shard of a whole normalized key. */
-public int computeShardIndex(byte[] key, int shardCount) {
-int distributionColumnCount = distributionCodec.keyTypes.size();
-byte[] prefix = distributionColumnCount == keyTypes.size() ? key : encodePrefix(decodeKey(key).subList(0, distributionColumnCount));
-return getShardIndex(prefix, 0, prefix.length, shardCount); }
+    public int computeShardIndex(byte[] key, int shardCount) {
+        int distributionColumnCount = distributionCodec.keyTypes.size();
+        byte[] prefix = distributionColumnCount == keyTypes.size()
+                ? key
+                : encodePrefix(decodeKey(key).subList(0, distributionColumnCount));
+        return getShardIndex(prefix, 0, prefix.length, shardCount);
+    }
 
     /** Returns the shard of each row. */
     public int[] computeShardIndexes(RowBatch batch, int shardCount) {

@@ -32,7 +32,8 @@ class KeyCodecTest {
 
     @Test
     void keepsStoredShardAssignment() {
-        assertThat(LongStream.range(0, 4).map(length -> KeyCodec.getShardIndex(new byte[8 << length], 0, 8 << length, 1_000)))
+        assertThat(LongStream.range(0, 4)
+                        .map(length -> KeyCodec.getShardIndex(new byte[8 << length], 0, 8 << length, 1_000)))
                 .containsExactly(79L, 189L, 439L, 372L);
     }
 

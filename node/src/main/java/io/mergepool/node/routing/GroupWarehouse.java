@@ -197,7 +197,8 @@ public final class GroupWarehouse implements Warehouse {
             return IntStream.range(0, table.shardCount()).boxed().toList();
         }
         KeyCodec keyCodec = new KeyCodec(table.schema());
-return request.getKeysList().stream() .map(key -> keyCodec.computeShardIndex(key.toByteArray(), table.shardCount()))
+        return request.getKeysList().stream()
+                .map(key -> keyCodec.computeShardIndex(key.toByteArray(), table.shardCount()))
                 .distinct()
                 .toList();
     }

@@ -1,10 +1,10 @@
 package io.mergepool.query.aggregation;
 
-import io.mergepool.query.vector.PartitionFunction;
 import io.mergepool.query.pipeline.Sink;
 import io.mergepool.query.task.Task;
 import io.mergepool.query.task.Worker;
 import io.mergepool.query.vector.Batch;
+import io.mergepool.query.vector.PartitionFunction;
 import io.mergepool.query.vector.RowHasher;
 import io.mergepool.query.vector.RowPartitioner;
 import java.util.ArrayDeque;
@@ -95,7 +95,8 @@ final class AggregationSink implements Sink {
                 IntStream.range(0, aggregation.spec.keyTypes().size()).boxed().toList();
         return new RowPartitioner(
                 input.types(),
-                PartitionFunction.createByHash(keyPositions, RowHasher.LOCAL_SEED, HashAggregation.PARTITION_COUNT, worker.getReservation()),
+                PartitionFunction.createByHash(
+                        keyPositions, RowHasher.LOCAL_SEED, HashAggregation.PARTITION_COUNT, worker.getReservation()),
                 HashAggregation.PARTITION_COUNT,
                 (buffer, partitionIndex) -> {
                     GroupTable partition = aggregation.getPartition(partitionIndex);

@@ -1,6 +1,5 @@
 package io.mergepool.query.exchange;
 
-import io.mergepool.query.vector.PartitionFunction;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -18,6 +17,7 @@ import io.mergepool.query.task.Task;
 import io.mergepool.query.task.TaskGroup;
 import io.mergepool.query.task.Worker;
 import io.mergepool.query.vector.Batch;
+import io.mergepool.query.vector.PartitionFunction;
 import io.mergepool.query.vector.RowComparator;
 import io.mergepool.query.vector.RowPartitioner;
 import java.util.ArrayList;
@@ -229,17 +229,21 @@ public final class Exchanges {
     }
 
     /**
- * Returns on each node the rows of all nodes whose columns {@code keyIndexes} hash to it.
- *
- * @param shardOwners the node index of each shard, to place rows as a table does; empty for a hash of this query
- */
-public Pipeline partitionRows(Pipeline rows, List<Integer> keyIndexes, List<Integer> shardOwners) {
+     * Returns on each node the rows of all nodes whose columns {@code keyIndexes} hash to it.
+     *
+     * @param shardOwners the node index of each shard, to place rows as a table does; empty for a hash of this query
+     */
+    public Pipeline partitionRows(Pipeline rows, List<Integer> keyIndexes, List<Integer> shardOwners) {
         Pipeline received = receiveFromAll(rows.types(), Long.MAX_VALUE);
         startSenders(rows, getNodeCount(), (outbox, worker) -> {
             RowPartitioner partitioner = new RowPartitioner(
                     rows.types(),
-                    shardOwners.isEmpty() ? PartitionFunction.createByHash(keyIndexes, getSeed(), getNodeCount(), worker.getReservation())
-: PartitionFunction.createByShard(rows.types(), keyIndexes, shardOwners, worker.getReservation()), getNodeCount(),
+                    shardOwners.isEmpty()
+                            ? PartitionFunction.createByHash(
+                                    keyIndexes, getSeed(), getNodeCount(), worker.getReservation())
+                            : PartitionFunction.createByShard(
+                                    rows.types(), keyIndexes, shardOwners, worker.getReservation()),
+                    getNodeCount(),
                     (buffer, receiver) -> outbox.sendRows(receiver, buffer.takeRows()),
                     worker.getReservation());
             return new Sink() {

@@ -15,42 +15,42 @@ import java.util.function.IntUnaryOperator;
  * @param shardOwners the node index of each shard, if the function is that of a table; empty for the query's own hash
  */
 record Distribution(List<List<Integer>> columnLists, List<Integer> shardOwners) {
-static final Distribution UNKNOWN = new Distribution(List.of(), List.of());
+    static final Distribution UNKNOWN = new Distribution(List.of(), List.of());
 
-static Distribution create(List<Integer> columns, List<Integer> shardOwners) {
-return new Distribution(List.of(columns), shardOwners);
-}
+    static Distribution create(List<Integer> columns, List<Integer> shardOwners) {
+        return new Distribution(List.of(columns), shardOwners);
+    }
 
-/** {@code findColumn} gives the new index of a column, or -1. */
-Distribution mapColumns(IntUnaryOperator findColumn) {
-List<List<Integer>> mappedLists = new ArrayList<>(columnLists.size());
-for (List<Integer> columns : columnLists) {
-List<Integer> mapped = List.copyOf(Lists.transform(columns, findColumn::applyAsInt));
-if (!mapped.contains(-1)) {
-mappedLists.add(mapped);
-}
-}
-return new Distribution(mappedLists, shardOwners);
-}
+    /** {@code findColumn} gives the new index of a column, or -1. */
+    Distribution mapColumns(IntUnaryOperator findColumn) {
+        List<List<Integer>> mappedLists = new ArrayList<>(columnLists.size());
+        for (List<Integer> columns : columnLists) {
+            List<Integer> mapped = List.copyOf(Lists.transform(columns, findColumn::applyAsInt));
+            if (!mapped.contains(-1)) {
+                mappedLists.add(mapped);
+            }
+        }
+        return new Distribution(mappedLists, shardOwners);
+    }
 
-/** {@code findColumn} gives another column with the same value in every row, or -1. */
-Distribution addEqualColumns(IntUnaryOperator findColumn) {
-Set<List<Integer>> union = new LinkedHashSet<>(columnLists);
-union.addAll(mapColumns(findColumn).columnLists);
-return new Distribution(List.copyOf(union), shardOwners);
-}
+    /** {@code findColumn} gives another column with the same value in every row, or -1. */
+    Distribution addEqualColumns(IntUnaryOperator findColumn) {
+        Set<List<Integer>> union = new LinkedHashSet<>(columnLists);
+        union.addAll(mapColumns(findColumn).columnLists);
+        return new Distribution(List.copyOf(union), shardOwners);
+    }
 
-boolean isKnown() {
-return !columnLists.isEmpty();
-}
+    boolean isKnown() {
+        return !columnLists.isEmpty();
+    }
 
-/** Returns whether rows that are equal in {@code columns} are on one node. */
-boolean isDeterminedBy(List<Integer> columns) {
-return Iterables.any(columnLists, columns::containsAll);
-}
+    /** Returns whether rows that are equal in {@code columns} are on one node. */
+    boolean isDeterminedBy(List<Integer> columns) {
+        return Iterables.any(columnLists, columns::containsAll);
+    }
 
-/** Returns whether every row is on the node to which the first arguments of {@code target} assign it. */
-boolean satisfies(Distribution target) {
-return shardOwners.equals(target.shardOwners) && columnLists.contains(target.columnLists.getFirst());
-}
+    /** Returns whether every row is on the node to which the first arguments of {@code target} assign it. */
+    boolean satisfies(Distribution target) {
+        return shardOwners.equals(target.shardOwners) && columnLists.contains(target.columnLists.getFirst());
+    }
 }

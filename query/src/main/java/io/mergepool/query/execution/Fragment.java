@@ -62,11 +62,14 @@ final class Fragment {
     }
 
     /** Returns the distribution of the rows of {@code table}. Its shard owners are valid only in a plan with a join. */
-Distribution getDistribution(TableDefinition table) {
-return Distribution.create(table.schema().getDistributionColumnIndexes(), message.getOwnersByTableIdOrDefault(table.tableId(), PlanFragment.ShardOwners.getDefaultInstance()).getNodeIndexesList());
-}
+    Distribution getDistribution(TableDefinition table) {
+        return Distribution.create(
+                table.schema().getDistributionColumnIndexes(),
+                message.getOwnersByTableIdOrDefault(table.tableId(), PlanFragment.ShardOwners.getDefaultInstance())
+                        .getNodeIndexesList());
+    }
 
-int countShards(int nodeIndex, TableDefinition table) {
+    int countShards(int nodeIndex, TableDefinition table) {
         return Collections2.filter(shardsOfNodes.get(nodeIndex), shard -> shard.getTableId() == table.tableId())
                 .size();
     }

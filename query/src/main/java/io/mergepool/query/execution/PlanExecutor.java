@@ -1,13 +1,13 @@
 package io.mergepool.query.execution;
 
 import com.google.common.collect.Iterables;
-import io.mergepool.query.TableDefinition;
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.format.batch.RowBatches;
+import io.mergepool.query.TableDefinition;
 import io.mergepool.query.exchange.Exchanges;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.pipeline.MaterializedRows;
@@ -89,29 +89,39 @@ final class PlanExecutor {
 
     TableScan createScan(PlanNode.Scan scan, List<RuntimeFilter> filters, boolean cachesProjection) {
         List<RuntimeFilter> tableFilters = RuntimeFilter.mapColumns(filters, scan.columnIndexes()::get);
-return new TableScan( scan,
+        return new TableScan(
+                scan,
                 fragment.scanPlans.getPlan(scan),
                 fragment.getSnapshots(scan.table()),
-                tableFilters.isEmpty() ? tableFilters : tableFilters.stream().filter(filter -> isApplicable(filter, scan.table())).toList(), fragment.caches.pages(),
+                tableFilters.isEmpty()
+                        ? tableFilters
+                        : tableFilters.stream()
+                                .filter(filter -> isApplicable(filter, scan.table()))
+                                .toList(),
+                fragment.caches.pages(),
                 cachesProjection);
     }
 
     private boolean isApplicable(RuntimeFilter filter, TableDefinition table) {
-return filter.shardOwners().isEmpty() || fragment.getDistribution(table).satisfies(Distribution.create(List.of(filter.columnIndex()), filter.shardOwners()));
-}
+        return filter.shardOwners().isEmpty()
+                || fragment.getDistribution(table)
+                        .satisfies(Distribution.create(List.of(filter.columnIndex()), filter.shardOwners()));
+    }
 
-/** Returns the distribution that the rows of {@code node} have if no operator moves them from their shards. */
-Distribution predictDistribution(PlanNode node) {
-return switch (node) {
-case PlanNode.Scan scan -> fragment.getDistribution(scan.table()).mapColumns(scan.columnIndexes()::indexOf);
-case PlanNode.Filter _, PlanNode.Project _, PlanNode.Shared _ -> predictDistribution(node.getInputs().getFirst()).mapColumns(column -> findOutputColumn(node, column));
-case PlanNode.Aggregate aggregate -> predictDistribution(aggregate.input()).mapColumns(aggregate.groupIndexes()::indexOf);
-case PlanNode.Join join -> JoinExecutor.predictDistribution(join, this);
-default -> Distribution.UNKNOWN;
-};
-}
+    /** Returns the distribution that the rows of {@code node} have if no operator moves them from their shards. */
+    Distribution predictDistribution(PlanNode node) {
+        return switch (node) {
+            case PlanNode.Scan scan -> fragment.getDistribution(scan.table()).mapColumns(scan.columnIndexes()::indexOf);
+            case PlanNode.Filter _, PlanNode.Project _, PlanNode.Shared _ ->
+                predictDistribution(node.getInputs().getFirst()).mapColumns(column -> findOutputColumn(node, column));
+            case PlanNode.Aggregate aggregate ->
+                predictDistribution(aggregate.input()).mapColumns(aggregate.groupIndexes()::indexOf);
+            case PlanNode.Join join -> JoinExecutor.predictDistribution(join, this);
+            default -> Distribution.UNKNOWN;
+        };
+    }
 
-Relation createRelation(TableScan scan, Pipeline rows) {
+    Relation createRelation(TableScan scan, Pipeline rows) {
         int keyCount = scan.plan().request().getKeysCount();
         return new Relation(
                         rows,
@@ -144,18 +154,25 @@ Relation createRelation(TableScan scan, Pipeline rows) {
     }
 
     /** The inverse of {@link #findInputColumn}. */
-private static int findOutputColumn(PlanNode node, int inputColumnIndex) {
-return node instanceof PlanNode.Project project ? Iterables.indexOf(project.expressions(), expression -> expression instanceof Expression.ColumnReference column && column.index() == inputColumnIndex) : inputColumnIndex;
-}
+    private static int findOutputColumn(PlanNode node, int inputColumnIndex) {
+        return node instanceof PlanNode.Project project
+                ? Iterables.indexOf(
+                        project.expressions(),
+                        expression -> expression instanceof Expression.ColumnReference column
+                                && column.index() == inputColumnIndex)
+                : inputColumnIndex;
+    }
 
-static Operator createRowOperator(PlanNode node, List<ColumnType> types, Operator input, Worker worker) {
+    static Operator createRowOperator(PlanNode node, List<ColumnType> types, Operator input, Worker worker) {
         return node instanceof PlanNode.Project project
                 ? StreamingOperators.createProjection(input, worker, types, project.expressions())
                 : StreamingOperators.createFilter(input, worker, types, ((PlanNode.Filter) node).condition());
     }
 
     static Relation addRowOperator(PlanNode node, Relation input) {
-        List<ColumnType> types = node instanceof PlanNode.Project ? node.getColumnTypes() : input.rows().types();
+        List<ColumnType> types = node instanceof PlanNode.Project
+                ? node.getColumnTypes()
+                : input.rows().types();
         return input.mapColumns(
                 input.rows().addOperator(types, (rows, worker) -> createRowOperator(node, types, rows, worker)),
                 column -> findOutputColumn(node, column));
@@ -190,7 +207,8 @@ static Operator createRowOperator(PlanNode node, List<ColumnType> types, Operato
         return new Relation(
                 Pipeline.concatenatePipelines(
                         inputs.stream().map(Relation::rows).toList()),
-                inputs.stream().allMatch(Relation::isOnCoordinator), Distribution.UNKNOWN,
+                inputs.stream().allMatch(Relation::isOnCoordinator),
+                Distribution.UNKNOWN,
                 inputs.stream().mapToLong(Relation::maxRowCount).reduce(0, LongMath::saturatedAdd));
     }
 

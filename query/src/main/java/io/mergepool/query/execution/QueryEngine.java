@@ -132,9 +132,10 @@ public final class QueryEngine implements AutoCloseable {
                 .setOnlyCopiesRows(scanPlans.onlyCopiesRows(plan))
                 .setMemoryLimitBytes(options.memoryLimitBytes());
         if (nodes.size() > 1 && ScanPlans.hasJoin(plan)) {
-message.putAllOwnersByTableId(scanPlans.listShardOwners(shards));
-}
-Fragment fragment = registerFragment( ThreadLocalRandom.current().nextLong(),
+            message.putAllOwnersByTableId(scanPlans.listShardOwners(shards));
+        }
+        Fragment fragment = registerFragment(
+                ThreadLocalRandom.current().nextLong(),
                 message.build(),
                 shards,
                 scanPlans,

@@ -1,17 +1,18 @@
 package io.mergepool.query.execution;
 
 import static java.util.Objects.requireNonNull;
-import java.util.HashMap;
-import java.util.Collections;
+
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.mergepool.protocol.PlanFragment;
-import com.google.common.collect.Iterables;
 import io.mergepool.protocol.QueryNode;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.scan.ScanPlan;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -40,22 +41,27 @@ final class ScanPlans {
     }
 
     /** Returns the owners of each table that has a scan plan, given the values of {@link #assignShards}. */
-Map<Long, PlanFragment.ShardOwners> listShardOwners(List<List<ShardId>> shardsOfNodes) {
-Map<Long, PlanFragment.ShardOwners.Builder> owners = new HashMap<>();
-plans.keySet().forEach(scan -> owners.put(scan.table().tableId(), PlanFragment.ShardOwners.newBuilder().addAllNodeIndexes(Collections.nCopies(scan.table().shardCount(), 0))));
-for (int nodeIndex = 0; nodeIndex < shardsOfNodes.size(); nodeIndex++) {
-for (ShardId shard : shardsOfNodes.get(nodeIndex)) {
-requireNonNull(owners.get(shard.getTableId())).setNodeIndexes(shard.getShardIndex(), nodeIndex);
-}
-}
-return Maps.transformValues(owners, PlanFragment.ShardOwners.Builder::build);
-}
+    Map<Long, PlanFragment.ShardOwners> listShardOwners(List<List<ShardId>> shardsOfNodes) {
+        Map<Long, PlanFragment.ShardOwners.Builder> owners = new HashMap<>();
+        plans.keySet()
+                .forEach(scan -> owners.put(
+                        scan.table().tableId(),
+                        PlanFragment.ShardOwners.newBuilder()
+                                .addAllNodeIndexes(
+                                        Collections.nCopies(scan.table().shardCount(), 0))));
+        for (int nodeIndex = 0; nodeIndex < shardsOfNodes.size(); nodeIndex++) {
+            for (ShardId shard : shardsOfNodes.get(nodeIndex)) {
+                requireNonNull(owners.get(shard.getTableId())).setNodeIndexes(shard.getShardIndex(), nodeIndex);
+            }
+        }
+        return Maps.transformValues(owners, PlanFragment.ShardOwners.Builder::build);
+    }
 
-static boolean hasJoin(PlanNode plan) {
-return plan instanceof PlanNode.Join || Iterables.any(plan.getInputs(), ScanPlans::hasJoin);
-}
+    static boolean hasJoin(PlanNode plan) {
+        return plan instanceof PlanNode.Join || Iterables.any(plan.getInputs(), ScanPlans::hasJoin);
+    }
 
-/** Returns whether {@code plan} is a lookup of a few keys or the first few rows of one table. */
+    /** Returns whether {@code plan} is a lookup of a few keys or the first few rows of one table. */
     boolean movesFewRows(PlanNode plan) {
         return switch (plan) {
             case PlanNode.Scan scan ->

@@ -126,7 +126,8 @@ final class SortExecutor {
     private Relation scanInKeyOrder(TableScan scan) {
         TableDefinition table = scan.node().table();
         boolean isSplit = executor.fragment.message.getSplitsRowLimit()
-                && exchanges.getNodeCount() > 1 && table.schema().isDistributedByWholeKey()
+                && exchanges.getNodeCount() > 1
+                && table.schema().isDistributedByWholeKey()
                 && node.rowLimit() <= MAX_SPLIT_ROW_LIMIT;
         long localLimit = isSplit ? computeShare(scan.snapshots().size(), table) : node.rowLimit();
         Relation input = addRowOperators(

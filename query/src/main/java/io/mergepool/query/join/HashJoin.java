@@ -68,7 +68,9 @@ public final class HashJoin {
                 buildRows,
                 buildKeyIndexes,
                 node.keys().stream().map(JoinKey::matchesNulls).toList(),
-                firstKeyRange, memory, tasks);
+                firstKeyRange,
+                memory,
+                tasks);
         tasks.runRanges(buildRows.rowCount(), Integer.MAX_VALUE, worker -> {
             TaskGroup.RangeProcessor inserter = newTable.createInserter(worker);
             return (start, end) -> {

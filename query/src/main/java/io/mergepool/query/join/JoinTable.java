@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class JoinTable {
     private static final VarHandle HEADS = MethodHandles.arrayElementVarHandle(int[].class);
     private static final int MAX_DIRECT_SLOTS_PER_ROW = 2;
-/** A hash table of fewer rows stays in the processor's cache. */
-private static final int MIN_RANKED_ROW_COUNT = 4096;
+    /** A hash table of fewer rows stays in the processor's cache. */
+    private static final int MIN_RANKED_ROW_COUNT = 4096;
+
     private static final int ALWAYS_ALLOWED_DIRECT_SLOT_COUNT = 1 << 18;
 
     final RowStore rows;
@@ -38,7 +39,7 @@ private static final int MIN_RANKED_ROW_COUNT = 4096;
     private final List<Boolean> matchesNulls;
     private final boolean isDirect;
     private final long minKey;
-private final @Nullable KeyRanks ranks;
+    private final @Nullable KeyRanks ranks;
 
     /** By slot: the first row of its chain + 1, or 0. A direct or ranked table ends with an empty slot for all other keys. */
     private final int[] heads;
@@ -51,7 +52,8 @@ private final @Nullable KeyRanks ranks;
             List<Integer> keyIndexes,
             List<Boolean> matchesNulls,
             KeyFilter.@Nullable KeyRange keyRange,
-            MemoryReservation memory, TaskGroup tasks) {
+            MemoryReservation memory,
+            TaskGroup tasks) {
         this.rows = rows;
         this.keyIndexes = keyIndexes;
         this.matchesNulls = matchesNulls;
@@ -63,17 +65,33 @@ private final @Nullable KeyRanks ranks;
                         Math.min(ALWAYS_ALLOWED_DIRECT_SLOT_COUNT, 256L * rows.rowCount())
                                 + (long) MAX_DIRECT_SLOTS_PER_ROW * rows.rowCount());
         minKey = keyRange == null ? 0 : keyRange.min();
-        ranks = !isDirect && keyRange != null && directSlotCount < Long.MAX_VALUE && rows.rowCount() >= MIN_RANKED_ROW_COUNT && KeyFilter.fitsBitmap(keyRange, rows.rowCount())
-? new KeyRanks((LongVector) rows.columns().get(keyIndexes.getFirst()), rows.rowCount(), keyRange, memory, tasks) : null;
-int slotCount = isDirect ? (int) directSlotCount + 1 : ranks != null ? ranks.getKeyCount() + 1 : Integer.highestOneBit(Math.clamp(4L * rows.rowCount(), 1024, 1 << 30));
+        ranks = !isDirect
+                        && keyRange != null
+                        && directSlotCount < Long.MAX_VALUE
+                        && rows.rowCount() >= MIN_RANKED_ROW_COUNT
+                        && KeyFilter.fitsBitmap(keyRange, rows.rowCount())
+                ? new KeyRanks(
+                        (LongVector) rows.columns().get(keyIndexes.getFirst()),
+                        rows.rowCount(),
+                        keyRange,
+                        memory,
+                        tasks)
+                : null;
+        int slotCount = isDirect
+                ? (int) directSlotCount + 1
+                : ranks != null
+                        ? ranks.getKeyCount() + 1
+                        : Integer.highestOneBit(Math.clamp(4L * rows.rowCount(), 1024, 1 << 30));
         memory.reserveBytes(Integer.BYTES * ((long) slotCount + rows.rowCount()));
         heads = new int[slotCount];
         links = new int[rows.rowCount()];
     }
 
-    private boolean isSlotExact() { return isDirect || ranks != null; }
+    private boolean isSlotExact() {
+        return isDirect || ranks != null;
+    }
 
-boolean hasChains() {
+    boolean hasChains() {
         return hasChains;
     }
 
@@ -121,11 +139,17 @@ boolean hasChains() {
         int count = batch.getRowCount();
         int[] slots = buffers.getCodes(count);
         int lastSlot = heads.length - 1;
-        if (isSlotExact()) { LongVector keys = (LongVector) batch.getColumn(batchKeyIndexes.getFirst());
+        if (isSlotExact()) {
+            LongVector keys = (LongVector) batch.getColumn(batchKeyIndexes.getFirst());
             long[] values = keys.values();
-            if (ranks != null) { ranks.findRanks(values, count, slots); } else {
-for (int index = 0; index < count; index++) { long offset = values[index] - minKey;
-slots[index] = lastSlot + (((int) offset - lastSlot) & -Selections.isBelow(offset, lastSlot)); } }
+            if (ranks != null) {
+                ranks.findRanks(values, count, slots);
+            } else {
+                for (int index = 0; index < count; index++) {
+                    long offset = values[index] - minKey;
+                    slots[index] = lastSlot + (((int) offset - lastSlot) & -Selections.isBelow(offset, lastSlot));
+                }
+            }
             boolean[] nulls = keys.nulls();
             if (nulls != null) {
                 for (int index = 0; index < count; index++) {

@@ -78,12 +78,15 @@ public final class KeyFilter implements ValueTest {
     }
 
     static boolean fitsBitmap(KeyRange range, long keyCount) {
-return range.countValues() <= Math.min(MAX_BITMAP_BITS, ALWAYS_ALLOWED_BITMAP_BITS + MAX_BITMAP_BITS_PER_KEY * keyCount);
-}
+        return range.countValues()
+                <= Math.min(MAX_BITMAP_BITS, ALWAYS_ALLOWED_BITMAP_BITS + MAX_BITMAP_BITS_PER_KEY * keyCount);
+    }
 
-public int getWordCount() { return words.length; }
+    public int getWordCount() {
+        return words.length;
+    }
 
-/** Adds the rows [start, end) of {@code keys}. */
+    /** Adds the rows [start, end) of {@code keys}. */
     void addKeys(LongVector keys, int start, int end) {
         long[] values = keys.values();
         int shift = Long.numberOfLeadingZeros(words.length - 1);

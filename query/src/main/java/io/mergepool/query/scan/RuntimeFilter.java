@@ -16,7 +16,11 @@ import java.util.function.LongConsumer;
  * @param shardOwners unless empty, the test knows only the values whose shard this node owns, so it is valid only for a table with these owners that is distributed by the column
  */
 public record RuntimeFilter(
-        int columnIndex, Function<LongConsumer, ValueTest> testFactory, boolean keepsNulls, boolean prefersLastRows, List<Integer> shardOwners) {
+        int columnIndex,
+        Function<LongConsumer, ValueTest> testFactory,
+        boolean keepsNulls,
+        boolean prefersLastRows,
+        List<Integer> shardOwners) {
     public RuntimeFilter withColumnIndex(int otherIndex) {
         return new RuntimeFilter(otherIndex, testFactory, keepsNulls, prefersLastRows, shardOwners);
     }

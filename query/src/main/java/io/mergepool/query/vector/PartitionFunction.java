@@ -1,58 +1,66 @@
 package io.mergepool.query.vector;
 
-import io.mergepool.format.key.KeyCodec;
-import io.mergepool.format.ColumnType;
-import io.mergepool.format.vector.BytesVector;
 import com.google.common.primitives.Ints;
+import io.mergepool.format.ColumnType;
+import io.mergepool.format.key.KeyCodec;
+import io.mergepool.format.vector.BytesVector;
+import io.mergepool.storage.scan.ScanBuffers;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
-import io.mergepool.storage.scan.ScanBuffers;
 
 /** Assigns rows to partitions by their key columns. For one thread at a time. */
 public interface PartitionFunction {
-/** Stores the partition index of each row of {@code batch} in {@code partitions}. */
-void assignPartitions(Batch batch, int[] partitions);
+    /** Stores the partition index of each row of {@code batch} in {@code partitions}. */
+    void assignPartitions(Batch batch, int[] partitions);
 
-static PartitionFunction createByHash(List<Integer> keyIndexes, long seed, int partitionCount, LongConsumer reserveBytes) {
-ScanBuffers scratch = new ScanBuffers(reserveBytes);
-return (batch, partitions) -> {
-int count = batch.getRowCount();
-long[] hashes = RowHasher.hashRows(batch, keyIndexes, seed, scratch.getValues(count));
-for (int index = 0; index < count; index++) {
-partitions[index] = (int) (((hashes[index] >>> 32) * partitionCount) >>> 32);
-}
-};
-}
+    static PartitionFunction createByHash(
+            List<Integer> keyIndexes, long seed, int partitionCount, LongConsumer reserveBytes) {
+        ScanBuffers scratch = new ScanBuffers(reserveBytes);
+        return (batch, partitions) -> {
+            int count = batch.getRowCount();
+            long[] hashes = RowHasher.hashRows(batch, keyIndexes, seed, scratch.getValues(count));
+            for (int index = 0; index < count; index++) {
+                partitions[index] = (int) (((hashes[index] >>> 32) * partitionCount) >>> 32);
+            }
+        };
+    }
 
-/**
- * Assigns a row to the partition of the shard that it would have in a table that is distributed by {@code keyIndexes}.
- * No table has a key with NULL, and such rows get partition 0.
- */
-static PartitionFunction createByShard(List<ColumnType> types, List<Integer> keyIndexes, List<Integer> partitionsByShard, LongConsumer reserveBytes) {
-KeyCodec keyCodec = new KeyCodec(types, keyIndexes);
-int[] shardPartitions = Ints.toArray(partitionsByShard);
-ScanBuffers scratch = new ScanBuffers(reserveBytes);
-Batch selected = new Batch(types, reserveBytes);
-return (batch, partitions) -> {
-int count = batch.getRowCount();
-Arrays.fill(partitions, 0, count, 0);
-int[] rows = Batch.ALL_ROWS;
-Batch source = batch;
-for (int keyIndex : keyIndexes) {
-boolean[] nulls = source.getColumn(keyIndex).nulls();
-if (nulls != null) {
-int[] keptRows = scratch.getSelection(batch.getRowCount());
-count = Selections.selectByFlags(nulls, false, rows, count, keptRows);
-rows = keptRows;
-source = selected.selectRows(batch, rows, count);
-}
-}
-BytesVector keys = keyCodec.encodeKeyColumns(keyIndexes.stream().map(source::getColumn).toList(), count);
-int[] offsets = keys.offsets();
-for (int index = 0; index < count; index++) {
-partitions[rows[index]] = shardPartitions[KeyCodec.getShardIndex(keys.data(), offsets[index], offsets[index + 1], shardPartitions.length)];
-}
-};
-}
+    /**
+     * Assigns a row to the partition of the shard that it would have in a table that is distributed by {@code keyIndexes}.
+     * No table has a key with NULL, and such rows get partition 0.
+     */
+    static PartitionFunction createByShard(
+            List<ColumnType> types,
+            List<Integer> keyIndexes,
+            List<Integer> partitionsByShard,
+            LongConsumer reserveBytes) {
+        KeyCodec keyCodec = new KeyCodec(types, keyIndexes);
+        int[] shardPartitions = Ints.toArray(partitionsByShard);
+        ScanBuffers scratch = new ScanBuffers(reserveBytes);
+        Batch selected = new Batch(types, reserveBytes);
+        return (batch, partitions) -> {
+            int count = batch.getRowCount();
+            Arrays.fill(partitions, 0, count, 0);
+            int[] rows = Batch.ALL_ROWS;
+            Batch source = batch;
+            for (int keyIndex : keyIndexes) {
+                boolean[] nulls = source.getColumn(keyIndex).nulls();
+                if (nulls != null) {
+                    int[] keptRows = scratch.getSelection(batch.getRowCount());
+                    count = Selections.selectByFlags(nulls, false, rows, count, keptRows);
+                    rows = keptRows;
+                    source = selected.selectRows(batch, rows, count);
+                }
+            }
+            BytesVector keys = keyCodec.encodeKeyColumns(
+                    keyIndexes.stream().map(source::getColumn).toList(), count);
+            int[] offsets = keys.offsets();
+            for (int index = 0; index < count; index++) {
+                partitions[rows[index]] = shardPartitions[
+                        KeyCodec.getShardIndex(
+                                keys.data(), offsets[index], offsets[index + 1], shardPartitions.length)];
+            }
+        };
+    }
 }

@@ -66,7 +66,9 @@ public final class RowPartitioner {
     }
 
     /** Returns the rows in the order of their partitions, and leaves the end of each partition in positions. */
-    private int[] sortByPartition(int count) { int[] partitions = scratch.getCodes(count); function.assignPartitions(batch, partitions);
+    private int[] sortByPartition(int count) {
+        int[] partitions = scratch.getCodes(count);
+        function.assignPartitions(batch, partitions);
         int[] nextPositions = positions;
         int partitionCount = buffers.length;
         Arrays.fill(nextPositions, 0);

@@ -1,6 +1,5 @@
 package io.mergepool.sql.parse;
 
-import java.util.Collections;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import io.mergepool.format.Column;
@@ -9,6 +8,7 @@ import io.mergepool.format.TableSchema;
 import io.mergepool.protocol.Versioning;
 import io.mergepool.query.value.ColumnNames;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
@@ -48,7 +48,7 @@ final class CreateTableParser {
         }
         OptionalInt partitionColumnIndex = OptionalInt.empty();
         List<Integer> distributionIndexes = List.of();
-boolean hasOptions = false;
+        boolean hasOptions = false;
         while (true) {
             if (partitionColumnIndex.isEmpty() && tokens.acceptText("PARTITION", "BY")) {
                 List<String> names = tokens.isAt("(") ? tokens.parseColumnNames() : List.of(tokens.parseName());
@@ -57,27 +57,34 @@ boolean hasOptions = false;
                 }
                 partitionColumnIndex = OptionalInt.of(findColumn("PARTITION BY", names.getFirst()));
             } else if (distributionIndexes.isEmpty() && tokens.acceptText("DISTRIBUTED", "BY")) {
-distributionIndexes = parseDistributionColumns(keyColumnIndexes);
-} else if (!hasOptions && tokens.acceptText("WITH")) {
+                distributionIndexes = parseDistributionColumns(keyColumnIndexes);
+            } else if (!hasOptions && tokens.acceptText("WITH")) {
                 hasOptions = true;
                 parseOptions();
             } else {
-                TableSchema schema = new TableSchema(columns, keyColumnIndexes, partitionColumnIndex, versioning, (distributionIndexes.isEmpty() ? keyColumnIndexes : distributionIndexes).size());
+                TableSchema schema = new TableSchema(
+                        columns,
+                        keyColumnIndexes,
+                        partitionColumnIndex,
+                        versioning,
+                        (distributionIndexes.isEmpty() ? keyColumnIndexes : distributionIndexes).size());
                 return new StatementSyntax.CreateTable(tableName, schema, shardCount, retentionDays, ignoresExisting);
             }
         }
     }
 
     private List<Integer> parseDistributionColumns(List<Integer> keyColumnIndexes) {
-List<String> names = tokens.parseEnclosedList(tokens::parseName);
-List<Integer> columnIndexes = names.stream().map(name -> findColumn("DISTRIBUTED BY", name)).toList();
-if (Collections.indexOfSubList(keyColumnIndexes, columnIndexes) != 0) {
-throw createInvalidArgument("DISTRIBUTED BY takes leading columns of the PRIMARY KEY %s; found %s".formatted(keyNames, names));
-}
-return columnIndexes;
-}
+        List<String> names = tokens.parseEnclosedList(tokens::parseName);
+        List<Integer> columnIndexes =
+                names.stream().map(name -> findColumn("DISTRIBUTED BY", name)).toList();
+        if (Collections.indexOfSubList(keyColumnIndexes, columnIndexes) != 0) {
+            throw createInvalidArgument(
+                    "DISTRIBUTED BY takes leading columns of the PRIMARY KEY %s; found %s".formatted(keyNames, names));
+        }
+        return columnIndexes;
+    }
 
-private void parseOptions() {
+    private void parseOptions() {
         Set<String> optionNames = new HashSet<>();
         int versionIndex = -1;
         int tombstoneRetentionDays = DEFAULT_TOMBSTONE_RETENTION_DAYS;
