@@ -61,6 +61,33 @@ The second and fourth rows are the same command. In the second, the successor's 
 
 The checker now adds up the logs of all drivers, so the tenant with 20% of the load is one tenant; before, each driver had its own. That tenant's entitlement is its demand, and it starts 1,600 jobs a second. With a dispatch time of L, 1,600 x L of its jobs are always between submission and their slot. Whenever its demand reaches a 30 s minimum, it therefore holds less than that minimum, by 0.1-0.7%. No policy removes this while L exceeds 0.3 ms. In run 6, about 15 of 180 samples missed in this way, 5 in the failover and 1 at the burst's arrival, and 9 may miss. We left the rule as it is. The report adds `worst_near_sample_fraction`, the samples within 1% of the share, which is not a pass criterion.
 
+A simulated scheduler that never fails, has no limit on slots and starts every job after a constant delay shows how much of
+this is the rule's. It has Poisson arrivals, jobs of 1 to 5 s, the checker's 180 samples, and 100 trials a row.
+
+| Jobs a second | Delay | Samples at share, mean | Trials that reach 95% |
+|---|---|---|---|
+| 1,600 (the largest tenant at scale 10) | 0.2 ms | 100% | 100% |
+| | 1 ms | 95.2% | 65% |
+| | 3 ms | 94.9% | 53% |
+| | 10 ms | 92.9% | 24% |
+| 160 (scale 1) | 7 ms | 97.2% | 99% |
+
+So at scale 10 that tenant has no samples to spare for a failover, however short, unless a dispatch takes less than a network
+round trip.
+
+## A takeover without the lease timeout
+
+A standby now takes the lease as soon as its relay fails and the active scheduler's port refuses the next connection. It must
+have had a working relay, so two schedulers that cannot reach each other do not take turns. One run at 89a9916, on 4 scheduler and
+8 driver machines of 4 cores: the successor was active 0.67 s after the kill, where the lease alone takes at least 1.2 s. The drivers
+saw no dispatch for 1.4 to 3.7 s, the worst tenant's service was 93.8%, and no attempt was fenced.
+
+The largest tenant was at its share in 88.9% of the samples. Five of its 20 misses followed the kill; the others came with a
+healthy scheduler, at a median dispatch of 10 ms. Every tenant was within 1% of its share in 95.6% of the samples. The layout differs
+from the earlier runs', so the change's own gain in service is unknown. Most of the remaining gap is the registration of 35,000 peers.
+Standbys that mirror the active scheduler's state would remove that, at the price of a replication protocol. They were not built,
+because the simulation above shows that the run would still fail about half the time.
+
 ## Region results, as published at d327972
 
 | | Scale 1, 8 cores shared with other work | Scale 1, 10 driver and 3 scheduler machines | Scale 10, 32-core machine | Scale 10, 10 driver and 3 scheduler machines |
