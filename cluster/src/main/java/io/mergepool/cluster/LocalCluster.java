@@ -129,10 +129,16 @@ public final class LocalCluster {
                 PrivateFiles.writeText(directory.getExecutorCommandFile(), String.join("\n", template) + "\n");
             }
             Files.createDirectories(process.dataDirectory());
-
+            // Linux schedules each session as a group, and thread priorities would not apply between a role's
+            // processes.
+            boolean hasOwnSession = layout.configuration()
+                    .getRoleSettings(process.role())
+                    .cpuIndexes()
+                    .isEmpty();
             Processes.startProcess(
                     commandRewriter.apply(
                             name, commands.createServerCommand(findServer(name).orElseThrow())),
+                    hasOwnSession,
                     directory.root(),
                     process.logFile(),
                     directory.getPidFile(process.role(), name));

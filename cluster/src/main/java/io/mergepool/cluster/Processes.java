@@ -22,11 +22,12 @@ final class Processes {
 
     private Processes() {}
 
-    /** Uses setsid where it exists, so that a terminal's signals do not reach the process. */
-    static void startProcess(List<String> command, Path workingDirectory, Path logFile, Path pidFile)
+    /** @param hasOwnSession whether to use setsid where it exists, so that a terminal's signals do not reach the process */
+    static void startProcess(
+            List<String> command, boolean hasOwnSession, Path workingDirectory, Path logFile, Path pidFile)
             throws IOException {
         List<String> fullCommand = new ArrayList<>(command);
-        if (Files.isExecutable(SETSID)) {
+        if (hasOwnSession && Files.isExecutable(SETSID)) {
             fullCommand.addFirst(SETSID.toString());
         }
         Files.createDirectories(Objects.requireNonNull(logFile.getParent()));

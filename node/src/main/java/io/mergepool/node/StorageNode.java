@@ -3,6 +3,7 @@ package io.mergepool.node;
 import io.grpc.ManagedChannel;
 import io.grpc.Server;
 import io.grpc.ServerInterceptors;
+import io.mergepool.common.BackgroundPriority;
 import io.mergepool.common.GrpcChannels;
 import io.mergepool.common.GrpcServers;
 import io.mergepool.common.MergepoolException;
@@ -77,7 +78,8 @@ final class StorageNode implements AutoCloseable {
     private static final Duration SHUTDOWN_STEP_TIMEOUT = Duration.ofSeconds(15);
 
     private final ExecutorService requestThreads = Executors.newCachedThreadPool(createThreadFactory("request"));
-    private final ExecutorService backgroundThreads = Executors.newCachedThreadPool(createThreadFactory("background"));
+    private final ExecutorService backgroundThreads =
+            Executors.newCachedThreadPool(BackgroundPriority.wrapFactory(createThreadFactory("background")));
     private final ExecutorService workerThreads =
             Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors(), createThreadFactory("worker"));
     private final NetworkThreads networkThreads = new NetworkThreads();
@@ -153,7 +155,7 @@ final class StorageNode implements AutoCloseable {
                 .getTenantsList()
                 .forEach(tenant -> jobQueue.updateTenantPolicy(tenant.getPolicy())));
         peers = new Peers(
-                peerAddress -> new RemoteShardOwner(channels.createBuilder(peerAddress), networkThreads.selectThread()),
+                peerAddress -> new RemoteShardOwner(channels.createBuilder(peerAddress), networkThreads),
                 catalog,
                 host);
         GroupMember self = GroupMember.newBuilder()

@@ -8,6 +8,7 @@ import io.mergepool.blobserver.disk.BodyFiles.BodyFile;
 import io.mergepool.blobserver.disk.ReplicaMap.Replica;
 import io.mergepool.blobserver.disk.ReplicaMap.SharedFile;
 import io.mergepool.blobserver.raft.ObjectIndex;
+import io.mergepool.common.BackgroundPriority;
 import io.mergepool.protocol.blob.BodyId;
 import io.mergepool.store.LifoExecutor;
 import io.mergepool.store.TransferClass;
@@ -52,9 +53,10 @@ public final class BodyStore implements Closeable {
     private final ReplicaMap replicas;
     private final SegmentWriter segmentWriter;
     private final BulkIoLimiter limiter = new BulkIoLimiter();
-    private final LifoExecutor criticalExecutor = createExecutor("blob-disk", CRITICAL_THREAD_COUNT);
-    private final LifoExecutor bulkWriteExecutor = createExecutor("blob-bulk-write", BULK_THREAD_COUNT);
-    private final LifoExecutor bulkReadExecutor = createExecutor("blob-bulk-read", BULK_THREAD_COUNT);
+    private final LifoExecutor criticalExecutor =
+            new LifoExecutor(Threads.createFactory("blob-disk"), CRITICAL_THREAD_COUNT, MAX_QUEUED_TASK_COUNT);
+    private final LifoExecutor bulkWriteExecutor = createBulkExecutor("blob-bulk-write");
+    private final LifoExecutor bulkReadExecutor = createBulkExecutor("blob-bulk-read");
     private final ScheduledExecutorService cleanupScheduler = Threads.createScheduler("blob-cleanup");
     private final Counter corruptReplicaCounter;
 
@@ -74,8 +76,9 @@ public final class BodyStore implements Closeable {
         });
     }
 
-    private static LifoExecutor createExecutor(String name, int threadCount) {
-        return new LifoExecutor(Threads.createFactory(name), threadCount, MAX_QUEUED_TASK_COUNT);
+    private static LifoExecutor createBulkExecutor(String name) {
+        return new LifoExecutor(
+                BackgroundPriority.wrapFactory(Threads.createFactory(name)), BULK_THREAD_COUNT, MAX_QUEUED_TASK_COUNT);
     }
 
     /**

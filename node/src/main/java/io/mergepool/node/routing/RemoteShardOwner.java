@@ -16,23 +16,43 @@ import io.mergepool.protocol.ShardOperations;
 import io.mergepool.protocol.ShardResults;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** The connection to another member. Closing it fails the calls in flight with UNAVAILABLE. */
+/** The connections to another member. Closing it fails the calls in flight with UNAVAILABLE. Thread-safe. */
 public final class RemoteShardOwner implements ShardOwner {
+    /**
+     * Each kind of request has its own stream, so that no kind queues behind another.
+     *
+     * @param logOperation empty for shard operations
+     */
+    private record StreamId(ManagedChannel channel, Optional<LogRequest.OperationCase> logOperation) {}
 
+    private final NettyChannelBuilder builder;
+    private final NetworkThreads networkThreads;
     private final ManagedChannel channel;
-    /** One for shard operations and one for each kind of log request, so that no kind queues behind another. */
-    private final Map<Optional<LogRequest.OperationCase>, OperationStream> streams = new ConcurrentHashMap<>();
 
-    public RemoteShardOwner(NettyChannelBuilder builder, EventLoop networkThread) {
-        this.channel = NetworkThreads.bindChannel(builder, networkThread)
-                // A fetch returns a few MiB of other entries beside one of the largest size.
-                .maxInboundMessageSize(2 * GrpcServers.MAX_MESSAGE_BYTES)
-                .build();
+    /**
+     * A network thread that receives batches appends them over a connection that it runs itself. So neither the request
+     * nor its response wakes another thread, and the rows do not delay the messages of queries.
+     */
+    private final Map<EventLoop, ManagedChannel> appendChannels = new HashMap<>();
+
+    private final Map<StreamId, OperationStream> streams = new ConcurrentHashMap<>();
+
+    public RemoteShardOwner(NettyChannelBuilder builder, NetworkThreads networkThreads) {
+        // A fetch returns a few MiB of other entries beside one of the largest size.
+        this.builder = builder.maxInboundMessageSize(2 * GrpcServers.MAX_MESSAGE_BYTES);
+        this.networkThreads = networkThreads;
+        this.channel = createChannel(networkThreads.selectThread());
+    }
+
+    private ManagedChannel createChannel(EventLoop thread) {
+        return NetworkThreads.bindChannel(builder, thread).build();
     }
 
     public PeerServiceGrpc.PeerServiceStub createStub(Duration timeout) {
@@ -41,11 +61,14 @@ public final class RemoteShardOwner implements ShardOwner {
 
     @Override
     public CompletableFuture<ShardResults> executeOperations(ShardOperations operations) {
-        return getStream(Optional.empty()).sendOperations(operations);
+        return getStream(new StreamId(channel, Optional.empty())).sendOperations(operations);
     }
 
     public CompletableFuture<LogResponse> callLeader(LogRequest request) {
-        return getStream(Optional.of(request.getOperationCase()))
+        ManagedChannel selectedChannel = request.hasDirectAppend()
+                ? networkThreads.findCurrentThread().map(this::getAppendChannel).orElse(channel)
+                : channel;
+        return getStream(new StreamId(selectedChannel, Optional.of(request.getOperationCase())))
                 .sendOperations(
                         ShardOperations.newBuilder().setLogRequest(request).build())
                 .thenApply(results -> {
@@ -54,9 +77,17 @@ public final class RemoteShardOwner implements ShardOwner {
                 });
     }
 
-    private OperationStream getStream(Optional<LogRequest.OperationCase> kind) {
+    private synchronized ManagedChannel getAppendChannel(EventLoop thread) {
+        return channel.isShutdown() ? channel : appendChannels.computeIfAbsent(thread, this::createChannel);
+    }
+
+    private synchronized List<ManagedChannel> listAppendChannels() {
+        return List.copyOf(appendChannels.values());
+    }
+
+    private OperationStream getStream(StreamId id) {
         return streams.compute(
-                kind, (_, stream) -> stream == null || stream.hasEnded() ? new OperationStream(channel) : stream);
+                id, (_, stream) -> stream == null || stream.hasEnded() ? new OperationStream(id.channel()) : stream);
     }
 
     /** Returns whether the latest connection attempt failed. A paused or overloaded process still accepts connections. */
@@ -67,10 +98,12 @@ public final class RemoteShardOwner implements ShardOwner {
     /** Ends gRPC's reconnection backoff, which otherwise grows to two minutes. */
     void reconnect() {
         channel.resetConnectBackoff();
+        listAppendChannels().forEach(ManagedChannel::resetConnectBackoff);
     }
 
     public void close() {
         channel.shutdownNow();
+        listAppendChannels().forEach(ManagedChannel::shutdownNow);
         streams.values()
                 .forEach(stream -> stream.failCalls(new MergepoolException(
                         ErrorCode.UNAVAILABLE, "The connection to the shard's owner is closed")));

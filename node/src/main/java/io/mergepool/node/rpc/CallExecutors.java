@@ -23,10 +23,12 @@ import io.mergepool.node.catalog.Tables;
 import io.mergepool.node.catalog.Tenants;
 import io.mergepool.protocol.JobServiceGrpc;
 import io.mergepool.protocol.PeerServiceGrpc;
+import io.mergepool.protocol.QueryServiceGrpc;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.internal.ThreadExecutorMap;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -38,6 +40,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CallExecutors implements ServerCallExecutorSupplier, ServerInterceptor {
     static final int MAX_BUSY_THREAD_COUNT = 512;
+
+    /** Their calls stay on the network thread. */
+    private static final Set<String> NON_BLOCKING_SERVICE_NAMES =
+            Set.of(PeerServiceGrpc.SERVICE_NAME, QueryServiceGrpc.SERVICE_NAME, JobServiceGrpc.SERVICE_NAME);
 
     private static final Duration RETRY_AFTER = Duration.ofMillis(200);
     private static final Context.Key<CallState> STATE_KEY = Context.key("mergepool.node.call");
@@ -113,8 +119,7 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
     @Override
     public <Q, R> @Nullable Executor getExecutor(ServerCall<Q, R> call, Metadata headers) {
         String serviceName = call.getMethodDescriptor().getServiceName();
-        if (PeerServiceGrpc.SERVICE_NAME.equals(serviceName) || JobServiceGrpc.SERVICE_NAME.equals(serviceName)) {
-            // These calls never block, so they stay on the network thread.
+        if (NON_BLOCKING_SERVICE_NAMES.contains(serviceName)) {
             return null;
         }
         CallState state = STATE_KEY.get();

@@ -19,8 +19,10 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.internal.ThreadExecutorMap;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 
@@ -70,6 +72,13 @@ public final class NetworkThreads {
     /** Returns one of the threads. Its tasks must not block. */
     public EventLoop selectThread() {
         return group.next();
+    }
+
+    /** Returns the calling thread if it is one of these. */
+    public Optional<EventLoop> findCurrentThread() {
+        return ThreadExecutorMap.currentExecutor() instanceof EventLoop thread && group.equals(thread.parent())
+                ? Optional.of(thread)
+                : Optional.empty();
     }
 
     /** Makes {@code thread} run the I/O and the callbacks of a channel. */

@@ -61,8 +61,7 @@ class NetworkThreadsTest {
     @Test
     void failsAWriteAsUnavailableAfterTheThreadsHaveEnded() {
         NetworkThreads threads = new NetworkThreads();
-        RemoteShardOwner owner =
-                new RemoteShardOwner(NettyChannelBuilder.forAddress("127.0.0.1", 1), threads.selectThread());
+        RemoteShardOwner owner = new RemoteShardOwner(NettyChannelBuilder.forAddress("127.0.0.1", 1), threads);
         threads.closeSockets(Duration.ofSeconds(30));
 
         assertThatThrownBy(owner.executeOperations(ShardOperations.getDefaultInstance())::join)

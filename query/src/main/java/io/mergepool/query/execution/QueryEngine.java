@@ -79,7 +79,7 @@ public final class QueryEngine implements AutoCloseable {
         this.cluster = cluster;
         this.memory = memory;
         this.planExecutor = planExecutor;
-        this.lookupPool = TaskScheduler.createPool("lookup", threadCount, MAX_BLOCKED_LOOKUP_COUNT);
+        this.lookupPool = TaskScheduler.createPool("lookup", threadCount, MAX_BLOCKED_LOOKUP_COUNT, false);
         this.scheduler = new TaskScheduler(threadCount);
         this.caches = new QueryCaches(new ColumnPageCache(memory), new SummaryCache(memory));
         this.metrics = new QueryMetrics(registry, registrationsByQueryId::size);

@@ -1,5 +1,6 @@
 package io.mergepool.query.task;
 
+import io.mergepool.common.BackgroundPriority;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
@@ -55,14 +56,18 @@ public final class TaskScheduler implements AutoCloseable {
     private double currentVirtualTime;
 
     public TaskScheduler(int threadCount) {
-        pool = createPool("query", threadCount, MAX_BLOCKED_THREAD_COUNT);
+        pool = createPool("query", threadCount, MAX_BLOCKED_THREAD_COUNT, true);
     }
 
-    /** Returns a FIFO pool that replaces up to {@code maxBlockedCount} threads while they wait for a future. */
-    public static ForkJoinPool createPool(String name, int threadCount, int maxBlockedCount) {
+    /**
+     * Returns a FIFO pool that replaces up to {@code maxBlockedCount} threads while they wait for a future.
+     *
+     * @param isBackground whether the threads have {@link BackgroundPriority}
+     */
+    public static ForkJoinPool createPool(String name, int threadCount, int maxBlockedCount, boolean isBackground) {
         return new ForkJoinPool(
                 threadCount,
-                pool -> createThread(pool, name),
+                pool -> createThread(pool, name, isBackground),
                 null,
                 true,
                 threadCount,
@@ -73,8 +78,15 @@ public final class TaskScheduler implements AutoCloseable {
                 TimeUnit.MINUTES);
     }
 
-    private static ForkJoinWorkerThread createThread(ForkJoinPool pool, String name) {
-        ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
+    private static ForkJoinWorkerThread createThread(ForkJoinPool pool, String name, boolean isBackground) {
+        ForkJoinWorkerThread thread = new ForkJoinWorkerThread(pool) {
+            @Override
+            protected void onStart() {
+                if (isBackground) {
+                    BackgroundPriority.applyToCurrentThread();
+                }
+            }
+        };
         thread.setName(name + "-" + thread.threadId());
         return thread;
     }
