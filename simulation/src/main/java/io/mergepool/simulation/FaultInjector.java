@@ -6,9 +6,11 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.simulation.BucketFileCache.DerivedDataFault;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -17,6 +19,7 @@ import java.util.stream.Stream;
 final class FaultInjector {
     private enum Kind {
         KILL_NODE,
+        INTERRUPT_RESTART,
         STOP_NODE,
         PAUSE_NODE,
         KILL_EXECUTOR,
@@ -52,6 +55,9 @@ final class FaultInjector {
 
     private final long maxGapMillis;
     private final Map<String, Runnable> armedFaultsByName = new HashMap<>();
+    /** The nodes that lose the store's responses from their next write on, which creates their lease. */
+    private final Set<String> restartingNames = new HashSet<>();
+
     private boolean isStopped;
 
     FaultInjector(SimulatedCluster cluster, Placement placement) {
@@ -80,6 +86,7 @@ final class FaultInjector {
     void stop() {
         isStopped = true;
         armedFaultsByName.clear();
+        restartingNames.clear();
         cluster.bucket.setFaultProbability(0);
         cluster.network.setFaultProbability(0);
         cluster.network.unblockAllLinks();
@@ -104,6 +111,10 @@ final class FaultInjector {
         simulator.recordEvent("fault " + kind, node.process.getName() + " " + executor.process.getName());
         switch (kind) {
             case KILL_NODE -> interruptProcess(node.process, node.process::kill);
+            case INTERRUPT_RESTART -> {
+                node.process.kill();
+                restartingNames.add(node.process.getName());
+            }
             case STOP_NODE -> callNode(node, node.host::stop);
             case PAUSE_NODE -> interruptProcess(node.process, () -> pauseProcess(node.process));
             case KILL_EXECUTOR -> interruptProcess(executor.process, executor.process::kill);
@@ -174,6 +185,11 @@ final class FaultInjector {
     }
 
     private SimulatedBucket.Fault triggerArmedFault(SimulatedBucket.Request request) {
+        if (request.operation() == SimulatedBucket.Operation.PUT && restartingNames.remove(request.processName())) {
+            blockLink(
+                    SimulatedNetwork.STORE_NAME, request.processName(), simulator.drawMillis(0, MAX_FAULT_MILLIS / 2));
+            return SimulatedBucket.Fault.LOSE_RESPONSE;
+        }
         if (request.operation() == SimulatedBucket.Operation.PUT
                 && armedFaultsByName.containsKey(request.processName())
                 && simulator.drawBoolean(0.4)) {
