@@ -15,7 +15,8 @@ PARTITION_COUNT = 6
 KEY_COUNT = 1500
 MAX_BIGINT = 2**63 - 1
 OPTIONAL_COLUMN_NAMES = ("extra_a", "extra_b", "extra_c")
-FIXED_COLUMN_NAMES = ("part", "id", "label", "amount")
+KEY_COLUMN_NAMES = ("part", "id", "label")
+FIXED_COLUMN_NAMES = (*KEY_COLUMN_NAMES, "amount")
 
 
 class CompletedWrite(NamedTuple):
@@ -35,8 +36,9 @@ def create_label(key: int) -> str:
 
 
 class ReferenceScenario:
-    def __init__(self, client: StatementClient) -> None:
+    def __init__(self, client: StatementClient, has_distribution: bool = False) -> None:
         self.client = client
+        self.has_distribution = has_distribution
         self.reference = sqlite3.connect(":memory:")
         self.table_name = f"reference_{client.round_id}"
         self.optional_columns: list[str] = []
@@ -74,6 +76,8 @@ class ReferenceScenario:
                 f"part = {part} AND id >= {key}",
                 f"part = {part} AND id = {key % 20} AND label = '{create_label(key % 20)}'",
                 f"part IN ({part}, {part + 1}) AND id IN {tuple(keys)} AND label IN {labels}",
+                f"id = {key % 20}",
+                f"label = '{create_label(key)}' AND part = {part}",
                 f"id % 7 = {key % 7}",
                 f"label > '{create_label(key)}' AND part < {part}",
                 f"{self.draw_column()} < {random.randrange(300)}",
@@ -82,9 +86,13 @@ class ReferenceScenario:
         )
 
     def create_table(self) -> None:
-        key = ", ".join(random.sample(("part", "id", "label"), 3))
+        key_names = random.sample(KEY_COLUMN_NAMES, len(KEY_COLUMN_NAMES))
+        key = ", ".join(key_names)
         sql = f"CREATE TABLE {self.table_name} (part INT, id BIGINT, label VARCHAR, amount BIGINT, PRIMARY KEY ({key}))"
-        self.execute_definition(f"{sql} PARTITION BY (part) WITH (shard_count = {random.choice((1, 3, 8))})", sql)
+        options = f"PARTITION BY (part) WITH (shard_count = {random.choice((1, 3, 8))})"
+        if self.has_distribution:
+            options += f" DISTRIBUTED BY ({', '.join(key_names[: random.randint(1, len(key_names))])})"
+        self.execute_definition(f"{sql} {options}", sql)
 
     def ingest_rows(self, request_id: RequestId | None = None) -> None:
         names = [*FIXED_COLUMN_NAMES, *(name for name in self.optional_columns if random.random() < 0.8)]
@@ -196,6 +204,7 @@ class ReferenceScenario:
     def compare_queries(self, step_name: str) -> None:
         table, column, condition = self.table_name, self.draw_column(), self.draw_condition()
         aggregates = f"count(*), count({column}), sum({column}), min({column}), max(id), min(label), min(part)"
+        join_key = ", ".join(random.sample(KEY_COLUMN_NAMES, random.randint(1, len(KEY_COLUMN_NAMES))))
         queries = (
             f"SELECT * FROM {table} WHERE {condition}",
             f"SELECT count(*) FROM {table}",
@@ -206,6 +215,7 @@ class ReferenceScenario:
             f"SELECT * FROM {table} ORDER BY {', '.join(random.sample(FIXED_COLUMN_NAMES, 4))} LIMIT 30",
             f"SELECT * FROM {table} ORDER BY id DESC, part DESC, label DESC LIMIT 30",
             f"SELECT count(*), sum(b.{column}) FROM {table} a JOIN {table} b ON a.id = b.id AND a.part = b.part + 1",
+            f"SELECT count(*), sum(b.{column}) FROM {table} a JOIN {table} b USING ({join_key}) WHERE a.id < 50",
             f"SELECT count(*) FROM {table} WHERE id NOT IN (SELECT id FROM {table} WHERE {condition})",
         )
         checks = [(f"rows_after_{step_name}", f"SELECT * FROM {table}")]
@@ -236,7 +246,7 @@ def check_writes(client: StatementClient, is_stopped: threading.Event) -> None:
 
 
 def check_definitions(client: StatementClient, is_stopped: threading.Event) -> None:
-    scenario = ReferenceScenario(client)
+    scenario = ReferenceScenario(client, has_distribution=True)
     weights = {scenario.alter_column: 2, scenario.drop_partition: 2, scenario.truncate_table: 0.4}
     weights |= {scenario.rename_table: 0.2, scenario.recreate_table: 0.2}
     scenario.run_steps(scenario.get_write_weights() | weights, is_stopped)
