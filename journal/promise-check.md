@@ -4,7 +4,7 @@
 
 The benchmarks and the simulation were written together with the code that they check, so they can share its wrong
 assumptions. The checker in `tools/promise-check` was written from the documentation and the Python example alone, and
-speaks only Flight SQL. [docs/guarantees.md](../docs/guarantees.md) has the promises and the latest result.
+speaks only Flight SQL. [docs/guarantees.md](../docs/guarantees.md) has the promises, and [docs/results.md](../docs/results.md#faults) the latest result.
 
 ## Design
 
@@ -21,7 +21,7 @@ speaks only Flight SQL. [docs/guarantees.md](../docs/guarantees.md) has the prom
 
 Earlier runs used the load's gaps and the single timeout. The other alternatives were not built.
 
-## Runs
+## Runs of version 0.1.0
 
 The first two used 13 virtual machines, and the others 12. The limits on gaps were set before the third run and have not
 changed.
@@ -43,7 +43,7 @@ failure, so that partition may have lasted 26 s instead of 10, and all later fau
 has the actual times. The last run had the shorter lease and prefetching. Its load ran for 19 minutes without a fault between
 two groups of faults. The nodes' counters of rejected results were read only after the power loss of all machines had reset them.
 
-## Findings
+## Findings in version 0.1.0
 
 **`INTERNAL` from a node that rejoins (fixed).** A node whose lease was revoked during a pause or partition stopped its
 gRPC executor while its listener still took calls. Eight requests got `RST_STREAM` with `INTERNAL`, which clients do not
@@ -72,6 +72,42 @@ three nodes whose logs survived counted 2 such failures, against 55 in the third
 `RejectedExecutionException` when they rejoined. No client saw it, because all had timed out. Such requests now get
 `UNAVAILABLE`, and the fourth run, with longer timeouts, had no other error. gRPC still logged the exception, until
 the node began to ignore the end of a call whose socket it has closed. Three rejoins in the last run logged none.
+
+## Statements
+
+The last run above passed while retries lost rows: it sent only statements whose second evaluation equals the first. The
+`statements` command adds scenarios whose expected result is known while they run, so a record holds only verdicts.
+
+| Choice | Reason |
+|---|---|
+| SQLite as the reference of random statements | Subqueries on the statement's own table have no simple model |
+| Up to three attempts at once, and a fifth of them cancelled after 2 to 400 ms | A healthy cluster then has partial attempts all the time |
+| A round ends at its first violation | Its tables no longer match, and every later step would report the same defect |
+| Loads start both before and after the upgrade | A shard with producers of version 1 takes no direct append for 25 hours. The first run on 16 nodes missed that path for its first five minutes |
+
+On d327972, 150 s of the scenarios `writes`, `time-keys`, `anonymous-updates`, `many-producers` and `large-statements` on a
+local cluster without a fault gave 25 wrong results and 171 unexpected errors.
+
+## Findings in the group log and the statement layer
+
+A first pass on 16 virtual machines, with an upgrade from d327972, checked 222,000 answers. Its records were not kept.
+
+| Finding | Found by | Fix |
+|---|---|---|
+| A partitioned node resolved a reused table name from its stale catalog | `reused-names` | 9ec47d6 |
+| Retention trusted the clock of one node | The first pass | The earliest clock of a majority |
+| A group split in halves was unavailable for all 25 s, with 51 leader terms | The monitor | d1a98bc |
+| Stream leaders replaced each other without a fault under statements of 40 MB, with gaps of 11 to 16 s | The monitor | e404b62 |
+
+## Tests that changed since d327972
+
+| Change | Verdict |
+|---|---|
+| `LimitsTest` runs its string queries and its streamed result under 8 MiB instead of 1 MiB | Weaker by that factor: a streaming query may now hold 8 MiB. The result is still five times the limit. The 1 MiB case remains for integer keys, three of its queries with six times the rows, and each operator must still fail |
+| `LimitsTest` no longer tests the node's limit | Its class is gone. The `memory` module tests the tree that replaced it |
+| Six safety rules were removed | Four belonged to the per-node log. Two of those have successors for streams, and two now guard only the recovery of version 1, which the simulation does not run and the upgrade in this check does. The two about a graceful move are no longer needed, because the next owner replays the stream. A partition drop does need that flush, and no rule said so; one was added |
+| The checker accepts a refused repeat of a batch from before the upgrade | A real loss against 0.1.0, which acknowledged those. The changelog states it |
+| The checker's gap limits and timeouts, and the existing workloads | Unchanged |
 
 ## Wrong guesses
 
