@@ -1,5 +1,8 @@
 package io.mergepool.common;
 
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
+import java.util.logging.Logger;
 import io.grpc.BindableService;
 import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
@@ -18,6 +21,14 @@ public final class GrpcServers {
     static final int FLOW_CONTROL_WINDOW_BYTES = 1 << 20;
 
     private static final int MAX_CALLS_PER_CONNECTION = 10_000;
+
+    /** The logging framework holds only a weak reference. */
+    private static final Logger HANDLER_LOGGER = Logger.getLogger("io.grpc.netty.NettyServerHandler");
+
+    static {
+        // gRPC logs a stack trace, on the network thread, for each response that its client cancels.
+        HANDLER_LOGGER.setFilter(record -> !(record.getThrown() instanceof Http2Exception error && error.error() == Http2Error.STREAM_CLOSED));
+    }
 
     private GrpcServers() {}
 

@@ -1,5 +1,6 @@
 package io.mergepool.query.pipeline;
 
+import io.mergepool.query.evaluator.TextVolume;
 import com.google.common.math.LongMath;
 import io.mergepool.format.ColumnType;
 import io.mergepool.protocol.TypeKind;
@@ -23,7 +24,7 @@ public final class StreamingOperators {
         VectorPredicate predicate = new VectorCompiler(worker.getReservation()).compilePredicate(condition);
         ScanBuffers buffers = worker.createBuffers();
         Batch output = worker.createBatch(types);
-        return (hasTextCall(condition) ? new TextSlicer(input, List.of(condition), worker) : input)
+        return (TextVolume.hasTextCall(condition) ? new TextSlicer(input, List.of(condition), worker) : input)
                 .mapBatches(batch -> {
                     int[] rows = buffers.getSelection(batch.getRowCount());
                     int count = predicate.selectRows(batch, Batch.ALL_ROWS, batch.getRowCount(), rows);
@@ -42,7 +43,7 @@ public final class StreamingOperators {
         }
         Batch output = worker.createBatch(types);
         List<Expression> computedText =
-                expressions.stream().filter(StreamingOperators::hasTextCall).toList();
+                expressions.stream().filter(TextVolume::hasTextCall).toList();
         return (computedText.isEmpty() ? input : new TextSlicer(input, computedText, worker)).mapBatches(batch -> {
             output.setRowCount(batch.getRowCount());
             for (int index = 0; index < kernels.length; index++) {
@@ -59,12 +60,6 @@ public final class StreamingOperators {
             }
             return output;
         });
-    }
-
-    private static boolean hasTextCall(Expression expression) {
-        return expression instanceof Expression.Call call
-                && (call.type().kind() == TypeKind.VARCHAR
-                        || call.arguments().stream().anyMatch(StreamingOperators::hasTextCall));
     }
 
     /** Returns up to {@code rowLimit} rows after the first {@code offset}, counted over all workers. */

@@ -221,7 +221,7 @@ public final class TaskGroup {
 
     /** Returns a worker for the calling thread. Its memory is held until the group ends. */
     public Worker createWorker() {
-        return new Worker(memory.createChild());
+        return new Worker(memory.createChild(), this::checkActive);
     }
 
     /** Separates the steps of a worker on the calling thread, and blocks while that is suspended. */

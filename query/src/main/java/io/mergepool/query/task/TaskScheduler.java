@@ -1,6 +1,9 @@
 package io.mergepool.query.task;
 
 import io.mergepool.common.BackgroundPriority;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
@@ -21,6 +24,9 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Writes and lookups do not pass through this pool. A thread yields its processor after every slice, so that their
  * threads wait for one slice and not for the operating system's time slice.
+ *
+ * <p>A costly expression can make one slice last for seconds. While such slices hold every thread, a spare thread serves
+ * the other tenants.
  */
 public final class TaskScheduler implements AutoCloseable {
     static final long SLICE_NANOS = 250_000;
@@ -29,6 +35,8 @@ public final class TaskScheduler implements AutoCloseable {
 
     /** The pool replaces this many threads while they wait for the object store. */
     private static final int MAX_BLOCKED_THREAD_COUNT = 64;
+
+    private static final long STALL_NANOS = 20_000_000;
 
     /** The schedulable form of a task. */
     interface SlicedTask {
@@ -45,6 +53,8 @@ public final class TaskScheduler implements AutoCloseable {
         /** CPU nanoseconds divided by the weight. */
         private double virtualTime;
 
+        private int runningTaskCount;
+
         private volatile double weight = 1;
     }
 
@@ -55,8 +65,11 @@ public final class TaskScheduler implements AutoCloseable {
     /** The virtual time of the latest slice. An idle tenant resumes from here, so it saves up no CPU time. */
     private double currentVirtualTime;
 
+    private volatile long lastPoolSliceNanos = System.nanoTime();
+
     public TaskScheduler(int threadCount) {
         pool = createPool("query", threadCount, MAX_BLOCKED_THREAD_COUNT, true);
+        Thread.ofPlatform().name("query-spare").daemon().start(this::runSpareThread);
     }
 
     /**
@@ -107,8 +120,11 @@ public final class TaskScheduler implements AutoCloseable {
 
     void scheduleTask(TenantQueue queue, SlicedTask task) {
         addTask(queue, task);
-        // The pool holds one anonymous entry for each runnable task.
-        pool.execute(this::runNextSlice);
+        // The pool holds at least one anonymous entry for each runnable task.
+        pool.execute(() -> {
+ lastPoolSliceNanos = System.nanoTime();
+ var _ = runNextSlice(_ -> true);
+});
     }
 
     private synchronized void addTask(TenantQueue queue, SlicedTask task) {
@@ -119,12 +135,25 @@ public final class TaskScheduler implements AutoCloseable {
         queue.tasks.add(task);
     }
 
+    private void runSpareThread() {
+        while (!pool.isShutdown()) {
+            if (System.nanoTime() - lastPoolSliceNanos < STALL_NANOS || !runNextSlice(queue -> queue.runningTaskCount == 0)) {
+                LockSupport.parkNanos(STALL_NANOS);
+            }
+        }
+    }
+
+    /** Returns false if no eligible tenant has a runnable task. */
     @SuppressWarnings("ThreadPriorityCheck") // Yielding affects only latency.
-    private void runNextSlice() {
+    private boolean runNextSlice(Predicate<TenantQueue> isEligible) {
         TenantQueue queue;
         SlicedTask task;
         synchronized (this) {
-            queue = Collections.min(runnableQueues, Comparator.comparingDouble(candidate -> candidate.virtualTime));
+            queue = findNextQueue(isEligible);
+            if (queue == null) {
+                return false;
+            }
+            queue.runningTaskCount++;
             task = queue.tasks.remove();
             if (queue.tasks.isEmpty()) {
                 runnableQueues.remove(queue);
@@ -137,11 +166,23 @@ public final class TaskScheduler implements AutoCloseable {
         task.addCpuNanos(cpuNanos);
         synchronized (this) {
             queue.virtualTime += (double) cpuNanos / queue.weight;
+ queue.runningTaskCount--;
         }
         if (isRunnable) {
             Thread.yield();
             scheduleTask(queue, task);
         }
+        return true;
+    }
+
+    private @Nullable TenantQueue findNextQueue(Predicate<TenantQueue> isEligible) {
+        TenantQueue nextQueue = null;
+        for (TenantQueue queue : runnableQueues) {
+            if (isEligible.test(queue) && (nextQueue == null || queue.virtualTime < nextQueue.virtualTime)) {
+                nextQueue = queue;
+            }
+        }
+        return nextQueue;
     }
 
     @Override

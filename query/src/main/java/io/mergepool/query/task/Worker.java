@@ -15,12 +15,15 @@ public final class Worker {
     private final LongConsumer reservation;
     private @Nullable CompletableFuture<Void> wakeUp;
 
-    Worker(MemoryReservation memory) {
+    Worker(MemoryReservation memory, Runnable checkActive) {
         this.memory = memory;
-        this.reservation = memory::reserveBytes;
+        this.reservation = sizeBytes -> {
+ checkActive.run();
+ memory.reserveBytes(sizeBytes);
+};
     }
 
-    /** Returns the function that reserves bytes until the task ends. */
+    /** Returns the function that reserves bytes until the task ends. It throws once the query has ended, also for 0 bytes. */
     public LongConsumer getReservation() {
         return reservation;
     }

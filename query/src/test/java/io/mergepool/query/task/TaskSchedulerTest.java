@@ -1,5 +1,7 @@
 package io.mergepool.query.task;
 
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -8,6 +10,35 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class TaskSchedulerTest {
+    @Test
+    void servesAnotherTenantWhileLongSlicesHoldEveryThread() {
+        CompletableFuture<Void> start = new CompletableFuture<>();
+        CountDownLatch end = new CountDownLatch(1);
+        try (TaskScheduler scheduler = new TaskScheduler(1)) {
+            scheduler.scheduleTask(scheduler.getQueue("slow", 1), new SingleSlice(() -> {
+                start.complete(null);
+                Uninterruptibles.awaitUninterruptibly(end);
+            }));
+            start.join();
+            scheduler.scheduleTask(scheduler.getQueue("slow", 1), new SingleSlice(() -> Uninterruptibles.awaitUninterruptibly(end)));
+
+            scheduler.scheduleTask(scheduler.getQueue("other", 1), new SingleSlice(end::countDown));
+
+            assertThat(Uninterruptibles.awaitUninterruptibly(end, Duration.ofSeconds(50))).isTrue();
+        }
+    }
+
+    private record SingleSlice(Runnable action) implements TaskScheduler.SlicedTask {
+        @Override
+        public boolean runSlice() {
+            action.run();
+            return false;
+        }
+
+        @Override
+        public void addCpuNanos(long cpuNanos) {}
+    }
+
     @Test
     void sharesCpuTimeByWeightAndNotByTaskCount() throws InterruptedException {
         CountDownLatch remainingSlices = new CountDownLatch(1000);
