@@ -34,4 +34,9 @@ public interface EventLoop extends Executor {
     default void executeUnordered(Runnable task) {
         execute(task);
     }
+
+    /** Returns a view whose tasks and timers may run ahead of queued ones, so that a long queue does not delay them. */
+    default EventLoop getUrgentView() {
+        return this;
+    }
 }

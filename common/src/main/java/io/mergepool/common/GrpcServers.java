@@ -1,16 +1,16 @@
 package io.mergepool.common;
 
-import io.netty.handler.codec.http2.Http2Error;
-import io.netty.handler.codec.http2.Http2Exception;
-import java.util.logging.Logger;
 import io.grpc.BindableService;
 import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.InternalProtocolNegotiators;
 import io.grpc.netty.NettyServerBuilder;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /** The settings that every gRPC listener shares. */
@@ -27,7 +27,8 @@ public final class GrpcServers {
 
     static {
         // gRPC logs a stack trace, on the network thread, for each response that its client cancels.
-        HANDLER_LOGGER.setFilter(record -> !(record.getThrown() instanceof Http2Exception error && error.error() == Http2Error.STREAM_CLOSED));
+        HANDLER_LOGGER.setFilter(record ->
+                !(record.getThrown() instanceof Http2Exception error && error.error() == Http2Error.STREAM_CLOSED));
     }
 
     private GrpcServers() {}

@@ -4,10 +4,14 @@ import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 
@@ -16,6 +20,7 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     private final ScheduledThreadPoolExecutor executor;
     private final Consumer<Throwable> errorHandler;
     private final ReentrantLock taskLock = new ReentrantLock();
+    private final Queue<Runnable> urgentTasks = new ConcurrentLinkedQueue<>();
 
     /** @param errorHandler receives whatever a task throws */
     public ThreadEventLoop(String threadName, Consumer<Throwable> errorHandler) {
@@ -42,12 +47,13 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
 
     @Override
     public void execute(Runnable task) {
-        executor.execute(() -> runTask(task));
+        executor.execute(() -> runAfterUrgentTasks(task));
     }
 
     @Override
     public Timer schedule(Duration delay, Runnable task) {
-        ScheduledFuture<?> future = executor.schedule(() -> runTask(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+        ScheduledFuture<?> future =
+                executor.schedule(() -> runAfterUrgentTasks(task), delay.toNanos(), TimeUnit.NANOSECONDS);
         return () -> future.cancel(false);
     }
 
@@ -62,6 +68,48 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
         } finally {
             taskLock.unlock();
         }
+    }
+
+    @Override
+    public EventLoop getUrgentView() {
+        return new UrgentView();
+    }
+
+    private final class UrgentView implements EventLoop {
+        @Override
+        public long getNanoTime() {
+            return ThreadEventLoop.this.getNanoTime();
+        }
+
+        @Override
+        public long getEpochMillis() {
+            return ThreadEventLoop.this.getEpochMillis();
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            urgentTasks.add(task);
+            ThreadEventLoop.this.execute(() -> {});
+        }
+
+        @Override
+        public Timer schedule(Duration delay, Runnable task) {
+            AtomicBoolean isCancelled = new AtomicBoolean();
+            CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS, this)
+                    .execute(() -> {
+                        if (!isCancelled.get()) {
+                            task.run();
+                        }
+                    });
+            return () -> isCancelled.set(true);
+        }
+    }
+
+    private void runAfterUrgentTasks(Runnable task) {
+        for (Runnable urgentTask = urgentTasks.poll(); urgentTask != null; urgentTask = urgentTasks.poll()) {
+            runTask(urgentTask);
+        }
+        runTask(task);
     }
 
     private void runTask(Runnable task) {

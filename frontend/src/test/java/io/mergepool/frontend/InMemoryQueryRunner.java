@@ -55,7 +55,7 @@ final class InMemoryQueryRunner implements QueryRunner, QueryCluster {
     /** @param readRows returns all rows of a table, or throws NOT_FOUND */
     InMemoryQueryRunner(Function<TableDefinition, RowBatch> readRows, MemoryManager memory) {
         this.readRows = readRows;
-        this.engine = new QueryEngine(this, memory, Runnable::run, 2, new SimpleMeterRegistry());
+        this.engine = new QueryEngine(this, memory, _ -> Runnable::run, 2, new SimpleMeterRegistry());
     }
 
     int countRunningQueries() {

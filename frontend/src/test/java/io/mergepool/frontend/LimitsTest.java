@@ -120,9 +120,13 @@ class LimitsTest {
         try (SqlServerFixture server = startServer(4 * MEMORY_LIMIT_BYTES, LONG_TIMEOUT, LONG_TIMEOUT)) {
             String expansion = "replace(left(s, 100) || k, 'x', '" + "y".repeat(1000) + "')";
 
-            assertThat(server.queryText("SELECT max(length(%s)) FROM t WHERE k < 2000".formatted(expansion))).isEqualTo("100004");
-            assertThat(server.queryText("SELECT count(*) FROM t WHERE k < 2000 AND %s LIKE '%%7'".formatted(expansion))).isEqualTo("200");
-            assertThat(server.queryText("SELECT max(length(concat(%sk))) FROM t WHERE k < 2000".formatted("s, ".repeat(50)))).isEqualTo("100004");
+            assertThat(server.queryText("SELECT max(length(%s)) FROM t WHERE k < 2000".formatted(expansion)))
+                    .isEqualTo("100004");
+            assertThat(server.queryText("SELECT count(*) FROM t WHERE k < 2000 AND %s LIKE '%%7'".formatted(expansion)))
+                    .isEqualTo("200");
+            assertThat(server.queryText(
+                            "SELECT max(length(concat(%sk))) FROM t WHERE k < 2000".formatted("s, ".repeat(50))))
+                    .isEqualTo("100004");
         }
     }
 

@@ -30,9 +30,11 @@ import io.mergepool.node.routing.RemoteShardOwner;
 import io.mergepool.node.routing.ShardOwner;
 import io.mergepool.node.routing.ShardRouter;
 import io.mergepool.node.rpc.CallExecutors;
+import io.mergepool.node.rpc.ElasticThreadPool;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.node.rpc.JobGrpcService;
 import io.mergepool.node.rpc.NetworkThreads;
+import io.mergepool.node.rpc.RequestThreads;
 import io.mergepool.node.rpc.StoreFailureInterceptor;
 import io.mergepool.poolclient.PoolJobQueue;
 import io.mergepool.protocol.GroupMember;
@@ -62,6 +64,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
@@ -77,9 +80,11 @@ final class StorageNode implements AutoCloseable {
     private static final Duration SHUTDOWN_POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration SHUTDOWN_STEP_TIMEOUT = Duration.ofSeconds(15);
 
-    private final ExecutorService requestThreads = Executors.newCachedThreadPool(createThreadFactory("request"));
-    private final ExecutorService backgroundThreads =
-            Executors.newCachedThreadPool(BackgroundPriority.wrapFactory(createThreadFactory("background")));
+    private final ElasticThreadPool requestPool = new ElasticThreadPool(createThreadFactory("request"));
+    private final RequestThreads tenantThreads = new RequestThreads(requestPool::createExecutor);
+    private final Executor requestThreads = requestPool.createExecutor();
+    private final ElasticThreadPool backgroundPool = new ElasticThreadPool(BackgroundPriority.wrapFactory(createThreadFactory("background")));
+    private final Executor backgroundThreads = backgroundPool.createExecutor();
     private final ExecutorService workerThreads =
             Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors(), createThreadFactory("worker"));
     private final NetworkThreads networkThreads = new NetworkThreads();
@@ -178,7 +183,7 @@ final class StorageNode implements AutoCloseable {
                         cluster -> new QueryEngine(
                                 cluster,
                                 memory,
-                                requestThreads,
+                                tenantThreads::getExecutor,
                                 Runtime.getRuntime().availableProcessors(),
                                 registry))
                 .getEngine();
@@ -189,7 +194,12 @@ final class StorageNode implements AutoCloseable {
         catalog.addChangeListener(new CacheEraser(fileCache, controlLoop)::handleCatalogChange);
         sql = new FlightSqlService(
                 new GroupWarehouse(
-                        catalog, tenants, tables, router, new BatchRouter(catalog, host, router), this::decodeMutation),
+                        catalog,
+                        tenants,
+                        tables,
+                        router,
+                        new BatchRouter(catalog, host, router, requestThreads),
+                        this::decodeMutation),
                 new GroupQueryRunner(queryEngine, catalog),
                 statements,
                 settings.sqlLimits(),
@@ -203,7 +213,7 @@ final class StorageNode implements AutoCloseable {
                 host,
                 settings.listener().isFaultInjectionEnabled());
         peerService = new PeerGrpcService(localOwner, host, catalog, membership, requestThreads);
-        server = new CallExecutors(requestThreads, catalog::getSnapshot, catalog::getWaiterCount)
+        server = new CallExecutors(tenantThreads, catalog::getSnapshot, catalog::getWaiterCount)
                 .configureBuilder(GrpcServers.configureBuilder(
                         networkThreads.createServerBuilder(bindAddress), settings.listener(), settings.tls()))
                 .intercept(new StoreFailureInterceptor(store.getHealth()))
@@ -285,7 +295,9 @@ final class StorageNode implements AutoCloseable {
         controlLoop.close();
         // The next incarnation binds the same port.
         networkThreads.closeSockets(SHUTDOWN_STEP_TIMEOUT);
-        List.of(requestThreads, backgroundThreads, workerThreads).forEach(ExecutorService::shutdown);
+        requestPool.close();
+        backgroundPool.close();
+        workerThreads.shutdown();
     }
 
     private RowMutation decodeMutation(TableDefinition table, byte[] encodedMutation) {

@@ -191,7 +191,7 @@ final class EngineGroup implements AutoCloseable {
         Member(int index, long memoryBytes) {
             node = QueryNode.newBuilder().setNodeId(Integer.toString(index)).build();
             memory = new MemoryManager(memoryBytes, memoryBytes, threads);
-            engine = new QueryEngine(this, memory, threads, 3, registry);
+            engine = new QueryEngine(this, memory, _ -> threads, 3, registry);
         }
 
         int countQueries() {

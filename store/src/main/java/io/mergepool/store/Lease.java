@@ -55,7 +55,7 @@ public final class Lease {
             LeaseRecord holder,
             Runnable lossHandler) {
         this.store = store;
-        this.loop = loop;
+        this.loop = loop.getUrgentView();
         this.key = key;
         this.configuration = configuration;
         this.observer = new LeaseObserver(store, loop, key, configuration);

@@ -33,6 +33,7 @@ public final class RetryingStore implements AutoCloseable {
     private final EventLoop loop;
     private final StoreHealth health;
     private final StoreRetries retries;
+    private final StoreRetries leaseRetries;
     private final HedgingPolicy readHedging = new HedgingPolicy();
     private final HedgingPolicy listHedging = new HedgingPolicy();
     private final HedgingPolicy writeHedging = new HedgingPolicy();
@@ -42,6 +43,7 @@ public final class RetryingStore implements AutoCloseable {
         this.loop = loop;
         this.health = store.getHealth();
         this.retries = new StoreRetries(loop, loop, random, health, null);
+        this.leaseRetries = new StoreRetries(loop.getUrgentView(), loop.getUrgentView(), random, health, null);
     }
 
     /** Returns whether the store has asked this process for fewer requests in the last few seconds. Thread-safe. */
@@ -100,14 +102,15 @@ public final class RetryingStore implements AutoCloseable {
         return sendConditionalWrite(key, body, expectedEtag, false);
     }
 
-    /** Like {@link #writeConditionally}, but takes precedence over other requests while the store throttles. */
+    /** Like {@link #writeConditionally}, but takes precedence on the event loop, and while the store throttles. */
     CompletableFuture<WriteResult> writeLease(String key, byte[] body, @Nullable String expectedEtag) {
         return sendConditionalWrite(key, body, expectedEtag, true);
     }
 
     private CompletableFuture<WriteResult> sendConditionalWrite(
             String key, byte[] body, @Nullable String expectedEtag, boolean isUrgent) {
-        return retries.createRequest(() -> writeOnce(key, body, expectedEtag))
+        return (isUrgent ? leaseRetries : retries)
+                .createRequest(() -> writeOnce(key, body, expectedEtag))
                 .setHedging(writeHedging, body.length)
                 .setUrgent(isUrgent)
                 .sendRequest();
@@ -137,5 +140,6 @@ public final class RetryingStore implements AutoCloseable {
     @Override
     public void close() {
         retries.close();
+        leaseRetries.close();
     }
 }

@@ -3,6 +3,7 @@ package io.mergepool.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.common.VirtualEventLoop;
 import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.protocol.NodeLeaseState;
@@ -13,6 +14,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -99,6 +102,39 @@ class LeaseTest {
         assertThat(holder.isValid()).isFalse();
         assertThat(update).isCompletedExceptionally();
         assertThat(lostHolderIds).containsExactly("holder");
+    }
+
+    @Test
+    void renewsAheadOfQueuedTasksOfItsEventLoop() {
+        InMemoryObjectStore bucket = new InMemoryObjectStore();
+        try (ThreadEventLoop busyLoop = new ThreadEventLoop("loop", Throwable::printStackTrace)) {
+            Lease lease = new Lease(
+                    new RetryingStore(bucket, busyLoop, new SplittableRandom(1)),
+                    busyLoop,
+                    "lease",
+                    LeaseConfiguration.DEFAULT,
+                    LeaseRecord.newBuilder().setHolderId("holder").build(),
+                    () -> {});
+            CompletableFuture.supplyAsync(lease::acquire, busyLoop).join().join();
+            Supplier<String> readEtag =
+                    () -> bucket.get("lease").join().orElseThrow().etag();
+
+            // These tasks take a minute, unless the lease is renewed between them.
+            boolean isRenewed = CompletableFuture.supplyAsync(
+                            () -> {
+                                String etag = readEtag.get();
+                                for (int index = 0; index < 6000; index++) {
+                                    busyLoop.execute(
+                                            () -> LockSupport.parkNanos(etag.equals(readEtag.get()) ? 10_000_000 : 0));
+                                }
+                                return CompletableFuture.supplyAsync(() -> !etag.equals(readEtag.get()), busyLoop);
+                            },
+                            busyLoop)
+                    .join()
+                    .join();
+
+            assertThat(isRenewed).isTrue();
+        }
     }
 
     @Test

@@ -31,6 +31,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -56,13 +57,15 @@ public final class BatchRouter {
     private final Catalog catalog;
     private final ShardHost host;
     private final ShardRouter ownerRouter;
+    private final OperationWindows windows;
     /**
      * By table id, the stream of each shard: at first that of its owner, and then what the owner has last reported. A
      * shard keeps its stream for a while after its owner changes.
      */
     private final Map<Long, AtomicIntegerArray> streamIndexesByTable = new ConcurrentHashMap<>();
 
-    public BatchRouter(Catalog catalog, ShardHost host, ShardRouter ownerRouter) {
+    public BatchRouter(Catalog catalog, ShardHost host, ShardRouter ownerRouter, Executor executor) {
+        this.windows = new OperationWindows(executor);
         this.catalog = catalog;
         this.host = host;
         this.ownerRouter = ownerRouter;
@@ -73,6 +76,12 @@ public final class BatchRouter {
 
     /** Completes when all pieces are stored. If any fails, the future fails, but only after every piece has ended. */
     CompletableFuture<Void> writeBatch(
+            TableDefinition table, SortedMap<Integer, byte[]> rowsByShard, RequestId requestId) {
+        return windows.runRequest(
+                table.tenantName(), rowsByShard.size(), () -> sendBatch(table, rowsByShard, requestId));
+    }
+
+    private CompletableFuture<Void> sendBatch(
             TableDefinition table, SortedMap<Integer, byte[]> rowsByShard, RequestId requestId) {
         AtomicIntegerArray streamIndexes =
                 streamIndexesByTable.computeIfAbsent(table.tableId(), _ -> listOwnerStreams(table));

@@ -46,10 +46,12 @@ public final class ShardRouter {
     private final String nodeId;
     private final ShardOwner localOwner;
     private final Executor executor;
+    private final OperationWindows windows;
     private final AtomicInteger waitingRequestCount = new AtomicInteger();
 
     public ShardRouter(Catalog catalog, Peers peers, String nodeId, ShardOwner localOwner, Executor executor) {
         this.executor = executor;
+        this.windows = new OperationWindows(executor);
         this.catalog = catalog;
         this.peers = peers;
         this.nodeId = nodeId;
@@ -80,7 +82,10 @@ public final class ShardRouter {
         if (requestId != null) {
             template.setRequestId(requestId);
         }
-        return Futures.startOperation(() -> sendOperations(table, template.build(), operations, new Retry(table)));
+        return windows.runRequest(
+                table.tenantName(),
+                operations.size(),
+                () -> sendOperations(table, template.build(), operations, new Retry(table)));
     }
 
     private CompletableFuture<NavigableMap<Integer, ShardResult>> sendOperations(

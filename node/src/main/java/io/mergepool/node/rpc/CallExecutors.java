@@ -81,10 +81,10 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
         }
     }
 
-    public CallExecutors(Executor blockingExecutor, Supplier<CatalogSnapshot> catalog, IntSupplier waitingQueryCount) {
+    public CallExecutors(RequestThreads threads, Supplier<CatalogSnapshot> catalog, IntSupplier waitingQueryCount) {
         this.waitingQueryCount = waitingQueryCount;
         this.catalog = catalog;
-        this.threads = new RequestThreads(blockingExecutor);
+        this.threads = threads;
     }
 
     public NettyServerBuilder configureBuilder(NettyServerBuilder builder) {

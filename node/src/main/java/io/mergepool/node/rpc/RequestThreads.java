@@ -4,23 +4,26 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 
-/** Runs the blocking tasks of calls, and counts the busy threads by tenant. Thread-safe. */
-final class RequestThreads {
-    private final Executor executor;
+/** Runs the blocking tasks of calls and query fragments, and counts the busy threads by tenant. Thread-safe. */
+public final class RequestThreads {
+    private final Supplier<Executor> executorFactory;
     private final Map<String, TenantExecutor> executorsByTenantName = new ConcurrentHashMap<>();
     private final AtomicInteger busyThreadCount = new AtomicInteger();
     private final AtomicInteger busyTenantCount = new AtomicInteger();
 
-    RequestThreads(Executor executor) {
-        this.executor = executor;
+    /** @param executorFactory is called once for each tenant */
+    public RequestThreads(Supplier<Executor> executorFactory) {
+        this.executorFactory = executorFactory;
     }
 
-    TenantExecutor getExecutor(String tenantName) {
+    public TenantExecutor getExecutor(String tenantName) {
         return executorsByTenantName.computeIfAbsent(tenantName, _ -> new TenantExecutor());
     }
 
-    final class TenantExecutor implements Executor {
+    public final class TenantExecutor implements Executor {
+        private final Executor executor = executorFactory.get();
         private final AtomicInteger tenantThreadCount = new AtomicInteger();
 
         /** Returns whether {@code maxThreadCount} threads are busy, and this tenant has at least an equal share of them. */

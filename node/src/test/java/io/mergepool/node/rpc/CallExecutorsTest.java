@@ -33,7 +33,8 @@ class CallExecutorsTest {
         CountDownLatch startedCalls = new CountDownLatch(admittedCallCount);
         CompletableFuture<TenantList> response = new CompletableFuture<>();
         ExecutorService threads = Executors.newCachedThreadPool();
-        Server server = new CallExecutors(threads, () -> CatalogSnapshot.EMPTY, () -> waitingQueryCount)
+        Server server = new CallExecutors(
+                        new RequestThreads(() -> threads), () -> CatalogSnapshot.EMPTY, () -> waitingQueryCount)
                 .configureBuilder(
                         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)))
                 .addService(new AdminServiceGrpc.AdminServiceImplBase() {

@@ -10,7 +10,7 @@ class RequestThreadsTest {
     @Test
     void admitsTenantBelowEqualShareWhileAnotherHoldsAllThreads() {
         List<Runnable> runningTasks = new ArrayList<>();
-        RequestThreads threads = new RequestThreads(runningTasks::add);
+        RequestThreads threads = new RequestThreads(() -> runningTasks::add);
 
         assertThat(startTasksUntilLimit(threads.getExecutor("a"))).isEqualTo(12);
         assertThat(startTasksUntilLimit(threads.getExecutor("b"))).isEqualTo(6);

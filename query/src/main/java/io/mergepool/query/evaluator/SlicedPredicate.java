@@ -5,7 +5,8 @@ import java.util.Arrays;
 import java.util.function.LongConsumer;
 
 /** Evaluates a condition that computes text on as many rows at a time as {@link TextVolume} allows. */
-record SlicedPredicate(VectorPredicate predicate, TextVolume volume, LongConsumer reserveBytes) implements VectorPredicate {
+record SlicedPredicate(VectorPredicate predicate, TextVolume volume, LongConsumer reserveBytes)
+        implements VectorPredicate {
     @Override
     public int selectRows(Batch batch, int[] rows, int count, int[] target) {
         int sliceRowCount = volume.computeSliceRowCount(batch);

@@ -49,11 +49,14 @@ public final class TextVolume {
     private long computeMaxLength(Expression expression, Batch batch) {
         boolean isText = expression.type().kind() == TypeKind.VARCHAR;
         return switch (expression) {
-            case Expression.Constant constant -> constant.value() instanceof String text ? text.length() : MAX_CONVERTED_LENGTH;
-            case Expression.ColumnReference column -> isText ? measureColumn(column.index(), batch) : MAX_CONVERTED_LENGTH;
+            case Expression.Constant constant ->
+                constant.value() instanceof String text ? text.length() : MAX_CONVERTED_LENGTH;
+            case Expression.ColumnReference column ->
+                isText ? measureColumn(column.index(), batch) : MAX_CONVERTED_LENGTH;
             case Expression.Call call -> {
                 long[] lengths = new long[call.arguments().size()];
-                Arrays.setAll(lengths, index -> computeMaxLength(call.arguments().get(index), batch));
+                Arrays.setAll(
+                        lengths, index -> computeMaxLength(call.arguments().get(index), batch));
                 if (!isText) {
                     yield MAX_CONVERTED_LENGTH;
                 }

@@ -100,8 +100,12 @@ public final class VectorCompiler {
                     : new Disjunction(operands, createBuffers());
         }
         VectorExpression kernel = compileExpression(condition);
-        VectorPredicate predicate = kernel instanceof VectorPredicate test ? test : new TestKernel(kernel, new RangeTest(1, 1, false, false), createBuffers());
-        return TextVolume.hasTextCall(condition) ? new SlicedPredicate(predicate, new TextVolume(List.of(condition)), reserveBytes) : predicate;
+        VectorPredicate predicate = kernel instanceof VectorPredicate test
+                ? test
+                : new TestKernel(kernel, new RangeTest(1, 1, false, false), createBuffers());
+        return TextVolume.hasTextCall(condition)
+                ? new SlicedPredicate(predicate, new TextVolume(List.of(condition)), reserveBytes)
+                : predicate;
     }
 
     private record Conjunction(List<VectorPredicate> operands) implements VectorPredicate {

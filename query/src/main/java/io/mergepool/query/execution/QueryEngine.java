@@ -36,6 +36,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -57,7 +58,7 @@ public final class QueryEngine implements AutoCloseable {
 
     private final QueryCluster cluster;
     private final MemoryManager memory;
-    private final Executor planExecutor;
+    private final Function<String, Executor> planExecutors;
     /**
      * Runs other nodes' lookups and range scans, and adds threads only for those that block. One read of the log releases
      * many of them at once, and starting a thread for each would delay the thread that applies the log.
@@ -69,16 +70,16 @@ public final class QueryEngine implements AutoCloseable {
     private final QueryMetrics metrics;
     private final Map<Long, Registration> registrationsByQueryId = new ConcurrentHashMap<>();
 
-    /** @param planExecutor gives each fragment from another node a thread that may block */
+    /** @param planExecutors by tenant name; gives each fragment from another node a thread that may block */
     public QueryEngine(
             QueryCluster cluster,
             MemoryManager memory,
-            Executor planExecutor,
+            Function<String, Executor> planExecutors,
             int threadCount,
             MeterRegistry registry) {
         this.cluster = cluster;
         this.memory = memory;
-        this.planExecutor = planExecutor;
+        this.planExecutors = planExecutors;
         this.lookupPool = TaskScheduler.createPool("lookup", threadCount, MAX_BLOCKED_LOOKUP_COUNT, false);
         this.scheduler = new TaskScheduler(threadCount);
         this.caches = new QueryCaches(new ColumnPageCache(memory), new SummaryCache(memory));
@@ -241,7 +242,7 @@ public final class QueryEngine implements AutoCloseable {
                             var _ = fragment.exchanges.getSendCompletion().thenRun(fragment.tasks::finishGroup);
                             return fragment;
                         }),
-                        message.getOnlyCopiesRows() ? lookupPool : planExecutor)
+                        message.getOnlyCopiesRows() ? lookupPool : planExecutors.apply(message.getTenantName()))
                 .exceptionally(error -> {
                     fragment.tasks.failGroup(error);
                     return null;

@@ -1,9 +1,8 @@
 package io.mergepool.query.pipeline;
 
-import io.mergepool.query.evaluator.TextVolume;
 import com.google.common.math.LongMath;
 import io.mergepool.format.ColumnType;
-import io.mergepool.protocol.TypeKind;
+import io.mergepool.query.evaluator.TextVolume;
 import io.mergepool.query.evaluator.VectorCompiler;
 import io.mergepool.query.evaluator.VectorExpression;
 import io.mergepool.query.evaluator.VectorPredicate;

@@ -1,18 +1,12 @@
 package io.mergepool.query.pipeline;
 
 import io.mergepool.query.evaluator.TextVolume;
-import io.mergepool.format.batch.RowBatch;
-import io.mergepool.format.batch.RowBatches;
-import io.mergepool.format.vector.ColumnVector;
-import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.task.Worker;
 import io.mergepool.query.vector.Batch;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts batches to as many rows as {@link TextVolume} allows, so that each step of a task stays short. */

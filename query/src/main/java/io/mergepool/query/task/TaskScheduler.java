@@ -1,15 +1,10 @@
 package io.mergepool.query.task;
 
 import io.mergepool.common.BackgroundPriority;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Predicate;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -17,6 +12,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares a fixed number of threads among tenants by weight. The next slice goes to the tenant that has used the least
@@ -122,9 +120,9 @@ public final class TaskScheduler implements AutoCloseable {
         addTask(queue, task);
         // The pool holds at least one anonymous entry for each runnable task.
         pool.execute(() -> {
- lastPoolSliceNanos = System.nanoTime();
- var _ = runNextSlice(_ -> true);
-});
+            lastPoolSliceNanos = System.nanoTime();
+            var _ = runNextSlice(_ -> true);
+        });
     }
 
     private synchronized void addTask(TenantQueue queue, SlicedTask task) {
@@ -137,7 +135,8 @@ public final class TaskScheduler implements AutoCloseable {
 
     private void runSpareThread() {
         while (!pool.isShutdown()) {
-            if (System.nanoTime() - lastPoolSliceNanos < STALL_NANOS || !runNextSlice(queue -> queue.runningTaskCount == 0)) {
+            if (System.nanoTime() - lastPoolSliceNanos < STALL_NANOS
+                    || !runNextSlice(queue -> queue.runningTaskCount == 0)) {
                 LockSupport.parkNanos(STALL_NANOS);
             }
         }
@@ -166,7 +165,7 @@ public final class TaskScheduler implements AutoCloseable {
         task.addCpuNanos(cpuNanos);
         synchronized (this) {
             queue.virtualTime += (double) cpuNanos / queue.weight;
- queue.runningTaskCount--;
+            queue.runningTaskCount--;
         }
         if (isRunnable) {
             Thread.yield();

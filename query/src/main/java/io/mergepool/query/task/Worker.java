@@ -18,9 +18,9 @@ public final class Worker {
     Worker(MemoryReservation memory, Runnable checkActive) {
         this.memory = memory;
         this.reservation = sizeBytes -> {
- checkActive.run();
- memory.reserveBytes(sizeBytes);
-};
+            checkActive.run();
+            memory.reserveBytes(sizeBytes);
+        };
     }
 
     /** Returns the function that reserves bytes until the task ends. It throws once the query has ended, also for 0 bytes. */

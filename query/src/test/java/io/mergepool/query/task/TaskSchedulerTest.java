@@ -1,10 +1,10 @@
 package io.mergepool.query.task;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -20,11 +20,13 @@ class TaskSchedulerTest {
                 Uninterruptibles.awaitUninterruptibly(end);
             }));
             start.join();
-            scheduler.scheduleTask(scheduler.getQueue("slow", 1), new SingleSlice(() -> Uninterruptibles.awaitUninterruptibly(end)));
+            scheduler.scheduleTask(
+                    scheduler.getQueue("slow", 1), new SingleSlice(() -> Uninterruptibles.awaitUninterruptibly(end)));
 
             scheduler.scheduleTask(scheduler.getQueue("other", 1), new SingleSlice(end::countDown));
 
-            assertThat(Uninterruptibles.awaitUninterruptibly(end, Duration.ofSeconds(50))).isTrue();
+            assertThat(Uninterruptibles.awaitUninterruptibly(end, Duration.ofSeconds(50)))
+                    .isTrue();
         }
     }
 

@@ -1,0 +1,51 @@
+package io.mergepool.node.rpc;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A cached thread pool that starts no thread on the submitting one. With busy CPUs a start takes milliseconds, so a burst of
+ * tasks would stop a network thread or an event loop for seconds. Thread-safe.
+ */
+public final class ElasticThreadPool implements AutoCloseable {
+    private static final int STARTER_THREAD_COUNT = 3;
+
+    private final SynchronousQueue<Runnable> idleThreads = new SynchronousQueue<>();
+    private final ExecutorService threads;
+    private final ExecutorService starterThreads;
+
+    public ElasticThreadPool(ThreadFactory factory) {
+        threads = new ThreadPoolExecutor(
+                0,
+                Integer.MAX_VALUE,
+                1,
+                TimeUnit.MINUTES,
+                idleThreads,
+                factory,
+                new ThreadPoolExecutor.DiscardPolicy());
+        starterThreads = Executors.newFixedThreadPool(STARTER_THREAD_COUNT, factory);
+    }
+
+    /** Returns an executor whose tasks wait for new threads in a queue of their own. */
+    public Executor createExecutor() {
+        Executor starter = MoreExecutors.newSequentialExecutor(starterThreads);
+        return task -> {
+            if (!idleThreads.offer(task)) {
+                starter.execute(() -> threads.execute(task));
+            }
+        };
+    }
+
+    /** Discards the tasks that wait for a thread, and does not wait for the running ones. */
+    @Override
+    public void close() {
+        starterThreads.shutdown();
+        threads.shutdown();
+    }
+}
