@@ -1,5 +1,7 @@
 package io.mergepool.common;
 
+import java.util.Set;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -117,6 +119,21 @@ class GrpcListenerTest {
                         .getAddress()
                         .isLoopbackAddress())
                 .isTrue();
+    }
+
+    @Test
+    void countsCallsWithAnotherSecret() throws IOException {
+        SimpleMeterRegistry registry = new SimpleMeterRegistry();
+        server = GrpcServers.createBuilder(parseOptions(), TlsSettings.DISABLED)
+                .intercept(new RejectedSecretCounter(registry, Set.of(AdminServiceGrpc.SERVICE_NAME)))
+                .addService(GrpcServers.requireToken(new FailingService(), TOKEN::equals))
+                .build()
+                .start();
+
+        callServer(openChannel(TOKEN), "");
+        assertThat(catchError(openChannel("other"), "").getCode()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+
+        assertThat(registry.counter("mergepool.rejected.secrets").count()).isEqualTo(1);
     }
 
     @Test

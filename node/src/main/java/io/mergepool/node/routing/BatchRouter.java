@@ -54,6 +54,9 @@ public final class BatchRouter {
     /** A larger batch rarely has credit, and the leader would receive it only to decline it. */
     private static final long MAX_DIRECT_BYTES = 8L << 20;
 
+    /** For each tenant. At a write latency of 60 ms, this allows 68,000 pieces a second. */
+    private static final int MAX_RUNNING_PIECE_COUNT = 4096;
+
     private final Catalog catalog;
     private final ShardHost host;
     private final ShardRouter ownerRouter;
@@ -65,7 +68,7 @@ public final class BatchRouter {
     private final Map<Long, AtomicIntegerArray> streamIndexesByTable = new ConcurrentHashMap<>();
 
     public BatchRouter(Catalog catalog, ShardHost host, ShardRouter ownerRouter, Executor executor) {
-        this.windows = new OperationWindows(executor);
+        this.windows = new OperationWindows(MAX_RUNNING_PIECE_COUNT, executor);
         this.catalog = catalog;
         this.host = host;
         this.ownerRouter = ownerRouter;

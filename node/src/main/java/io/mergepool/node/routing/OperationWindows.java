@@ -1,5 +1,6 @@
 package io.mergepool.node.routing;
 
+import io.mergepool.common.TenantSemaphore;
 import io.grpc.Context;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -19,23 +20,18 @@ import java.util.function.Supplier;
  * event loops, so further requests wait here, in order, where they delay only their own tenant. Thread-safe.
  */
 final class OperationWindows {
-    /** A sale's writes are far below this. An event loop takes about 0.2 s for it. */
-    static final int MAX_OPERATION_COUNT = 8192;
-
-    private record Waiter(int operationCount, CompletableFuture<Void> admission) {}
-
-    private final Map<String, Window> windowsByTenantName = new ConcurrentHashMap<>();
+    private final TenantSemaphore permits;
     private final Executor executor;
 
     /** @param executor starts the requests that have waited */
-    OperationWindows(Executor executor) {
+    OperationWindows(int maxOperationCount, Executor executor) {
+        this.permits = new TenantSemaphore(maxOperationCount);
         this.executor = executor;
     }
 
     /** Starts {@code request} once the tenant's window has room, unless the current call is cancelled by then. */
     <T> CompletableFuture<T> runRequest(String tenantName, int operationCount, Supplier<CompletableFuture<T>> request) {
-        Window window = windowsByTenantName.computeIfAbsent(tenantName, _ -> new Window());
-        CompletableFuture<Void> admission = window.addOperations(operationCount);
+        CompletableFuture<Void> admission = permits.acquirePermits(tenantName, operationCount);
         CompletableFuture<T> result = admission.isDone()
                 ? Futures.startOperation(request)
                 : admission.thenComposeAsync(
@@ -46,33 +42,6 @@ final class OperationWindows {
                             return request.get();
                         },
                         Context.current().fixedContextExecutor(executor));
-        return result.whenComplete((_, _) -> window.removeOperations(operationCount));
-    }
-
-    private static final class Window {
-        private final Queue<Waiter> waiters = new ArrayDeque<>();
-        private int runningCount;
-
-        synchronized CompletableFuture<Void> addOperations(int operationCount) {
-            if (runningCount < MAX_OPERATION_COUNT) {
-                runningCount += operationCount;
-                return CompletableFuture.completedFuture(null);
-            }
-            Waiter waiter = new Waiter(operationCount, new CompletableFuture<>());
-            waiters.add(waiter);
-            return waiter.admission;
-        }
-
-        void removeOperations(int operationCount) {
-            List<Waiter> admittedWaiters = new ArrayList<>();
-            synchronized (this) {
-                runningCount -= operationCount;
-                while (runningCount < MAX_OPERATION_COUNT && !waiters.isEmpty()) {
-                    runningCount += waiters.element().operationCount;
-                    admittedWaiters.add(waiters.remove());
-                }
-            }
-            admittedWaiters.forEach(waiter -> waiter.admission.complete(null));
-        }
+        return result.whenComplete((_, _) -> permits.releasePermits(tenantName, operationCount));
     }
 }

@@ -41,6 +41,9 @@ public final class ShardRouter {
 
     private static final long MAX_CONGESTED_BACKOFF_MILLIS = 2_000;
 
+    /** For each tenant. An operation through its owner costs several times as much as a piece of a direct append. */
+    private static final int MAX_RUNNING_OPERATION_COUNT = 1024;
+
     private final Catalog catalog;
     private final Peers peers;
     private final String nodeId;
@@ -51,7 +54,7 @@ public final class ShardRouter {
 
     public ShardRouter(Catalog catalog, Peers peers, String nodeId, ShardOwner localOwner, Executor executor) {
         this.executor = executor;
-        this.windows = new OperationWindows(executor);
+        this.windows = new OperationWindows(MAX_RUNNING_OPERATION_COUNT, executor);
         this.catalog = catalog;
         this.peers = peers;
         this.nodeId = nodeId;

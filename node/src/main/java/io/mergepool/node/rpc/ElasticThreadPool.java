@@ -1,5 +1,6 @@
 package io.mergepool.node.rpc;
 
+import java.util.concurrent.LinkedBlockingQueue;
 import com.google.common.util.concurrent.MoreExecutors;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -18,7 +19,7 @@ public final class ElasticThreadPool implements AutoCloseable {
 
     private final SynchronousQueue<Runnable> idleThreads = new SynchronousQueue<>();
     private final ExecutorService threads;
-    private final ExecutorService starterThreads;
+    private final ThreadPoolExecutor starterThreads;
 
     public ElasticThreadPool(ThreadFactory factory) {
         threads = new ThreadPoolExecutor(
@@ -29,7 +30,9 @@ public final class ElasticThreadPool implements AutoCloseable {
                 idleThreads,
                 factory,
                 new ThreadPoolExecutor.DiscardPolicy());
-        starterThreads = Executors.newFixedThreadPool(STARTER_THREAD_COUNT, factory);
+        starterThreads = new ThreadPoolExecutor(STARTER_THREAD_COUNT, STARTER_THREAD_COUNT, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory);
+        // A thread inherits the priority of the one that starts it, and a submitter may have BackgroundPriority.
+        starterThreads.prestartAllCoreThreads();
     }
 
     /** Returns an executor whose tasks wait for new threads in a queue of their own. */

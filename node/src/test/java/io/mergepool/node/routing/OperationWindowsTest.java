@@ -9,13 +9,13 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class OperationWindowsTest {
-    private final OperationWindows windows = new OperationWindows(Runnable::run);
+    private final OperationWindows windows = new OperationWindows(10, Runnable::run);
     private final Map<String, CompletableFuture<Void>> startedRequests = new LinkedHashMap<>();
 
     private CompletableFuture<Void> runRequest(String tenantName, String requestName) {
         return windows.runRequest(
                 tenantName,
-                OperationWindows.MAX_OPERATION_COUNT,
+                10,
                 () -> startedRequests.computeIfAbsent(requestName, _ -> new CompletableFuture<>()));
     }
 

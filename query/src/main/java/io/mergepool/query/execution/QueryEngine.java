@@ -1,5 +1,8 @@
 package io.mergepool.query.execution;
 
+import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
+import io.mergepool.common.TenantSemaphore;
 import com.google.common.base.Ascii;
 import io.grpc.Context;
 import io.mergepool.common.ErrorCode;
@@ -54,6 +57,9 @@ public final class QueryEngine implements AutoCloseable {
     private static final int MAX_LISTED_SQL_LENGTH = 1000;
     private static final int MAX_BLOCKED_LOOKUP_COUNT = 10_000;
 
+    /** For each tenant. Each such query holds a thread on every owner, and more of them would only share the same CPUs. */
+    private static final int MAX_STARTING_BULK_QUERY_COUNT = 32;
+
     private record Registration(Fragment fragment, @Nullable QueryOptions options, long startNanos) {}
 
     private final QueryCluster cluster;
@@ -66,6 +72,7 @@ public final class QueryEngine implements AutoCloseable {
     private final ForkJoinPool lookupPool;
 
     private final TaskScheduler scheduler;
+    private final TenantSemaphore bulkQueryPermits = new TenantSemaphore(MAX_STARTING_BULK_QUERY_COUNT);
     private final QueryCaches caches;
     private final QueryMetrics metrics;
     private final Map<Long, Registration> registrationsByQueryId = new ConcurrentHashMap<>();
@@ -152,7 +159,7 @@ public final class QueryEngine implements AutoCloseable {
             call.removeListener(listener);
             metrics.recordQuery(options.tenantName(), System.nanoTime() - startNanos, error);
         });
-        return tasks.callInside(() -> {
+        Supplier<BatchIterator> start = () -> {
             if (nodes.size() > 1) {
                 message.setPlan(PlanEncoder.encodePlan(plan));
             }
@@ -166,7 +173,21 @@ public final class QueryEngine implements AutoCloseable {
             }
             tasks.awaitFuture(fragment.awaitWrites(cluster));
             return new ResultBatches(fragment, fragment.exchanges.openResult(fragment.runPlan(plan, cluster)));
-        });
+        };
+        return tasks.callInside(isBulk ? () -> startWithPermit(options.tenantName(), tasks, start) : start);
+    }
+
+    /** The permit ends with the first batch, so that an unread result holds none. */
+    private BatchIterator startWithPermit(String tenantName, TaskGroup tasks, Supplier<BatchIterator> start) {
+        CompletableFuture<Void> permit = bulkQueryPermits.acquirePermits(tenantName, 1);
+        try {
+            tasks.awaitFuture(permit.copy());
+            return start.get();
+        } finally {
+            if (!permit.cancel(false)) {
+                bulkQueryPermits.releasePermits(tenantName, 1);
+            }
+        }
     }
 
     private Fragment registerFragment(
