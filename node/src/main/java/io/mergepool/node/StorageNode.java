@@ -83,7 +83,8 @@ final class StorageNode implements AutoCloseable {
     private final ElasticThreadPool requestPool = new ElasticThreadPool(createThreadFactory("request"));
     private final RequestThreads tenantThreads = new RequestThreads(requestPool::createExecutor);
     private final Executor requestThreads = requestPool.createExecutor();
-    private final ElasticThreadPool backgroundPool = new ElasticThreadPool(BackgroundPriority.wrapFactory(createThreadFactory("background")));
+    private final ElasticThreadPool backgroundPool =
+            new ElasticThreadPool(BackgroundPriority.wrapFactory(createThreadFactory("background")));
     private final Executor backgroundThreads = backgroundPool.createExecutor();
     private final ExecutorService workerThreads =
             Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors(), createThreadFactory("worker"));

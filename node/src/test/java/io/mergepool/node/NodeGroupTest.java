@@ -258,6 +258,8 @@ class NodeGroupTest {
     void verificationHasOneCallPerShard() {
         insertRows(24);
         group.drainNode("b");
+        // A query waits until the new owner has opened the shards, which a verification leaves to its client's retries.
+        assertThat(client.queryRows("SELECT count(*) FROM items")).containsExactly(List.of(24L));
         List<ManifestSummary> manifests = listManifests();
         VerificationRequest.Builder request = VerificationRequest.newBuilder().setTable(ITEMS);
 

@@ -1,17 +1,11 @@
 package io.mergepool.node.routing;
 
-import io.mergepool.common.TenantSemaphore;
 import io.grpc.Context;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.TenantSemaphore;
 import io.mergepool.node.rpc.Futures;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 

@@ -1,10 +1,9 @@
 package io.mergepool.node.rpc;
 
-import java.util.concurrent.LinkedBlockingQueue;
 import com.google.common.util.concurrent.MoreExecutors;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -30,7 +29,8 @@ public final class ElasticThreadPool implements AutoCloseable {
                 idleThreads,
                 factory,
                 new ThreadPoolExecutor.DiscardPolicy());
-        starterThreads = new ThreadPoolExecutor(STARTER_THREAD_COUNT, STARTER_THREAD_COUNT, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory);
+        starterThreads = new ThreadPoolExecutor(
+                STARTER_THREAD_COUNT, STARTER_THREAD_COUNT, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory);
         // A thread inherits the priority of the one that starts it, and a submitter may have BackgroundPriority.
         starterThreads.prestartAllCoreThreads();
     }

@@ -14,9 +14,7 @@ class OperationWindowsTest {
 
     private CompletableFuture<Void> runRequest(String tenantName, String requestName) {
         return windows.runRequest(
-                tenantName,
-                10,
-                () -> startedRequests.computeIfAbsent(requestName, _ -> new CompletableFuture<>()));
+                tenantName, 10, () -> startedRequests.computeIfAbsent(requestName, _ -> new CompletableFuture<>()));
     }
 
     @Test
