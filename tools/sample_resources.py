@@ -51,7 +51,7 @@ def list_object_sizes(data_directory: Path) -> dict[str, int]:
 
 
 def read_bucket(data_directory: Path, tables: list[list[str]]) -> dict[str, int]:
-    """Return the object count and bytes by kind. A file is garbage if no manifest lists it after the listing."""
+    """Return the object count and bytes by kind. A data file is garbage if no manifest has it after the listing."""
     object_sizes = list_object_sizes(data_directory)
     live_keys = {
         file["object_key"]
@@ -62,7 +62,9 @@ def read_bucket(data_directory: Path, tables: list[list[str]]) -> dict[str, int]
     }
     totals: Counter[str] = Counter()
     for key, size in object_sizes.items():
-        if "/files/" in key:
+        if key.endswith((".visibility", ".ledger")):
+            kind = key.rpartition(".")[2]
+        elif "/files/" in key:
             kind = "live_file" if key in live_keys else "garbage"
         else:
             kind = "manifest" if key.endswith("/manifest") else "wal" if "/wal/" in key else "other"
