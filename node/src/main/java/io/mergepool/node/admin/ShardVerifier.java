@@ -1,5 +1,6 @@
 package io.mergepool.node.admin;
 
+import java.util.List;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -22,8 +23,9 @@ public final class ShardVerifier {
     }
 
     public CompletableFuture<VerificationResult> verifyShard(ShardId shard) {
-        return CompletableFuture.supplyAsync(
-                () -> {
+        return host.awaitAcknowledgedWrites(List.of(shard)).handleAsync(
+                // acquireSnapshot reports a shard that this node does not serve.
+                (_, _) -> {
                     try (ShardSnapshot snapshot = host.acquireSnapshot(shard)) {
                         VisibilityVerifier.verifySnapshot(snapshot);
                         return VerificationResult.getDefaultInstance();
