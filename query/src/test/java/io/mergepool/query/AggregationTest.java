@@ -73,7 +73,7 @@ class AggregationTest {
         writeRows(LongStream.range(0, 150_000), false);
         shard.mergeDeltaFiles();
         // The largest write overruns the log of hidden rows.
-        for (int changeCount : List.of(1, 50, 5000, HiddenRowLog.CAPACITY + 1, 50)) {
+        for (int changeCount : List.of(1, 50, 5000, HiddenRowLog.MIN_CAPACITY + 1, 50)) {
             writeRows(random.longs(changeCount, 0, 160_000), changeCount == 50);
             reference.checkPlan(createAggregate(table));
         }

@@ -1,5 +1,6 @@
 package io.mergepool.storage;
 
+import io.mergepool.storage.visibility.SparseBitmap;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.encoding.ByteOutput;
@@ -41,11 +42,6 @@ import org.jspecify.annotations.Nullable;
  * since the snapshot was taken. Reading the bits of a base file may wait for its key index.
  */
 public final class ShardSnapshot implements AutoCloseable {
-    /** Small, because each random write to a large shard starts a block. */
-    private static final int OVERLAY_BLOCK_BITS = 7;
-
-    private static final int OVERLAY_BLOCK_WORD_COUNT = 1 << (OVERLAY_BLOCK_BITS - 6);
-
     /** Looking up this many file rows in the memtable costs about as much as searching one write in the files. */
     private static final int PROBED_ROWS_PER_WRITE = 2;
 
@@ -69,8 +65,8 @@ public final class ShardSnapshot implements AutoCloseable {
     private final FilePins pins;
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private final CompletableFuture<MergepoolException> revocation = new CompletableFuture<>();
-    /** The locations hidden between the snapshot and lastAppliedChange, as blocks of bits. */
-    private final Map<Long, long[]> overlay = new HashMap<>();
+    /** The locations hidden between the snapshot and lastAppliedChange. */
+    private final SparseBitmap overlay;
 
     private ChangeLogEntry lastAppliedChange;
 
@@ -89,6 +85,7 @@ public final class ShardSnapshot implements AutoCloseable {
         this.resolver = resolver;
         this.unsearchedWrites = unsearchedWrites;
         this.lastAppliedChange = state.lastChange();
+        this.overlay = new SparseBitmap();
         this.pins = pins;
         pins.acquireFileSet(fileSet);
     }
@@ -102,7 +99,7 @@ public final class ShardSnapshot implements AutoCloseable {
         this.resolver = original.resolver;
         this.unsearchedWrites = original.unsearchedWrites;
         this.lastAppliedChange = original.lastAppliedChange;
-        original.overlay.forEach((blockIndex, block) -> overlay.put(blockIndex, block.clone()));
+        this.overlay = new SparseBitmap(original.overlay);
         this.pins = original.pins;
         pins.acquireFileSet(fileSet);
     }
@@ -168,7 +165,7 @@ public final class ShardSnapshot implements AutoCloseable {
         }
         synchronized (this) {
             updateOverlay();
-            return (getOverlayWord(segment.firstLocation + rowIndex) & (1L << rowIndex)) != 0;
+            return (overlay.getWord(segment.firstLocation + rowIndex) & (1L << rowIndex)) != 0;
         }
     }
 
@@ -226,7 +223,7 @@ public final class ShardSnapshot implements AutoCloseable {
         long[] words = Arrays.copyOfRange(segment.visibleBits, firstWord, Math.ceilDiv(endRow, Long.SIZE));
         updateOverlay();
         for (int wordIndex = 0; wordIndex < words.length && !overlay.isEmpty(); wordIndex++) {
-            words[wordIndex] |= getOverlayWord(segment.firstLocation + ((firstWord + wordIndex) << 6));
+            words[wordIndex] |= overlay.getWord(segment.firstLocation + ((firstWord + wordIndex) << 6));
         }
         words[0] &= -1L << startRow;
         words[words.length - 1] &= -1L >>> -endRow;
@@ -310,15 +307,6 @@ public final class ShardSnapshot implements AutoCloseable {
         return isVisible(memoryRows.getChunk(sequence), MemoryChunk.getRowIndex(sequence));
     }
 
-    private long getOverlayWord(long location) {
-        long[] block = overlay.isEmpty() ? null : overlay.get(location >>> OVERLAY_BLOCK_BITS);
-        return block == null ? 0 : block[getOverlayWordIndex(location)];
-    }
-
-    private static int getOverlayWordIndex(long location) {
-        return (int) (location >>> 6) & (OVERLAY_BLOCK_WORD_COUNT - 1);
-    }
-
     /** Covers every cleared bit that this thread has read so far. */
     private void updateOverlay() {
         VarHandle.loadLoadFence();
@@ -329,9 +317,9 @@ public final class ShardSnapshot implements AutoCloseable {
                 if (location > lastSequence
                         ? BaseFile.isFileLocation(location) && change.getSequence.applyAsLong(index) > lastSequence
                         : location != Segment.NO_LOCATION) {
-                    addToOverlay(location);
+                    overlay.setBit(location);
                     if (location < memoryRows.clusteredSequence) {
-                        addToOverlay(memoryRows.getClusteredLocation(location));
+                        overlay.setBit(memoryRows.getClusteredLocation(location));
                     }
                 }
             }
@@ -339,16 +327,10 @@ public final class ShardSnapshot implements AutoCloseable {
         }
     }
 
-    private void addToOverlay(long location) {
-        long[] block =
-                overlay.computeIfAbsent(location >>> OVERLAY_BLOCK_BITS, _ -> new long[OVERLAY_BLOCK_WORD_COUNT]);
-        block[getOverlayWordIndex(location)] |= 1L << location;
-    }
-
     /** Releases the change log entries that the snapshot has not yet read, and returns the heap size of its overlay. */
     synchronized long applyChangeLog() {
         updateOverlay();
-        return overlay.size() * (88L + OVERLAY_BLOCK_WORD_COUNT * Long.BYTES);
+        return overlay.getMemoryBytes();
     }
 
     /** Calls {@code handler}, which must cause {@link #close} without blocking, if the node needs the snapshot's memory. */

@@ -158,7 +158,7 @@ public final class ShardTable implements AutoCloseable {
         List<BaseFile> openFiles = new ArrayList<>();
         try {
             for (List<FileMetadata> group : Lists.partition(files, CONCURRENT_OPEN_COUNT)) {
-                group.forEach(file -> FilePrefetcher.prefetchMetadata(file, cache));
+                group.forEach(file -> FilePrefetcher.prefetchMetadata(file, schema, cache));
                 group.forEach(
                         file -> openFiles.add(BaseFile.open(file, schema, nextFileNumber.getAndIncrement(), cache)));
             }
@@ -228,7 +228,7 @@ public final class ShardTable implements AutoCloseable {
                 unsearchedSequences[unsearchedCount++] = firstSequence + rowIndex;
             }
         }
-        hiddenRowLog.appendLocations(firstSequence, memoryRows.toClusteredLocations(hiddenLocations));
+        hiddenRowLog.appendLocations(firstSequence, memoryRows.toClusteredLocations(hiddenLocations), current.fileSet().rowCount);
         ChangeLogEntry change = new ChangeLogEntry(batch.keys, hiddenLocations, rowIndex -> firstSequence + rowIndex);
         resolver.hideRows(change, supersededRows);
         unsearchedWrites.addWrites(unsearchedSequences, unsearchedCount, memoryRows, olderRuns);

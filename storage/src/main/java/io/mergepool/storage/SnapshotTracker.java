@@ -1,5 +1,10 @@
 package io.mergepool.storage;
 
+import java.util.Arrays;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import java.time.Duration;
+import java.util.HashMap;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
@@ -17,9 +22,20 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * and charges their tenant for the rows that have since left the memtable. If the tenant holds too much, they are revoked.
  */
 public final class SnapshotTracker {
+    /**
+     * Each snapshot has its own overlay of the rows that were hidden since it was taken. Beyond this fraction of the heap
+     * capacity, a tenant's newest long queries are revoked, so that its oldest finish and its writes are not refused.
+     */
+    private static final double MAX_OVERLAY_FRACTION = 0.2;
+
+    /** A snapshot with a smaller overlay may belong to a lookup or a range scan, and is kept. */
+    private static final long MIN_REVOKED_OVERLAY_BYTES = 64 << 10;
+
+    private static final Duration RETRY_AFTER = Duration.ofSeconds(5);
+
     private record Entry(String tenantName, ShardTable table, ShardSnapshot snapshot) {}
 
-    private record TableSnapshots(MemoryReservation memory, List<ShardSnapshot> snapshots) {}
+    private record TableSnapshots(String tenantName, MemoryReservation memory, List<ShardSnapshot> snapshots) {}
 
     private final MemoryManager memory;
     private final Queue<Entry> newEntries = new ConcurrentLinkedQueue<>();
@@ -48,25 +64,47 @@ public final class SnapshotTracker {
                 snapshotsByTable
                         .computeIfAbsent(
                                 entry.table,
-                                _ -> new TableSnapshots(
+                                _ -> new TableSnapshots(tenantName,
                                         memory.createReservation(tenantName, MemoryUse.SNAPSHOT), new ArrayList<>()))
                         .snapshots
                         .add(entry.snapshot);
             }
         }
-        snapshotsByTable.forEach(SnapshotTracker::updateTable);
+        Map<String, Long> overlayBytesByTenant = new HashMap<>();
+        snapshotsByTable.forEach((table, tracked) -> overlayBytesByTenant.merge(tracked.tenantName, updateTable(table, tracked), Long::sum));
+        double maxOverlayBytes = MAX_OVERLAY_FRACTION * (double) memory.getHeapCapacityBytes();
+        for (TableSnapshots tracked : snapshotsByTable.values()) {
+            long overlayBytes = overlayBytesByTenant.getOrDefault(tracked.tenantName, 0L);
+            if (overlayBytes > maxOverlayBytes) {
+                revokeNewestSnapshots(tracked, maxOverlayBytes / (double) overlayBytes);
+            }
+        }
         snapshotsByTable.values().removeIf(tracked -> tracked.snapshots.isEmpty());
         hasOpenSnapshots = !snapshotsByTable.isEmpty();
     }
 
-    private static void updateTable(ShardTable table, TableSnapshots tracked) {
+    /** Keeps the oldest snapshot, and the next ones up to {@code keptFraction} of the table's overlay bytes. */
+    private static void revokeNewestSnapshots(TableSnapshots tracked, double keptFraction) {
+        long[] overlayBytes = tracked.snapshots.stream().mapToLong(ShardSnapshot::applyChangeLog).toArray();
+        double remainingBytes = keptFraction * (double) Arrays.stream(overlayBytes).sum();
+        for (int index = 0; index < overlayBytes.length; index++) {
+            remainingBytes -= (double) overlayBytes[index];
+            if (index > 0 && remainingBytes < 0 && overlayBytes[index] >= MIN_REVOKED_OVERLAY_BYTES) {
+                tracked.snapshots.get(index).revokeSnapshot(new MergepoolException(ErrorCode.RETRY_LATER,
+                    "The snapshots of the long queries of tenant %s exceed their memory limit, and older queries have precedence".formatted(tracked.tenantName), null, RETRY_AFTER));
+            }
+        }
+    }
+
+    /** Returns the size of the overlays. */
+    private static long updateTable(ShardTable table, TableSnapshots tracked) {
         tracked.snapshots.removeIf(ShardSnapshot::isClosed);
         if (tracked.snapshots.isEmpty()) {
             tracked.memory.close();
-            return;
+            return 0;
         }
         List<ShardSnapshot> snapshots = List.copyOf(tracked.snapshots);
-        long retainedBytes =
+        long overlayBytes =
                 snapshots.stream().mapToLong(ShardSnapshot::applyChangeLog).sum();
         Memtable current = table.getMemtable();
         IdentityHashMap<Object, Long> bytesByPart = new IdentityHashMap<>();
@@ -79,7 +117,8 @@ public final class SnapshotTracker {
             current.visitParts((part, _) -> bytesByPart.remove(part));
         }
         tracked.memory.setCancellationHandler(error -> snapshots.forEach(snapshot -> snapshot.revokeSnapshot(error)));
-        tracked.memory.setBytes(retainedBytes
+        tracked.memory.setBytes(overlayBytes
                 + bytesByPart.values().stream().mapToLong(Long::longValue).sum());
+        return overlayBytes;
     }
 }

@@ -120,6 +120,14 @@ final class PrefetchTest {
     }
 
     @Test
+    void readsTheMetadataOfAllFilesInOneRoundTrip() {
+        RemoteFileCache cache = new RemoteFileCache();
+        openRuns(cache);
+        ShardTable.open(schema, shard.liveFiles, cache).close();
+        assertThat(cache.roundTripCount).isEqualTo(1);
+    }
+
+    @Test
     void readsAllColumnsOfALookupInOneRoundTrip() {
         RemoteFileCache cache = new RemoteFileCache();
         openRunsWithCachedIndexes(cache);

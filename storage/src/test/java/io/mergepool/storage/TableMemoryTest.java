@@ -140,6 +140,35 @@ class TableMemoryTest {
     }
 
     @Test
+    void revokesTheNewestSnapshotsWhenTheirOverlaysExceedTheirLimit() {
+        TableSchema schema = createSchema(0);
+        int rowCount = 1 << 17;
+        RowBatch rows = createRows(schema, 1, rowCount, _ -> "");
+        SnapshotTracker tracker = new SnapshotTracker(new MemoryManager(2 * MIB, MIB, _ -> {}));
+        List<ShardSnapshot> snapshots = new ArrayList<>();
+        try (ShardTable table = ShardTable.open(schema, List.of(), cache)) {
+            table.publish(table.prepare(rows), 1);
+            for (int index = 0; index < 11; index++) {
+                if (index == 10) {
+                    table.publish(table.prepare(rows), rowCount + 1);
+                }
+                ShardSnapshot snapshot = table.acquireSnapshot();
+                snapshot.setRevocationHandler(_ -> snapshot.close());
+                tracker.trackSnapshot("tenant", table, snapshot);
+                snapshots.add(snapshot);
+            }
+
+            tracker.updateSnapshots();
+
+            assertThat(snapshots.subList(0, 2)).noneMatch(ShardSnapshot::isClosed);
+            assertThat(snapshots.subList(6, 10)).allMatch(ShardSnapshot::isClosed);
+            assertThat(snapshots.getLast().isClosed()).as("the snapshot without an overlay").isFalse();
+            assertThat(LongStream.rangeClosed(1, rowCount)).allMatch(snapshots.getFirst()::isMemoryRowVisible);
+            snapshots.forEach(ShardSnapshot::close);
+        }
+    }
+
+    @Test
     void chargesSnapshotsOnceForMergedRowsAndRevokesThemWhenMemoryIsFull() {
         TableSchema schema = createSchema(1);
         RowBatch rows = createRows(schema, 1, 4096, key -> key + "x".repeat(1000));

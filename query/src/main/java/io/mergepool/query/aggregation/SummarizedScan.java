@@ -41,6 +41,9 @@ public final class SummarizedScan {
     /** With more hidden rows than one in this many, computing a new summary is cheaper than correcting one. */
     private static final int MIN_ROWS_PER_HIDDEN_ROW = 8;
 
+    /** A smaller table is read in tens of milliseconds, so equal aggregations of it may run concurrently. */
+    private static final int MIN_QUEUED_ROW_COUNT = 1 << 24;
+
     private static final AggregateCall ROW_COUNT = new AggregateCall(
             AggregateCall.Kind.COUNT, AggregateCall.NO_COLUMN, false, AggregateCall.NO_COLUMN, 0, ColumnType.BIGINT);
 
@@ -55,6 +58,7 @@ public final class SummarizedScan {
     private final AggregationInput blockInput;
     private final AggregationInput blockStateInput;
     private volatile boolean hasManyGroups;
+    private volatile Runnable releaseTurn = () -> {};
 
     public SummarizedScan(HashAggregation total, AggregationInput input, SummaryCache cache, HashCode signature) {
         this.total = total;
@@ -79,10 +83,21 @@ public final class SummarizedScan {
      */
     public void aggregateRows(TableScan scan, BiFunction<Operator, Worker, Operator> addOperators, TaskGroup tasks) {
         List<ScanSplit> splits = new ArrayList<>(scan.listSplits());
+        long rowCount = splits.stream().mapToLong(ScanSplit::getRowCount).sum();
+        if (rowCount >= MIN_QUEUED_ROW_COUNT) {
+            releaseTurn = cache.queue.acquireTurn(signature, tasks::awaitFuture);
+        }
+        try {
+            aggregateSplits(splits, rowCount, scan, addOperators, tasks);
+        } finally {
+            releaseTurn.run();
+        }
+    }
+
+    private void aggregateSplits(List<ScanSplit> splits, long rowCount, TableScan scan, BiFunction<Operator, Worker, Operator> addOperators, TaskGroup tasks) {
         // With the largest first, the workers finish together.
         splits.sort(Comparator.comparingInt(ScanSplit::getRowCount).reversed());
         Queue<ScanSplit> remainingSplits = new ConcurrentLinkedQueue<>(splits);
-        long rowCount = splits.stream().mapToLong(ScanSplit::getRowCount).sum();
         long unsummarizedRowCount = splits.stream()
                 .filter(split -> !(split instanceof RowBlock block) || cache.findSummary(createId(block)) == null)
                 .mapToLong(ScanSplit::getRowCount)
@@ -220,6 +235,7 @@ public final class SummarizedScan {
             }
             if (groups.getGroupCount() > MAX_SUMMARIZED_GROUP_COUNT) {
                 hasManyGroups = true;
+ releaseTurn.run();
                 releaseTable();
                 phase = Phase.DIRECT;
                 reader.startSplit(requireNonNull(block));

@@ -1,5 +1,6 @@
 package io.mergepool.query.aggregation;
 
+import java.time.Duration;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.hash.HashCode;
@@ -38,6 +39,8 @@ public final class SummaryCache {
             .<SummaryId, Summary>weigher((_, summary) -> summary.memoryBytes)
             .executor(Runnable::run)
             .build();
+
+    final AggregationQueue queue = new AggregationQueue(Duration.ofSeconds(10));
 
     public SummaryCache(MemoryManager memory) {
         var eviction = summaries.policy().eviction().orElseThrow();

@@ -1,5 +1,7 @@
 package io.mergepool.storage.cache;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import io.mergepool.protocol.FileMetadata;
 import java.util.Collection;
 import java.util.List;
@@ -38,6 +40,14 @@ public interface FileCache {
 
     /** Announces a read of a file's bytes, so that their transfer overlaps other work. Does not block. */
     default void prefetchRange(FileMetadata file, long offset, int length) {}
+
+    /**
+     * Returns the result of {@code read}, which reads a few pages of {@code file}. It runs on first use, or at once on
+     * another thread if that lets the disk reads of several files overlap.
+     */
+    default <T> Supplier<T> startRead(FileMetadata file, Supplier<T> read) {
+        return Suppliers.memoize(read::get);
+    }
 
     /** Discards the cached copy of a file that failed validation, so that the next read fetches it again. */
     default void invalidateFile(FileMetadata file) {}

@@ -1,5 +1,9 @@
 package io.mergepool.storage.file;
 
+import io.mergepool.format.parquet.BaseFileWriter;
+import com.google.common.primitives.Ints;
+import io.mergepool.format.TableSchema;
+import java.util.function.Supplier;
 import io.mergepool.format.parquet.BaseFileReader;
 import io.mergepool.format.parquet.BaseFileReader.ByteRange;
 import io.mergepool.protocol.FileMetadata;
@@ -15,7 +19,12 @@ import java.util.List;
  * Thread-safe; no method blocks.
  */
 public final class FilePrefetcher {
-    private static final int METADATA_BYTES = 256 << 10;
+    private static final int MIN_METADATA_BYTES = 16 << 10;
+
+    /** The checksum, statistics and offset of one page of a column, with a margin. */
+    private static final int METADATA_BYTES_PER_COLUMN_PAGE = 64;
+
+    private static final int TYPICAL_MAX_PAGE_BYTES = 512 << 10;
     private static final int MAX_READAHEAD_BYTES = 4 << 20;
     /** Transferring a gap of this size between two ranges costs less than a second request. */
     private static final int MAX_GAP_BYTES = FileCache.REQUEST_COST_BYTES;
@@ -32,14 +41,22 @@ public final class FilePrefetcher {
         this.cache = cache;
     }
 
-    /** Announces {@link BaseFile#open}, which reads the metadata at the end of the file. */
-    public static void prefetchMetadata(FileMetadata metadata, FileCache cache) {
-        int length = (int) Math.min(metadata.getSizeBytes(), METADATA_BYTES);
+    /** Announces {@link BaseFile#open}, which reads the metadata at the end of the file. A low estimate of its size costs a round trip. */
+    public static void prefetchMetadata(FileMetadata metadata, TableSchema schema, FileCache cache) {
+        long pageCount = 1 + Math.max(metadata.getRowCount() / BaseFileWriter.MAX_PAGE_ROW_COUNT, metadata.getSizeBytes() / TYPICAL_MAX_PAGE_BYTES);
+        // Every file also has the sequence and tombstone columns, and stores three keys for each page.
+        long bytesPerPage = METADATA_BYTES_PER_COLUMN_PAGE * (schema.columns().size() + 2L) + 3L * metadata.getMaxKey().size();
+        int length = Ints.saturatedCast(Math.min(metadata.getSizeBytes(), MIN_METADATA_BYTES + pageCount * bytesPerPage));
         cache.prefetchRange(metadata, metadata.getSizeBytes() - length, length);
     }
 
     public boolean isLocal() {
         return cache.isLocal(metadata);
+    }
+
+    /** See {@link FileCache#startRead}. */
+    public <T> Supplier<T> startRead(Supplier<T> read) {
+        return cache.startRead(metadata, read);
     }
 
     /** Announces a sequential read of one column within the row group of {@code firstPage}, and returns the end page. */

@@ -7,6 +7,8 @@ public final class FileSet {
     public final List<BaseFile> files;
     public final List<SortedRun> runs;
 
+    public final long rowCount;
+
     /** No row of the files has a higher sequence. */
     public final long maxSequence;
 
@@ -16,6 +18,7 @@ public final class FileSet {
     public FileSet(List<BaseFile> files) {
         this.files = List.copyOf(files);
         this.runs = SortedRun.groupFiles(files);
+        this.rowCount = runs.stream().mapToLong(run -> run.rowCount).sum();
         this.maxSequence = files.stream()
                 .mapToLong(file -> file.metadata.getMaxSequence())
                 .max()

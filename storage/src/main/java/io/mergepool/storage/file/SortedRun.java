@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Base files with disjoint key ranges, in key order. Immutable. */
 public final class SortedRun {
     public final List<BaseFile> files;
+    public final long rowCount;
     /** The first key of every page of every file, and then a key above the last file. */
     private final KeyDirectory pageDirectory;
     /** By page of the run: its file, its index in that file, and its key index. */
@@ -27,6 +28,7 @@ public final class SortedRun {
 
     private SortedRun(List<BaseFile> files) {
         this.files = List.copyOf(files);
+        this.rowCount = files.stream().mapToLong(file -> file.reader.getRowCount()).sum();
         int pageCount =
                 files.stream().mapToInt(file -> file.reader.getPageCount()).sum();
         this.pageFiles = new BaseFile[pageCount];

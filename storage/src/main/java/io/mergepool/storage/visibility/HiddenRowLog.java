@@ -7,16 +7,18 @@ import java.util.function.LongConsumer;
 /**
  * For each of a shard's latest sequences, the location of the row that its write hid, or of the row's copy in
  * {@link ClusteredRows} if it had one then. Unlike the change log, it can be read from a sequence that no snapshot
- * holds, and its size is fixed. One thread writes; any thread reads the entries that were written before a state that
+ * holds, and its size is bounded. One thread writes; any thread reads the entries that were written before a state that
  * it has seen.
  */
 public final class HiddenRowLog {
     private static final int PAGE_BITS = 11;
     private static final int PAGE_LENGTH = 1 << PAGE_BITS;
-    private static final int PAGE_COUNT = 16;
+    private static final int PAGE_COUNT = 64;
 
-    /** Applying more changes to summaries would cost about as much as reading millions of rows again. */
-    public static final int CAPACITY = PAGE_COUNT * PAGE_LENGTH;
+    /** The entries of a small shard. Applying more changes to its summaries would cost as much as reading it again. */
+    public static final int MIN_CAPACITY = 16 * PAGE_LENGTH;
+
+    private static final int STORED_ROWS_PER_ENTRY = 128;
 
     @SuppressWarnings("ArrayRecordComponent")
     private record Page(long number, long[] locations) {}
@@ -39,8 +41,12 @@ public final class HiddenRowLog {
         return sizeBytes;
     }
 
-    /** Records the entries of consecutive sequences, each a location or {@link Segment#NO_LOCATION}. */
-    public void appendLocations(long firstSequence, long[] locations) {
+    /** Records the entries of consecutive sequences, each a location or {@link Segment#NO_LOCATION}.
+     *
+     * @param storedRowCount the rows in the shard's base files, which determine how many entries are kept
+     */
+    public void appendLocations(long firstSequence, long[] locations, long storedRowCount) {
+        long keptPageCount = Math.max(MIN_CAPACITY, storedRowCount / STORED_ROWS_PER_ENTRY) / PAGE_LENGTH;
         for (int index = 0; index < locations.length; ) {
             long pageNumber = (firstSequence + index) >>> PAGE_BITS;
             Page page = pages.getPlain((int) (pageNumber % PAGE_COUNT));
@@ -48,11 +54,21 @@ public final class HiddenRowLog {
                 page = new Page(pageNumber, new long[PAGE_LENGTH]);
                 Arrays.fill(page.locations, Segment.NO_LOCATION);
                 pages.set((int) (pageNumber % PAGE_COUNT), page);
+                removePagesUpTo(pageNumber - keptPageCount);
             }
             int offset = (int) (firstSequence + index) & (PAGE_LENGTH - 1);
             int count = Math.min(locations.length - index, PAGE_LENGTH - offset);
             System.arraycopy(locations, index, page.locations, offset, count);
             index += count;
+        }
+    }
+
+    private void removePagesUpTo(long lastPageNumber) {
+        for (int pageIndex = 0; pageIndex < PAGE_COUNT; pageIndex++) {
+            Page page = pages.getPlain(pageIndex);
+            if (page != null && page.number <= lastPageNumber) {
+                pages.set(pageIndex, null);
+            }
         }
     }
 

@@ -13,13 +13,25 @@ final class LongIndex {
     private int size;
 
     LongIndex(int expectedSize) {
-        values = new long[Integer.highestOneBit(Math.max(8, expectedSize)) * 2];
+        values = new long[Integer.highestOneBit(Math.max(1, expectedSize)) * 2];
         slots = new int[2 * values.length];
         hashShift = Long.numberOfLeadingZeros(slots.length - 1);
     }
 
-    boolean containsValue(long value) {
-        return slots[findSlot(value)] != 0;
+    LongIndex(LongIndex original) {
+        values = original.values.clone();
+        slots = original.slots.clone();
+        hashShift = original.hashShift;
+        size = original.size;
+    }
+
+    /** Returns the index of {@code value}, or -1. */
+    int findIndex(long value) {
+        return slots[findSlot(value)] - 1;
+    }
+
+    long getMemoryBytes() {
+        return (long) values.length * Long.BYTES + (long) slots.length * Integer.BYTES;
     }
 
     /** Returns the index of {@code value}, which is added if it is new. */

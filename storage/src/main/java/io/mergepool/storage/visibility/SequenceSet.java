@@ -49,7 +49,7 @@ public final class SequenceSet {
         int memberCount = 0;
         for (int index = 0; index < selectedCount; index++) {
             selection[memberCount] = selection[index];
-            memberCount += exactSequences.containsValue(sequences[selection[index]]) ? 1 : 0;
+            memberCount += exactSequences.findIndex(sequences[selection[index]]) >= 0 ? 1 : 0;
         }
         return memberCount;
     }
