@@ -1,5 +1,7 @@
 package io.mergepool.storage.cache;
 
+import java.util.function.Supplier;
+import io.mergepool.store.LifoExecutor;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.hash.HashCode;
@@ -46,6 +48,11 @@ public final class BlockCache implements FileCache, AutoCloseable {
     /** A merge output's columns may evict others if this fraction of them replaces blocks that were in use. */
     private static final double MIN_INHERITED_FRACTION = 0.5;
 
+    private static final int READ_THREAD_COUNT = 32;
+
+    /** Each read has a waiting query, whose number is limited elsewhere. */
+    private static final int MAX_QUEUED_READ_COUNT = Integer.MAX_VALUE;
+
     private record ClosedFile(BlockTable table, long expiryTickCount) {}
 
     private final ObjectStore store;
@@ -53,6 +60,9 @@ public final class BlockCache implements FileCache, AutoCloseable {
     private final BlockFetcher fetcher;
     private final CacheWarmUp warmUp;
     private final LongSupplier pageCacheBytes;
+
+    /** Direct I/O has no readahead, so only threads overlap its reads. They end when they are idle. */
+    private final LifoExecutor readThreads = new LifoExecutor(Thread.ofPlatform().name("block-cache-reader-", 0).daemon().factory(), READ_THREAD_COUNT, MAX_QUEUED_READ_COUNT);
     private final boolean hasRecoveredFile;
 
     /** Modified only while holding the monitor, which also guards the fields below. */
@@ -241,6 +251,15 @@ public final class BlockCache implements FileCache, AutoCloseable {
                         < MAX_QUEUED_PREFETCH_COUNT) {
             var _ = openFile.fetchRange(offset, length);
         }
+    }
+
+    @Override
+    public <T> Supplier<T> startRead(FileMetadata file, Supplier<T> read) {
+        if (!writer.pageCachePolicy.bypassesColumns() || !isLocal(file)) {
+            return FileCache.super.startRead(file, read);
+        }
+        CompletableFuture<T> result = CompletableFuture.supplyAsync(read, readThreads);
+        return () -> BlockFetcher.awaitResult(result);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.mergepool.storage.scan;
 
+import java.util.function.Supplier;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
@@ -32,6 +33,11 @@ final class OrderedResult extends ResultIterator {
 
     /** The unclustered rows that count as one window. */
     private static final int CHUNK_WINDOW_ROW_COUNT = 64;
+
+    /** The size of a run's first window. Each of its rows may have to be looked up in the memtable. */
+    private static final int MIN_FIRST_WINDOW_ROW_COUNT = 4;
+
+    private static final int MAX_FIRST_WINDOW_ROW_COUNT = 64;
 
     private static final ConcurrencyLimit UNRESOLVED_SCAN_LIMIT = new ConcurrencyLimit(1);
 
@@ -128,8 +134,7 @@ final class OrderedResult extends ResultIterator {
                 break;
             }
         }
-        batchFileRows.forEach(
-                source -> source.scanner.file.prefetcher.prefetchRows(columnIndexes, source.rowIndexes, source.count));
+        batchFileRows.forEach(FileRows::startRead);
         batchFileRows.clear();
         // The reader may still hold the previous batch.
         context.reservePageBytes(2 * sizeBytes);
@@ -164,15 +169,22 @@ final class OrderedResult extends ResultIterator {
 
     private final class FileRows extends TakenRows {
         private final FileScanner scanner;
+        private Supplier<List<ColumnVector>> columns = List::of;
 
         FileRows(InterleavedRows batchRows, FileScanner scanner) {
             super(batchRows);
             this.scanner = scanner;
         }
 
+        /** Call it after the last row was added. */
+        void startRead() {
+            scanner.file.prefetcher.prefetchRows(columnIndexes, rowIndexes, count);
+            columns = scanner.file.prefetcher.startRead(() -> columnIndexes.stream().map(columnIndex -> scanner.readRows(columnIndex, rowIndexes, count)).toList());
+        }
+
         @Override
         ColumnVector readColumn(int position) {
-            return scanner.readRows(columnIndexes.get(position), rowIndexes, count);
+            return columns.get().get(position);
         }
     }
 
@@ -192,12 +204,19 @@ final class OrderedResult extends ResultIterator {
 
     private CursorHeap<RowCursor> createHeap(KeyBounds bounds) {
         List<RowCursor> cursors = new ArrayList<>();
+        long rowCount = snapshots.stream().mapToLong(snapshot -> snapshot.fileSet.rowCount).sum();
         for (ShardSnapshot snapshot : snapshots) {
             cursors.add(new ChunkCursor(snapshot, bounds));
             snapshot.memoryRows.clusteredRuns.forEach(run -> cursors.add(new ClusteredCursor(snapshot, run, bounds)));
-            snapshot.fileSet.runs.forEach(run -> cursors.add(new RunCursor(snapshot, run, bounds)));
+            snapshot.fileSet.runs.forEach(run -> cursors.add(new RunCursor(snapshot, run, bounds, estimateTakenRowCount(run, rowCount))));
         }
         return new CursorHeap<>(cursors);
+    }
+
+    /** Returns the share of {@code run} in the row limit, with a margin for hidden rows and for chance. */
+    private int estimateTakenRowCount(SortedRun run, long totalRowCount) {
+        long rowLimit = context.request.getRowLimit();
+        return rowLimit == 0 ? MAX_FIRST_WINDOW_ROW_COUNT : (int) Math.clamp(2.0 * (double) rowLimit * (double) run.rowCount / (double) totalRowCount, MIN_FIRST_WINDOW_ROW_COUNT, MAX_FIRST_WINDOW_ROW_COUNT);
     }
 
     private abstract class MemoryCursor extends RowCursor {
@@ -329,9 +348,10 @@ final class OrderedResult extends ResultIterator {
         private int fileEndRow;
         private long averageRowBytes;
         /** Grows with each window, so that a small limit evaluates few rows. */
-        private int windowRowCount = 64;
+        private int windowRowCount;
 
-        RunCursor(ShardSnapshot snapshot, SortedRun run, KeyBounds bounds) {
+        RunCursor(ShardSnapshot snapshot, SortedRun run, KeyBounds bounds, int firstWindowRowCount) {
+            this.windowRowCount = firstWindowRowCount;
             this.snapshot = snapshot;
             this.bounds = bounds;
             List<BaseFile> files = run.findFiles(bounds);

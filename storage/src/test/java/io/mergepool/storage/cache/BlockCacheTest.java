@@ -1,5 +1,8 @@
 package io.mergepool.storage.cache;
 
+import java.util.function.Supplier;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import static io.mergepool.storage.cache.BlockFile.BLOCK_BYTES;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -303,6 +306,19 @@ final class BlockCacheTest {
         FileMetadata scanned = storeFile("scanned", 100, 0);
         verifyFile(scanned, cache.openFile(scanned));
         verifyFile(hot, source);
+    }
+
+    @Test
+    void readsOnAnotherThreadOnlyWhileColumnsBypassThePageCache() {
+        FileMetadata file = storeFile("file", 10, 2);
+        verifyFile(file, loadFile(file));
+        assertThat(cache.startRead(file, Thread::currentThread).get()).isSameAs(Thread.currentThread());
+
+        runTicks(1);
+
+        assertThat(cache.startRead(file, Thread::currentThread).get()).isNotSameAs(Thread.currentThread());
+        Supplier<Object> failedRead = cache.startRead(file, () -> { throw new MergepoolException(ErrorCode.CORRUPT_DATA, "The page is damaged"); });
+        assertThatThrownBy(failedRead::get).isInstanceOfSatisfying(MergepoolException.class, error -> assertThat(error.getCode()).isEqualTo(ErrorCode.CORRUPT_DATA));
     }
 
     @Test
