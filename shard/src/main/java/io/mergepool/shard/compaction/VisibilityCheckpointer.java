@@ -24,8 +24,8 @@ public final class VisibilityCheckpointer {
     private static final Logger LOGGER = LoggerFactory.getLogger(VisibilityCheckpointer.class);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
-    /** A checkpoint has a bit for each stored row, so this ratio costs at most 8 bytes for each write. */
-    private static final int MAX_STORED_ROWS_PER_WRITE = 64;
+    /** A checkpoint has a bit for each stored row, so this ratio costs at most 16 bytes for each write. */
+    private static final int MAX_STORED_ROWS_PER_WRITE = 128;
 
     /** Sets the fewest writes between checkpoints: 65,536 by default, which are resolved in milliseconds. */
     private static final int TARGET_FILE_BYTES_PER_MIN_WRITE = 512;

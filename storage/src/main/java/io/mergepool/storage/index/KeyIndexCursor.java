@@ -57,6 +57,12 @@ public final class KeyIndexCursor {
         return rowInPage < 0 ? -1 : file.reader.getPageStartRow(pageIndex) + rowInPage;
     }
 
+    /** Like {@link #findRow}, but tests the page's filter first, which is faster if most keys are absent. */
+    public int findRowWithFilter(BaseFile file, int pageIndex, byte[] data, int start, int end) {
+        boolean hasFilter = file.hasKeyIndex() && file.reader.getKeyIndexPage(pageIndex).filterBlockCount() > 0;
+        return !hasFilter || mightContain(file, pageIndex, KeyBloomFilter.hashKey(data, start, end)) ? findRow(file, pageIndex, data, start, end) : -1;
+    }
+
     /** Returns the first row whose key is at least {@code bound}, or the row count. */
     public int findLowerBound(BaseFile file, byte[] bound) {
         int pageIndex = Math.max(0, file.reader.findPageOfKey(bound));

@@ -113,7 +113,9 @@ public final class KeyResolver {
             if (mayBlock) {
                 file.prefetchKeyPage(pageIndex);
             } else if (!file.isKeyIndexLocal() || file.unresolvedPages.containsPage(pageIndex)) {
-                result.skippedSearches.add(new SkippedSearch(keyIndex, file, pageIndex));
+                if (!file.isKeyIndexLocal() || cursor.mightContain(file, pageIndex, hashes[keyIndex])) {
+                    result.skippedSearches.add(new SkippedSearch(keyIndex, file, pageIndex));
+                }
                 continue;
             }
             keyIndexes[count] = keyIndex;

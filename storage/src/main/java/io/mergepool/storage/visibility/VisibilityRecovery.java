@@ -99,7 +99,7 @@ public final class VisibilityRecovery {
             if (otherEndRow - otherStartRow <= rowCount) {
                 for (int otherRow = otherStartRow; otherRow < otherEndRow; otherRow++) {
                     ByteOutput key = otherKeys.readKey(other, other.reader.findPageOfRow(otherRow), otherRow);
-                    int rowIndex = keys.findRow(file, pageIndex, key.getData(), 0, key.getSize());
+                    int rowIndex = keys.findRowWithFilter(file, pageIndex, key.getData(), 0, key.getSize());
                     compareRows(rowIndex, other.metadata, otherSequences, otherRow);
                 }
                 return;
@@ -107,7 +107,7 @@ public final class VisibilityRecovery {
             for (int rowIndex = startRow; rowIndex < startRow + rowCount; rowIndex++) {
                 ByteOutput key = keys.readKey(file, pageIndex, rowIndex);
                 int otherPage = Math.max(0, other.reader.findPageOfKey(key.getData(), 0, key.getSize()));
-                int otherRow = otherKeys.findRow(other, otherPage, key.getData(), 0, key.getSize());
+                int otherRow = otherKeys.findRowWithFilter(other, otherPage, key.getData(), 0, key.getSize());
                 compareRows(rowIndex, other.metadata, otherSequences, otherRow);
             }
         }

@@ -32,7 +32,7 @@ public final class VisibilityResolver {
     /** A read of this many rows is probably followed by one of the next page. */
     private static final int MIN_SEQUENTIAL_ROW_COUNT = 1024;
 
-    private static final ConcurrencyLimit WHOLE_FILE_LIMIT = new ConcurrencyLimit(0.25);
+    private static final ConcurrencyLimit WHOLE_FILE_LIMIT = new ConcurrencyLimit(0.75);
 
     private ChangeLogEntry lastChange;
     private int unresolvedPageCount;
@@ -195,7 +195,7 @@ public final class VisibilityResolver {
         int[] rowIndexes = new int[sequences.length];
         Arrays.setAll(
                 rowIndexes,
-                index -> cursor.findRow(file, pageIndex, keys.data(), keys.getStart(index), keys.getEnd(index)));
+                index -> cursor.findRowWithFilter(file, pageIndex, keys.data(), keys.getStart(index), keys.getEnd(index)));
         int startRow = file.reader.getPageStartRow(pageIndex);
         BitSet foundRows = new BitSet();
         @Nullable RowReference[] rows = new RowReference[sequences.length];
