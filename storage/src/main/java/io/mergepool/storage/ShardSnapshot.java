@@ -1,6 +1,5 @@
 package io.mergepool.storage;
 
-import io.mergepool.storage.visibility.SparseBitmap;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.encoding.ByteOutput;
@@ -21,12 +20,11 @@ import io.mergepool.storage.visibility.ChangeLogEntry;
 import io.mergepool.storage.visibility.HiddenRowLog;
 import io.mergepool.storage.visibility.RowReference;
 import io.mergepool.storage.visibility.Segment;
+import io.mergepool.storage.visibility.SparseBitmap;
 import io.mergepool.storage.visibility.UnsearchedWrites;
 import io.mergepool.storage.visibility.VisibilityResolver;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -44,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 public final class ShardSnapshot implements AutoCloseable {
     /** Looking up this many file rows in the memtable costs about as much as searching one write in the files. */
     private static final int PROBED_ROWS_PER_WRITE = 2;
+
+    /** A range scan may probe this many rows in any case: a search can wait for the disk, or for another thread's search. */
+    private static final int MIN_PROBED_ROW_COUNT = 256;
 
     private static final int COMPARED_KEYS_PER_PROBED_ROW = 16;
 
@@ -184,7 +185,8 @@ public final class ShardSnapshot implements AutoCloseable {
     private boolean isWorthProbing(BaseFile file, int rowCount) {
         return rowCount <= MAX_PROBED_ROWS_PER_READ
                 && file.hasKeyIndex()
-                && probedRowCount.addAndGet(rowCount) <= (long) PROBED_ROWS_PER_WRITE * unsearchedWrites.getCount();
+                && probedRowCount.addAndGet(rowCount)
+                        <= Math.max(MIN_PROBED_ROW_COUNT, (long) PROBED_ROWS_PER_WRITE * unsearchedWrites.getCount());
     }
 
     /** Clears the bit of each row that a newer in-memory row supersedes, and returns {@code bits}. */

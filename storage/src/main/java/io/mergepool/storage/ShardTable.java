@@ -228,7 +228,8 @@ public final class ShardTable implements AutoCloseable {
                 unsearchedSequences[unsearchedCount++] = firstSequence + rowIndex;
             }
         }
-        hiddenRowLog.appendLocations(firstSequence, memoryRows.toClusteredLocations(hiddenLocations), current.fileSet().rowCount);
+        hiddenRowLog.appendLocations(
+                firstSequence, memoryRows.toClusteredLocations(hiddenLocations), current.fileSet().rowCount);
         ChangeLogEntry change = new ChangeLogEntry(batch.keys, hiddenLocations, rowIndex -> firstSequence + rowIndex);
         resolver.hideRows(change, supersededRows);
         unsearchedWrites.addWrites(unsearchedSequences, unsearchedCount, memoryRows, olderRuns);

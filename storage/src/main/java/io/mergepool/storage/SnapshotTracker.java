@@ -1,15 +1,15 @@
 package io.mergepool.storage;
 
-import java.util.Arrays;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
-import java.time.Duration;
-import java.util.HashMap;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.storage.memtable.Memtable;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -64,14 +64,17 @@ public final class SnapshotTracker {
                 snapshotsByTable
                         .computeIfAbsent(
                                 entry.table,
-                                _ -> new TableSnapshots(tenantName,
-                                        memory.createReservation(tenantName, MemoryUse.SNAPSHOT), new ArrayList<>()))
+                                _ -> new TableSnapshots(
+                                        tenantName,
+                                        memory.createReservation(tenantName, MemoryUse.SNAPSHOT),
+                                        new ArrayList<>()))
                         .snapshots
                         .add(entry.snapshot);
             }
         }
         Map<String, Long> overlayBytesByTenant = new HashMap<>();
-        snapshotsByTable.forEach((table, tracked) -> overlayBytesByTenant.merge(tracked.tenantName, updateTable(table, tracked), Long::sum));
+        snapshotsByTable.forEach((table, tracked) ->
+                overlayBytesByTenant.merge(tracked.tenantName, updateTable(table, tracked), Long::sum));
         double maxOverlayBytes = MAX_OVERLAY_FRACTION * (double) memory.getHeapCapacityBytes();
         for (TableSnapshots tracked : snapshotsByTable.values()) {
             long overlayBytes = overlayBytesByTenant.getOrDefault(tracked.tenantName, 0L);
@@ -85,13 +88,22 @@ public final class SnapshotTracker {
 
     /** Keeps the oldest snapshot, and the next ones up to {@code keptFraction} of the table's overlay bytes. */
     private static void revokeNewestSnapshots(TableSnapshots tracked, double keptFraction) {
-        long[] overlayBytes = tracked.snapshots.stream().mapToLong(ShardSnapshot::applyChangeLog).toArray();
-        double remainingBytes = keptFraction * (double) Arrays.stream(overlayBytes).sum();
+        long[] overlayBytes = tracked.snapshots.stream()
+                .mapToLong(ShardSnapshot::applyChangeLog)
+                .toArray();
+        double remainingBytes =
+                keptFraction * (double) Arrays.stream(overlayBytes).sum();
         for (int index = 0; index < overlayBytes.length; index++) {
             remainingBytes -= (double) overlayBytes[index];
             if (index > 0 && remainingBytes < 0 && overlayBytes[index] >= MIN_REVOKED_OVERLAY_BYTES) {
-                tracked.snapshots.get(index).revokeSnapshot(new MergepoolException(ErrorCode.RETRY_LATER,
-                    "The snapshots of the long queries of tenant %s exceed their memory limit, and older queries have precedence".formatted(tracked.tenantName), null, RETRY_AFTER));
+                tracked.snapshots
+                        .get(index)
+                        .revokeSnapshot(new MergepoolException(
+                                ErrorCode.RETRY_LATER,
+                                "The snapshots of the long queries of tenant %s exceed their memory limit, and older queries have precedence"
+                                        .formatted(tracked.tenantName),
+                                null,
+                                RETRY_AFTER));
             }
         }
     }

@@ -162,7 +162,9 @@ class TableMemoryTest {
 
             assertThat(snapshots.subList(0, 2)).noneMatch(ShardSnapshot::isClosed);
             assertThat(snapshots.subList(6, 10)).allMatch(ShardSnapshot::isClosed);
-            assertThat(snapshots.getLast().isClosed()).as("the snapshot without an overlay").isFalse();
+            assertThat(snapshots.getLast().isClosed())
+                    .as("the snapshot without an overlay")
+                    .isFalse();
             assertThat(LongStream.rangeClosed(1, rowCount)).allMatch(snapshots.getFirst()::isMemoryRowVisible);
             snapshots.forEach(ShardSnapshot::close);
         }

@@ -47,7 +47,8 @@ final class AggregationQueue {
             if (!predecessor.isDone() && !completion.equals(lastCompletions.get(signature))) {
                 throw new MergepoolException(
                         ErrorCode.RETRY_LATER,
-                        "The query has waited %d ms for earlier runs of the same aggregation".formatted(maxWait.toMillis()),
+                        "The query has waited %d ms for earlier runs of the same aggregation"
+                                .formatted(maxWait.toMillis()),
                         null,
                         RETRY_AFTER);
             }

@@ -94,7 +94,12 @@ public final class SummarizedScan {
         }
     }
 
-    private void aggregateSplits(List<ScanSplit> splits, long rowCount, TableScan scan, BiFunction<Operator, Worker, Operator> addOperators, TaskGroup tasks) {
+    private void aggregateSplits(
+            List<ScanSplit> splits,
+            long rowCount,
+            TableScan scan,
+            BiFunction<Operator, Worker, Operator> addOperators,
+            TaskGroup tasks) {
         // With the largest first, the workers finish together.
         splits.sort(Comparator.comparingInt(ScanSplit::getRowCount).reversed());
         Queue<ScanSplit> remainingSplits = new ConcurrentLinkedQueue<>(splits);
@@ -235,7 +240,7 @@ public final class SummarizedScan {
             }
             if (groups.getGroupCount() > MAX_SUMMARIZED_GROUP_COUNT) {
                 hasManyGroups = true;
- releaseTurn.run();
+                releaseTurn.run();
                 releaseTable();
                 phase = Phase.DIRECT;
                 reader.startSplit(requireNonNull(block));

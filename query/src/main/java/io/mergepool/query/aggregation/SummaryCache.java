@@ -1,6 +1,5 @@
 package io.mergepool.query.aggregation;
 
-import java.time.Duration;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.hash.HashCode;
@@ -10,6 +9,7 @@ import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.storage.scan.BlockVersion;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** The partial results of recent aggregations, by block of rows. Thread-safe. */

@@ -37,7 +37,10 @@ final class AggregationQueueTest {
     void cancelledAggregationDoesNotAdmitItsSuccessorEarly() {
         AggregationQueue queue = new AggregationQueue(Duration.ofDays(1));
         Runnable releaseFirst = queue.acquireTurn(SIGNATURE, waits::add);
-        assertThatThrownBy(() -> queue.acquireTurn(SIGNATURE, _ -> { throw new CancellationException(); })).isInstanceOf(CancellationException.class);
+        assertThatThrownBy(() -> queue.acquireTurn(SIGNATURE, _ -> {
+                    throw new CancellationException();
+                }))
+                .isInstanceOf(CancellationException.class);
         var _ = queue.acquireTurn(SIGNATURE, waits::add);
         assertThat(waits.getFirst()).isNotDone();
 
@@ -52,7 +55,8 @@ final class AggregationQueueTest {
         var _ = queue.acquireTurn(SIGNATURE, waits::add);
         List<Runnable> admitted = new ArrayList<>();
 
-        assertThatThrownBy(() -> queue.acquireTurn(SIGNATURE, _ -> admitted.add(queue.acquireTurn(SIGNATURE, CompletableFuture::join))))
+        assertThatThrownBy(() -> queue.acquireTurn(
+                        SIGNATURE, _ -> admitted.add(queue.acquireTurn(SIGNATURE, CompletableFuture::join))))
                 .matches(error -> MergepoolException.hasCode(error, ErrorCode.RETRY_LATER));
         assertThat(admitted).hasSize(1);
     }

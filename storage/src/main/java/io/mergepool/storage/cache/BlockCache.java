@@ -1,7 +1,5 @@
 package io.mergepool.storage.cache;
 
-import java.util.function.Supplier;
-import io.mergepool.store.LifoExecutor;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.hash.HashCode;
@@ -9,6 +7,7 @@ import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.FileMetadata;
+import io.mergepool.store.LifoExecutor;
 import io.mergepool.store.ObjectStore;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -31,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Caches blocks of base files in one mapped file on the local disk. {@link BlockCacheFile} reads, {@link BlockFetcher}
@@ -62,7 +62,11 @@ public final class BlockCache implements FileCache, AutoCloseable {
     private final LongSupplier pageCacheBytes;
 
     /** Direct I/O has no readahead, so only threads overlap its reads. They end when they are idle. */
-    private final LifoExecutor readThreads = new LifoExecutor(Thread.ofPlatform().name("block-cache-reader-", 0).daemon().factory(), READ_THREAD_COUNT, MAX_QUEUED_READ_COUNT);
+    private final LifoExecutor readThreads = new LifoExecutor(
+            Thread.ofPlatform().name("block-cache-reader-", 0).daemon().factory(),
+            READ_THREAD_COUNT,
+            MAX_QUEUED_READ_COUNT);
+
     private final boolean hasRecoveredFile;
 
     /** Modified only while holding the monitor, which also guards the fields below. */

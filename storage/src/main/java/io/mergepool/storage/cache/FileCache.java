@@ -1,11 +1,11 @@
 package io.mergepool.storage.cache;
 
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
 import io.mergepool.protocol.FileMetadata;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Read access to immutable files in the object store. Thread-safe. */
 public interface FileCache {

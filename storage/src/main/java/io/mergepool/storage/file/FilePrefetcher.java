@@ -1,17 +1,17 @@
 package io.mergepool.storage.file;
 
-import io.mergepool.format.parquet.BaseFileWriter;
 import com.google.common.primitives.Ints;
 import io.mergepool.format.TableSchema;
-import java.util.function.Supplier;
 import io.mergepool.format.parquet.BaseFileReader;
 import io.mergepool.format.parquet.BaseFileReader.ByteRange;
+import io.mergepool.format.parquet.BaseFileWriter;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.storage.cache.FileCache;
 import io.mergepool.storage.index.IndexedColumns;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Announces the reads of one base file to the cache. For a file without a local copy, the requests of several columns and
@@ -43,10 +43,15 @@ public final class FilePrefetcher {
 
     /** Announces {@link BaseFile#open}, which reads the metadata at the end of the file. A low estimate of its size costs a round trip. */
     public static void prefetchMetadata(FileMetadata metadata, TableSchema schema, FileCache cache) {
-        long pageCount = 1 + Math.max(metadata.getRowCount() / BaseFileWriter.MAX_PAGE_ROW_COUNT, metadata.getSizeBytes() / TYPICAL_MAX_PAGE_BYTES);
+        long pageCount = 1
+                + Math.max(
+                        metadata.getRowCount() / BaseFileWriter.MAX_PAGE_ROW_COUNT,
+                        metadata.getSizeBytes() / TYPICAL_MAX_PAGE_BYTES);
         // Every file also has the sequence and tombstone columns, and stores three keys for each page.
-        long bytesPerPage = METADATA_BYTES_PER_COLUMN_PAGE * (schema.columns().size() + 2L) + 3L * metadata.getMaxKey().size();
-        int length = Ints.saturatedCast(Math.min(metadata.getSizeBytes(), MIN_METADATA_BYTES + pageCount * bytesPerPage));
+        long bytesPerPage = METADATA_BYTES_PER_COLUMN_PAGE * (schema.columns().size() + 2L)
+                + 3L * metadata.getMaxKey().size();
+        int length =
+                Ints.saturatedCast(Math.min(metadata.getSizeBytes(), MIN_METADATA_BYTES + pageCount * bytesPerPage));
         cache.prefetchRange(metadata, metadata.getSizeBytes() - length, length);
     }
 

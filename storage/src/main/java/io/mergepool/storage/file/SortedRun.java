@@ -28,7 +28,8 @@ public final class SortedRun {
 
     private SortedRun(List<BaseFile> files) {
         this.files = List.copyOf(files);
-        this.rowCount = files.stream().mapToLong(file -> file.reader.getRowCount()).sum();
+        this.rowCount =
+                files.stream().mapToLong(file -> file.reader.getRowCount()).sum();
         int pageCount =
                 files.stream().mapToInt(file -> file.reader.getPageCount()).sum();
         this.pageFiles = new BaseFile[pageCount];

@@ -59,8 +59,11 @@ public final class KeyIndexCursor {
 
     /** Like {@link #findRow}, but tests the page's filter first, which is faster if most keys are absent. */
     public int findRowWithFilter(BaseFile file, int pageIndex, byte[] data, int start, int end) {
-        boolean hasFilter = file.hasKeyIndex() && file.reader.getKeyIndexPage(pageIndex).filterBlockCount() > 0;
-        return !hasFilter || mightContain(file, pageIndex, KeyBloomFilter.hashKey(data, start, end)) ? findRow(file, pageIndex, data, start, end) : -1;
+        boolean hasFilter =
+                file.hasKeyIndex() && file.reader.getKeyIndexPage(pageIndex).filterBlockCount() > 0;
+        return !hasFilter || mightContain(file, pageIndex, KeyBloomFilter.hashKey(data, start, end))
+                ? findRow(file, pageIndex, data, start, end)
+                : -1;
     }
 
     /** Returns the first row whose key is at least {@code bound}, or the row count. */

@@ -1,6 +1,5 @@
 package io.mergepool.storage.scan;
 
-import java.util.function.Supplier;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
@@ -24,6 +23,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Returns rows in key order. It merges keys only, and then decodes the other columns of the rows that it returns. */
@@ -179,7 +179,9 @@ final class OrderedResult extends ResultIterator {
         /** Call it after the last row was added. */
         void startRead() {
             scanner.file.prefetcher.prefetchRows(columnIndexes, rowIndexes, count);
-            columns = scanner.file.prefetcher.startRead(() -> columnIndexes.stream().map(columnIndex -> scanner.readRows(columnIndex, rowIndexes, count)).toList());
+            columns = scanner.file.prefetcher.startRead(() -> columnIndexes.stream()
+                    .map(columnIndex -> scanner.readRows(columnIndex, rowIndexes, count))
+                    .toList());
         }
 
         @Override
@@ -204,11 +206,14 @@ final class OrderedResult extends ResultIterator {
 
     private CursorHeap<RowCursor> createHeap(KeyBounds bounds) {
         List<RowCursor> cursors = new ArrayList<>();
-        long rowCount = snapshots.stream().mapToLong(snapshot -> snapshot.fileSet.rowCount).sum();
+        long rowCount = snapshots.stream()
+                .mapToLong(snapshot -> snapshot.fileSet.rowCount)
+                .sum();
         for (ShardSnapshot snapshot : snapshots) {
             cursors.add(new ChunkCursor(snapshot, bounds));
             snapshot.memoryRows.clusteredRuns.forEach(run -> cursors.add(new ClusteredCursor(snapshot, run, bounds)));
-            snapshot.fileSet.runs.forEach(run -> cursors.add(new RunCursor(snapshot, run, bounds, estimateTakenRowCount(run, rowCount))));
+            snapshot.fileSet.runs.forEach(
+                    run -> cursors.add(new RunCursor(snapshot, run, bounds, estimateTakenRowCount(run, rowCount))));
         }
         return new CursorHeap<>(cursors);
     }
@@ -216,7 +221,12 @@ final class OrderedResult extends ResultIterator {
     /** Returns the share of {@code run} in the row limit, with a margin for hidden rows and for chance. */
     private int estimateTakenRowCount(SortedRun run, long totalRowCount) {
         long rowLimit = context.request.getRowLimit();
-        return rowLimit == 0 ? MAX_FIRST_WINDOW_ROW_COUNT : (int) Math.clamp(2.0 * (double) rowLimit * (double) run.rowCount / (double) totalRowCount, MIN_FIRST_WINDOW_ROW_COUNT, MAX_FIRST_WINDOW_ROW_COUNT);
+        return rowLimit == 0
+                ? MAX_FIRST_WINDOW_ROW_COUNT
+                : (int) Math.clamp(
+                        2.0 * (double) rowLimit * (double) run.rowCount / (double) totalRowCount,
+                        MIN_FIRST_WINDOW_ROW_COUNT,
+                        MAX_FIRST_WINDOW_ROW_COUNT);
     }
 
     private abstract class MemoryCursor extends RowCursor {

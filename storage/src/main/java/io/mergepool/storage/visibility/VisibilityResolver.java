@@ -195,7 +195,8 @@ public final class VisibilityResolver {
         int[] rowIndexes = new int[sequences.length];
         Arrays.setAll(
                 rowIndexes,
-                index -> cursor.findRowWithFilter(file, pageIndex, keys.data(), keys.getStart(index), keys.getEnd(index)));
+                index -> cursor.findRowWithFilter(
+                        file, pageIndex, keys.data(), keys.getStart(index), keys.getEnd(index)));
         int startRow = file.reader.getPageStartRow(pageIndex);
         BitSet foundRows = new BitSet();
         @Nullable RowReference[] rows = new RowReference[sequences.length];

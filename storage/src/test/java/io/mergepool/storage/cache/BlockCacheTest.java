@@ -1,14 +1,13 @@
 package io.mergepool.storage.cache;
 
-import java.util.function.Supplier;
-import io.mergepool.common.ErrorCode;
-import io.mergepool.common.MergepoolException;
 import static io.mergepool.storage.cache.BlockFile.BLOCK_BYTES;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.encoding.Bytes;
 import io.mergepool.protocol.FileMetadata;
@@ -37,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -317,8 +317,13 @@ final class BlockCacheTest {
         runTicks(1);
 
         assertThat(cache.startRead(file, Thread::currentThread).get()).isNotSameAs(Thread.currentThread());
-        Supplier<Object> failedRead = cache.startRead(file, () -> { throw new MergepoolException(ErrorCode.CORRUPT_DATA, "The page is damaged"); });
-        assertThatThrownBy(failedRead::get).isInstanceOfSatisfying(MergepoolException.class, error -> assertThat(error.getCode()).isEqualTo(ErrorCode.CORRUPT_DATA));
+        Supplier<Object> failedRead = cache.startRead(file, () -> {
+            throw new MergepoolException(ErrorCode.CORRUPT_DATA, "The page is damaged");
+        });
+        assertThatThrownBy(failedRead::get)
+                .isInstanceOfSatisfying(
+                        MergepoolException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(ErrorCode.CORRUPT_DATA));
     }
 
     @Test

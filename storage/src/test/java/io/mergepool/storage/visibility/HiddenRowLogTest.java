@@ -32,7 +32,8 @@ final class HiddenRowLogTest {
 
     @Test
     void reportsSequencesThatWereOverwritten() {
-        log.appendLocations(0, LongStream.rangeClosed(0, HiddenRowLog.MIN_CAPACITY).toArray(), 0);
+        log.appendLocations(
+                0, LongStream.rangeClosed(0, HiddenRowLog.MIN_CAPACITY).toArray(), 0);
         long endSequence = HiddenRowLog.MIN_CAPACITY + 1;
 
         assertThat(log.readLocations(2047, endSequence, 0, 2050, _ -> {})).isFalse();
