@@ -130,7 +130,7 @@ function renderBacklogs(backlogs) {
 }
 
 function renderJobs(data) {
-  const jobColumn = ["Job", "name", (job) => job.jobId];
+  const jobColumn = ["Job", "name job", (job) => job.jobId];
   const tenantColumn = ["Tenant", "name", (job) => job.tenantName];
   const shardColumn = ["Table / shard", "name", (job) => job.tableName ? `${job.tableName} / ${job.shardIndex}` : ""];
   const rowCountColumn = ["Input rows", "number", (job) => formatNumber(job.inputRowCount)];
