@@ -13,8 +13,6 @@ import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.JobControl;
 import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.PeerServiceGrpc;
-import io.mergepool.protocol.RequestBatch;
-import io.mergepool.protocol.ResponseBatch;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.ShardOperations;
 import io.mergepool.protocol.ShardResults;
@@ -46,10 +44,10 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
     }
 
     @Override
-    public StreamObserver<RequestBatch> executeOperations(StreamObserver<ResponseBatch> observer) {
+    public StreamObserver<ShardOperations> executeOperations(StreamObserver<ShardResults> observer) {
         ResponseStream responses = new ResponseStream(observer);
         OperationHandler handler = new OperationHandler(responses);
-        ((ServerCallStreamObserver<ResponseBatch>) observer).setOnCancelHandler(handler::onCompleted);
+        ((ServerCallStreamObserver<ShardResults>) observer).setOnCancelHandler(handler::onCompleted);
         openStreams.add(responses);
         return handler;
     }
@@ -105,7 +103,7 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
                         .thenApply(_ -> request));
     }
 
-    private final class OperationHandler implements StreamObserver<RequestBatch> {
+    private final class OperationHandler implements StreamObserver<ShardOperations> {
         private final ResponseStream responses;
 
         OperationHandler(ResponseStream responses) {
@@ -113,13 +111,11 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
         }
 
         @Override
-        public void onNext(RequestBatch batch) {
-            for (ShardOperations request : batch.getRequestsList()) {
+        public void onNext(ShardOperations request) {
                 if (request.hasLogRequest()) {
                     var _ = answerLogRequest(request).thenAccept(responses::sendResponse);
                 } else {
                     var _ = localOwner.executeOperations(request).thenAccept(responses::sendResponse);
-                }
             }
         }
 

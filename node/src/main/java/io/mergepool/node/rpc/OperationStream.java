@@ -7,8 +7,6 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.PeerServiceGrpc;
-import io.mergepool.protocol.RequestBatch;
-import io.mergepool.protocol.ResponseBatch;
 import io.mergepool.protocol.ShardOperations;
 import io.mergepool.protocol.ShardResults;
 import java.util.Map;
@@ -21,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  * The caller's end of one ExecuteOperations stream, which carries any number of concurrent requests. When it ends, every
  * request in flight fails with UNAVAILABLE. Thread-safe.
  */
-public final class OperationStream implements StreamObserver<ResponseBatch> {
+public final class OperationStream implements StreamObserver<ShardResults> {
     private final Map<Long, CompletableFuture<ShardResults>> callsById = new ConcurrentHashMap<>();
     private final Channel channel;
-    private @Nullable StreamObserver<RequestBatch> requests;
+    private @Nullable StreamObserver<ShardOperations> requests;
     private long lastCallId;
     private volatile @Nullable MergepoolException failure;
 
@@ -63,16 +61,14 @@ public final class OperationStream implements StreamObserver<ResponseBatch> {
                 Context.ROOT.detach(previous);
             }
         }
-        requests.onNext(RequestBatch.newBuilder().addRequests(request).build());
+        requests.onNext(request);
     }
 
     @Override
-    public void onNext(ResponseBatch responses) {
-        for (ShardResults results : responses.getResponsesList()) {
+    public void onNext(ShardResults results) {
             CompletableFuture<ShardResults> call = callsById.remove(results.getCallId());
             if (call != null) {
                 call.complete(results);
-            }
         }
     }
 

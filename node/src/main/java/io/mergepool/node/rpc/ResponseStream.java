@@ -1,21 +1,20 @@
 package io.mergepool.node.rpc;
 
 import io.grpc.stub.StreamObserver;
-import io.mergepool.protocol.ResponseBatch;
 import io.mergepool.protocol.ShardResults;
 
 /** The owner's end of one ExecuteOperations stream. Thread-safe. */
 public final class ResponseStream {
-    private final StreamObserver<ResponseBatch> responses;
+    private final StreamObserver<ShardResults> responses;
     private boolean hasEnded;
 
-    public ResponseStream(StreamObserver<ResponseBatch> responses) {
+    public ResponseStream(StreamObserver<ShardResults> responses) {
         this.responses = responses;
     }
 
     public synchronized void sendResponse(ShardResults response) {
         if (!hasEnded) {
-            responses.onNext(ResponseBatch.newBuilder().addResponses(response).build());
+            responses.onNext(response);
         }
     }
 
