@@ -56,6 +56,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardTable implements AutoCloseable {
     private static final int CONCURRENT_OPEN_COUNT = 16;
+    private static final int CATCH_UP_PASS_COUNT = 2;
 
     private final TableSchema schema;
     private final KeyCodec keyCodec;
@@ -262,7 +263,13 @@ public final class ShardTable implements AutoCloseable {
         try (ShardSnapshot snapshot = acquireSnapshot()) {
             PreparedInstall install = new PreparedInstall(snapshot, inputs, outputFiles);
             PageLoader.preloadPages(install.inputFiles, outputFiles);
-            install.applyChanges();
+            // Each pass is shorter than the last. commitInstall handles the rest, while the shard's reads wait.
+            for (int pass = 0; pass < CATCH_UP_PASS_COUNT; pass++) {
+                try (ShardSnapshot latest = acquireSnapshot()) {
+                    latest.searchWrites();
+                }
+                install.applyChanges();
+            }
             install.retainChangeLog(pins);
             return install;
         } catch (RuntimeException e) {
