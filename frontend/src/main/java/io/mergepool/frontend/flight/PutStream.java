@@ -2,6 +2,7 @@ package io.mergepool.frontend.flight;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
+import java.util.List;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.mergepool.common.MergepoolException;
@@ -20,6 +21,7 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
     private final MemoryReservation memory;
     private final PutCommands commands;
     private final ServerCallStreamObserver<Flight.PutResult> responses;
+    private final FinalResponses<Flight.PutResult> finalResponses;
     private final IdleStreamMonitor idleMonitor;
     private @Nullable PutHandler handler;
     private long idleStartNanos = System.nanoTime();
@@ -31,6 +33,7 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
         this.memory = commands.session().createReservation(MemoryUse.INGEST);
         this.decoder = new ArrowStreamDecoder(memory);
         this.responses = responses;
+        this.finalResponses = new FinalResponses<>(responses);
         this.idleMonitor = idleMonitor;
         // With a handler, responding to a cancelled call does nothing instead of throwing.
         responses.setOnCancelHandler(() -> {});
@@ -111,10 +114,9 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
                 return;
             }
             finishedHandler.close();
-            responses.onNext(Flight.PutResult.newBuilder()
+            finalResponses.completeCall(List.of(Flight.PutResult.newBuilder()
                     .setAppMetadata(metadata.toByteString())
-                    .build());
-            responses.onCompleted();
+                    .build()));
         });
     }
 

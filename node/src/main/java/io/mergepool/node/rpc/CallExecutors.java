@@ -2,6 +2,8 @@ package io.mergepool.node.rpc;
 
 import static java.util.Objects.requireNonNull;
 
+import io.mergepool.frontend.flight.FinalResponses;
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
@@ -58,11 +60,16 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
 
     /** Follows one call. gRPC creates it on the connection's network thread. */
     private static final class CallState extends ServerStreamTracer {
+        final @Nullable EventExecutor networkThread = ThreadExecutorMap.currentExecutor();
+
         /** Null if the call is refused, or never blocks. */
         @Nullable
         Executor blockingExecutor;
 
         boolean isRefused;
+
+        /** Whether the call has one request message, and that has been requested. */
+        boolean hasRequestedAll;
 
         /** Set for a DoPut call that starts on the network thread. */
         @Nullable
@@ -72,13 +79,31 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
 
         @Override
         public Context filterContext(Context context) {
-            return context.withValue(STATE_KEY, this);
+            return context.withValues(STATE_KEY, this, FinalResponses.NETWORK_THREAD_KEY, this::runOnNetworkThread);
+        }
+
+        private void runOnNetworkThread(Runnable task) {
+            if (networkThread == null || networkThread.inEventLoop()) {
+                task.run();
+            } else {
+                networkThread.execute(task);
+            }
         }
 
         @Override
         public void streamClosed(Status status) {
             hasSucceeded = status.isOk();
         }
+    }
+
+    /** Ignores the handler's request for messages, which would wake the network thread for nothing. */
+    private static final class RequestedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
+        RequestedCall(ServerCall<Q, R> call) {
+            super(call);
+        }
+
+        @Override
+        public void request(int messageCount) {}
     }
 
     public CallExecutors(RequestThreads threads, Supplier<CatalogSnapshot> catalog, IntSupplier waitingQueryCount) {
@@ -105,7 +130,7 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
         CallState state = STATE_KEY.get();
         if (!state.isRefused) {
-            ServerCall.Listener<Q> listener = next.startCall(call, headers);
+            ServerCall.Listener<Q> listener = next.startCall(state.hasRequestedAll ? new RequestedCall<>(call) : call, headers);
             return state.ingestFilter == null
                     ? listener
                     : new IngestListener<>(listener, state.ingestFilter, requireNonNull(state.blockingExecutor));
@@ -140,7 +165,8 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
         // Requesting the messages here, and starting the handler only after the network thread has read them, passes
         // a small call to its thread once instead of once per message.
         call.request(INITIAL_MESSAGE_COUNT);
-        EventExecutor networkThread = ThreadExecutorMap.currentExecutor();
+        state.hasRequestedAll = call.getMethodDescriptor().getType().clientSendsOneMessage();
+        EventExecutor networkThread = state.networkThread;
         return task -> {
             if (state.hasSucceeded) {
                 // Only gRPC's own cleanup remains, which is not worth waking a thread.
