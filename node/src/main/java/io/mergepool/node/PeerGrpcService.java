@@ -112,10 +112,10 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
 
         @Override
         public void onNext(ShardOperations request) {
-                if (request.hasLogRequest()) {
-                    var _ = answerLogRequest(request).thenAccept(responses::sendResponse);
-                } else {
-                    var _ = localOwner.executeOperations(request).thenAccept(responses::sendResponse);
+            if (request.hasLogRequest()) {
+                var _ = answerLogRequest(request).thenAccept(responses::sendResponse);
+            } else {
+                var _ = localOwner.executeOperations(request).thenAccept(responses::sendResponse);
             }
         }
 

@@ -2,13 +2,13 @@ package io.mergepool.frontend.flight;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
-import java.util.List;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.frontend.arrow.ArrowStreamDecoder;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
+import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.arrow.flight.impl.Flight;

@@ -1,15 +1,15 @@
 package io.mergepool.frontend.flight;
 
-import io.mergepool.format.batch.RowBatches;
 import com.google.common.collect.Lists;
-import java.util.List;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatches;
 import io.mergepool.frontend.arrow.ArrowResultEncoder;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.arrow.flight.impl.Flight;
 
@@ -86,7 +86,8 @@ final class QueryResult implements IdleStreamMonitor.IdleStream {
         if (batch != null) {
             pendingMessages = encoder.encodeBatch(batch);
         }
-        isSmall = batch == null || (batches.isExhausted() && RowBatches.estimateSizeBytes(batch) <= MAX_SMALL_RESULT_BYTES);
+        isSmall = batch == null
+                || (batches.isExhausted() && RowBatches.estimateSizeBytes(batch) <= MAX_SMALL_RESULT_BYTES);
         return batch != null;
     }
 

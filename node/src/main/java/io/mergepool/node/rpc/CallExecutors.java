@@ -2,9 +2,8 @@ package io.mergepool.node.rpc;
 
 import static java.util.Objects.requireNonNull;
 
-import io.mergepool.frontend.flight.FinalResponses;
-import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.Context;
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallExecutorSupplier;
@@ -18,6 +17,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.frontend.flight.CallMemory;
+import io.mergepool.frontend.flight.FinalResponses;
 import io.mergepool.frontend.flight.SmallIngestFilter;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.node.catalog.CatalogSnapshot;
@@ -130,7 +130,8 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
         CallState state = STATE_KEY.get();
         if (!state.isRefused) {
-            ServerCall.Listener<Q> listener = next.startCall(state.hasRequestedAll ? new RequestedCall<>(call) : call, headers);
+            ServerCall.Listener<Q> listener =
+                    next.startCall(state.hasRequestedAll ? new RequestedCall<>(call) : call, headers);
             return state.ingestFilter == null
                     ? listener
                     : new IngestListener<>(listener, state.ingestFilter, requireNonNull(state.blockingExecutor));

@@ -66,9 +66,9 @@ public final class OperationStream implements StreamObserver<ShardResults> {
 
     @Override
     public void onNext(ShardResults results) {
-            CompletableFuture<ShardResults> call = callsById.remove(results.getCallId());
-            if (call != null) {
-                call.complete(results);
+        CompletableFuture<ShardResults> call = callsById.remove(results.getCallId());
+        if (call != null) {
+            call.complete(results);
         }
     }
 
