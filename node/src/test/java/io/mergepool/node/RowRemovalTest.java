@@ -114,7 +114,8 @@ class RowRemovalTest {
                 .getVersion();
         TenantDeletion deletion = TenantDeletion.newBuilder()
                 .setTenantName("shop")
-                .setPolicyVersion(policyVersion)
+                // As if the policy came from a node whose clock is a minute ahead.
+                .setPolicyVersion(policyVersion + 60_000)
                 .build();
 
         group.getAdmin().callAdmin(AdminServiceGrpc.getDeleteTenantMethod(), deletion);

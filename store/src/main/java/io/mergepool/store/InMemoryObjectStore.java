@@ -62,7 +62,7 @@ public final class InMemoryObjectStore implements ObjectStore {
     public synchronized CompletableFuture<Optional<ObjectAttributes>> getAttributes(String key) {
         return completedFuture(Optional.ofNullable(objects.get(key))
                 .map(object -> new ObjectAttributes(
-                        object.body().length, ObjectChecksums.compute(ByteBuffer.wrap(object.body())))));
+                        object.body().length, ObjectChecksums.compute(ByteBuffer.wrap(object.body())), object.etag())));
     }
 
     @Override

@@ -23,7 +23,7 @@ public interface ObjectStore {
      *
      * @param checksum CRC32C of the whole object, as the store verified it on upload, or else computed by reading it
      */
-    record ObjectAttributes(long sizeBytes, int checksum) {}
+    record ObjectAttributes(long sizeBytes, int checksum, String etag) {}
 
     /** Returns the record of failures, which a production store shares among all of its callers. */
     default StoreHealth getHealth() {

@@ -93,13 +93,14 @@ final class S3ObjectClient {
     ObjectAttributes headObject(String key) {
         Optional<ObjectAttributes> stored = sendRequest(SdkHttpMethod.HEAD, key, CHECKSUM_MODE, null, (response, _) -> {
             long sizeBytes = getContentLength(response);
-            return findChecksum(response).map(checksum -> new ObjectAttributes(sizeBytes, checksum));
+String etag = getRequiredHeader(response, "ETag");
+            return findChecksum(response).map(checksum -> new ObjectAttributes(sizeBytes, checksum, etag));
         });
         return stored.orElseGet(
-                () -> sendRequest(SdkHttpMethod.GET, key, Map.of(), null, (_, input) -> computeAttributes(input)));
+                () -> sendRequest(SdkHttpMethod.GET, key, Map.of(), null, (response, input) -> computeAttributes(input, getRequiredHeader(response, "ETag"))));
     }
 
-    private ObjectAttributes computeAttributes(InputStream input) throws IOException {
+    private ObjectAttributes computeAttributes(InputStream input, String etag) throws IOException {
         CRC32C checksum = new CRC32C();
         byte[] piece = new byte[Transmission.PIECE_BYTES];
         long sizeBytes = 0;
@@ -108,7 +109,7 @@ final class S3ObjectClient {
             checksum.update(piece, 0, length);
             progressListener.run();
         }
-        return new ObjectAttributes(sizeBytes, (int) checksum.getValue());
+        return new ObjectAttributes(sizeBytes, (int) checksum.getValue(), etag);
     }
 
     private <T> T sendRequest(

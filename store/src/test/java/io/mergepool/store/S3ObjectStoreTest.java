@@ -312,7 +312,7 @@ final class S3ObjectStoreTest {
         addResponse(200, "body");
 
         assertThat(store.withoutRetries().getAttributes("key").join())
-                .contains(new ObjectStore.ObjectAttributes(4, ObjectChecksums.compute(BODY)));
+                .contains(new ObjectStore.ObjectAttributes(4, ObjectChecksums.compute(BODY), "\"etag\""));
     }
 
     @Test

@@ -45,7 +45,6 @@ public final class Catalog implements AutoCloseable {
     private boolean isReading;
     private @Nullable CompletableFuture<CatalogSnapshot> nextRead;
     private CompletableFuture<?> lastUpdate = CompletableFuture.completedFuture(null);
-    private int storedChecksum;
 
     public Catalog(String groupName, ObjectStore store, EventLoop loop) {
         String prefix =
@@ -132,11 +131,11 @@ public final class Catalog implements AutoCloseable {
         }
     }
 
-    /** Refreshes the local copy if the stored object's checksum differs, without downloading it otherwise. */
+    /** Refreshes the local copy if the stored object's ETag differs, without downloading it otherwise. */
     public CompletableFuture<CatalogSnapshot> pollSnapshot() {
         return runOnLoop(_ -> store.getAttributes(key)
                 .thenCompose(
-                        attributes -> attributes.isEmpty() || attributes.get().checksum() == storedChecksum
+                        attributes -> attributes.isEmpty() || attributes.get().etag().equals(snapshot.getEtag())
                                 ? CompletableFuture.completedFuture(snapshot)
                                 : refreshSnapshot()));
     }
@@ -213,7 +212,6 @@ public final class Catalog implements AutoCloseable {
             byte[] body = object.get().body();
             GroupCatalog message = StoredMessages.decodeMessage(key, body, GroupCatalog.parser());
             if (message.getVersion() > snapshot.getMessage().getVersion()) {
-                storedChecksum = Hashing.crc32c().hashBytes(body).asInt();
                 snapshot = new CatalogSnapshot(message, object.get().etag());
                 changeListeners.forEach(listener -> listener.accept(snapshot));
                 wakeWaiters();

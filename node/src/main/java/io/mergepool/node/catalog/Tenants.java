@@ -41,9 +41,9 @@ public final class Tenants {
     public String createTenant(TenantUpdate update) {
         String tenantName = Names.checkName("tenant", update.getTenantName());
         String token = Secrets.generateToken();
-        TenantPolicy policy = applyUpdate(
-                TenantPolicy.newBuilder().setTenantName(tenantName).setWeight(1).build(), update);
         peers.publishUpdate((_, builder) -> {
+        TenantPolicy policy = applyUpdate(
+                TenantPolicy.newBuilder().setTenantName(tenantName).setWeight(1).setVersion(builder.getMaxDeletedPolicyVersion()).build(), update);
             if (findTenant(builder, tenantName).isPresent()) {
                 throw new MergepoolException(ErrorCode.ALREADY_EXISTS, "Tenant " + tenantName + " already exists");
             }
@@ -77,6 +77,7 @@ public final class Tenants {
         return !peers.publishToAllMembers((_, builder) -> findTenant(builder, tenantName)
                         .filter(tenant -> tenant.getFirstPolicyVersion() <= deletion.getPolicyVersion())
                         .ifPresent(tenant -> {
+builder.setMaxDeletedPolicyVersion(Math.max(builder.getMaxDeletedPolicyVersion(), deletion.getPolicyVersion()));
                             builder.removeTenants(builder.getTenantsList().indexOf(tenant.build()));
                             builder.getTablesBuilderList().stream()
                                     .filter(table -> table.getTenantName().equals(tenantName))

@@ -11,6 +11,13 @@ import io.mergepool.protocol.TenantPolicy;
 import io.mergepool.store.InMemoryObjectStore;
 import io.mergepool.store.ObjectStore;
 import java.lang.reflect.Proxy;
+import io.mergepool.protocol.GroupCatalog;
+import io.mergepool.store.ObjectChecksums;
+import io.mergepool.store.StoredMessages;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -70,6 +77,26 @@ class CatalogTest {
         addTenant(new Catalog("h", store, secondLoop), "other-group").join();
 
         assertThat(listTenantNames(reader.pollSnapshot().join())).containsExactly("same-group");
+    }
+
+    @Test
+    void pollFindsUpdateWithTheSameObjectChecksum() {
+        Catalog reader = new Catalog("g", store, firstLoop);
+        addTenant(reader, "first").join();
+        String key = store.list("").join().getFirst().key();
+        // An object that ends with its own CRC32C has only 65,536 possible checksums.
+        Map<Integer, byte[]> bodiesByChecksum = new HashMap<>();
+        for (int version = 1 << 20; ; version++) {
+            byte[] body = StoredMessages.encodeMessage(GroupCatalog.newBuilder().setVersion(version).addUpdateIds(new SplittableRandom(version).nextLong()).build());
+            byte[] earlierBody = bodiesByChecksum.put(ObjectChecksums.compute(ByteBuffer.wrap(body)), body);
+            if (earlierBody != null) {
+                store.putIfMatch(key, ByteBuffer.wrap(earlierBody), reader.getSnapshot().getEtag()).join();
+                store.putIfMatch(key, ByteBuffer.wrap(body), reader.readSnapshot().getEtag()).join();
+
+                assertThat(reader.pollSnapshot().join().getMessage().getVersion()).isEqualTo(version);
+                return;
+            }
+        }
     }
 
     private static CompletableFuture<CatalogSnapshot> addTenant(Catalog catalog, String name) {

@@ -91,8 +91,7 @@ final class ResultInstaller {
         List<CompletableFuture<Optional<String>>> checks = result.getOutputsList().stream()
                 .map(output -> context.store
                         .getAttributes(output.getName())
-                        .thenApply(attributes -> attributes.equals(
-                                        Optional.of(new ObjectAttributes(output.getSizeBytes(), output.getChecksum())))
+                        .thenApply(attributes -> attributes.isPresent() && attributes.get().sizeBytes() == output.getSizeBytes() && attributes.get().checksum() == output.getChecksum()
                                 ? Optional.<String>empty()
                                 : Optional.of("output " + output.getName() + " is missing or differs from the report")))
                 .toList();
