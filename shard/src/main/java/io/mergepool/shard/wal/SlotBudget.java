@@ -1,17 +1,22 @@
 package io.mergepool.shard.wal;
 
+import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
 /**
- * Decides when a log may start its next slot. PUTs draw on a token bucket that fills with time or, if that gives more,
- * with the bytes written, so slots are long at normal load and short in a sale. See journal/group-log.md.
- *
+ * Decides when a log may start its next slot. PUTs draw on a token bucket that fills at a base rate or, if that is more,
+ * in proportion to the recent load, so slots are long at normal load and short in a sale. See journal/group-log.md.
  */
 final class SlotBudget {
-    /** A slot of this size pays for its own PUT. */
+    // Any of these amounts pays for one PUT.
     private static final double BYTES_PER_TOKEN = 96 << 10;
+    private static final double ROWS_PER_TOKEN = 600;
+    private static final double REQUESTS_PER_TOKEN = 7;
+
+    /** The time constant of the load's moving average. */
+    private static final double LOAD_WINDOW_NANOS = 1e9;
     /** An idle log saves up this many seconds of its rate, which serves short bursts without any wait. */
     private static final int BURST_SECONDS = 20;
     /** A write waits for all earlier slots, so more slots per PUT latency than this add more than they save. */
@@ -24,9 +29,10 @@ final class SlotBudget {
 
     private final LongSupplier clock;
     private final long minIntervalNanos;
-    private final double tokensPerNano;
+    private final double baseTokensPerNano;
     private final double maxTokenCount;
     private double tokenCount;
+    private double loadTokensPerNano;
     private long throttledIntervalNanos;
     private long lastSlotNanos;
     private long nextSlotNanos;
@@ -34,7 +40,7 @@ final class SlotBudget {
     SlotBudget(LongSupplier clock, Duration minInterval, double putsPerSecond) {
         this.clock = clock;
         this.minIntervalNanos = minInterval.toNanos();
-        this.tokensPerNano = putsPerSecond / 1e9;
+        this.baseTokensPerNano = putsPerSecond / 1e9;
         this.maxTokenCount = Math.max(1, BURST_SECONDS * putsPerSecond);
         this.tokenCount = maxTokenCount;
         this.lastSlotNanos = clock.getAsLong();
@@ -46,19 +52,37 @@ final class SlotBudget {
         return Duration.ofNanos(Math.max(0, nextSlotNanos - clock.getAsLong()));
     }
 
-    void recordSlot(long sizeBytes, Duration medianPutLatency) {
+    /** Returns the sustained number of PUTs a second at the recent load. */
+    double getPutsPerSecond() {
+        return 1e9 * getTokensPerNano();
+    }
+
+    private double getTokensPerNano() {
+        return Math.max(baseTokensPerNano, loadTokensPerNano);
+    }
+
+    /** Returns the number of PUTs that a slot's content pays for. */
+    static double computeLoad(long sizeBytes, long rowCount, int requestCount) {
+        return Doubles.max(sizeBytes / BYTES_PER_TOKEN, rowCount / ROWS_PER_TOKEN, requestCount / REQUESTS_PER_TOKEN);
+    }
+
+    /** @param load the result of {@link #computeLoad} */
+    void recordSlot(double load, int putCount, Duration medianPutLatency) {
         long elapsedNanos = clock.getAsLong() - lastSlotNanos;
         lastSlotNanos += elapsedNanos;
-        tokenCount = Math.min(
-                        maxTokenCount, tokenCount + Math.max(elapsedNanos * tokensPerNano, sizeBytes / BYTES_PER_TOKEN))
-                - 1;
+        // An idle period fills the bucket at the base rate, whatever the load was before it.
+        double earnedCount = Math.max(elapsedNanos * baseTokensPerNano, Math.min(elapsedNanos, LOAD_WINDOW_NANOS) * loadTokensPerNano);
+        tokenCount = Math.min(maxTokenCount, tokenCount + earnedCount) - putCount;
+        loadTokensPerNano = loadTokensPerNano * Math.exp(-elapsedNanos / LOAD_WINDOW_NANOS) + load / LOAD_WINDOW_NANOS;
+        // Slots that are sealed for their size do not wait for tokens, and must not delay later ones.
+        tokenCount = Math.max(-putCount, tokenCount);
         throttledIntervalNanos = Math.max(0, throttledIntervalNanos - (long) (THROTTLE_RECOVERY_RATE * elapsedNanos));
         nextSlotNanos = lastSlotNanos
                 + Longs.max(
                         minIntervalNanos,
                         medianPutLatency.toNanos() / MAX_SLOTS_PER_PUT_LATENCY,
                         throttledIntervalNanos,
-                        (long) ((1 - tokenCount) / tokensPerNano));
+                        (long) ((putCount - tokenCount) / getTokensPerNano()));
     }
 
     /** The debt is limited to one token, so that a burst of hedges does not hold up the next slot. */

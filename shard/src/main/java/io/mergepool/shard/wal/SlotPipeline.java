@@ -30,6 +30,7 @@ final class SlotPipeline {
         final List<Runnable> commitHandlers = new ArrayList<>();
         LogSlot content = LogSlot.getDefaultInstance();
         long sizeBytes;
+        long rowCount;
         /** For a slot with a checkpoint: the lowest slot that a leader who recovers from it may read. */
         long neededSlot;
 
@@ -48,9 +49,6 @@ final class SlotPipeline {
     private static final long MAX_UNCOMMITTED_BYTES = 64L << 20;
     /** Bounds the memory that an entry takes beyond its rows. */
     private static final long ENTRY_OVERHEAD_BYTES = 128;
-    /** Many small requests shorten the slots as a few large ones do. */
-    private static final long MIN_BUDGET_BYTES_PER_REQUEST = 14 << 10;
-
     private static final int MIN_CHECKPOINT_SLOT_COUNT = 16;
     private static final int MAX_CHECKPOINT_SLOT_COUNT = 128;
     private static final int LOG_BYTES_PER_CHECKPOINT_BYTE = 16;
@@ -106,10 +104,7 @@ final class SlotPipeline {
     boolean hasStalledRows(double timeoutCount) {
         Slot oldest = sentSlots.peek();
         return oldest != null
-                && term.hasElapsed(oldest.sendNanos, timeoutCount)
-                && oldest.content.getSectionsList().stream()
-                        .flatMap(section -> section.getEntriesList().stream())
-                        .anyMatch(entry -> entry.getRowCount() > 0);
+                && term.hasElapsed(oldest.sendNanos, timeoutCount) && oldest.rowCount > 0;
     }
 
     boolean isFull() {
@@ -121,6 +116,7 @@ final class SlotPipeline {
         openSlot.sections.computeIfAbsent(shard, _ -> LogSection.newBuilder()).addEntries(entry);
         long sizeBytes = entry.getRows().size() + ENTRY_OVERHEAD_BYTES;
         openSlot.sizeBytes += sizeBytes;
+        openSlot.rowCount += entry.getRowCount();
         uncommittedBytes += sizeBytes;
         hasUntrimmableEntries = true;
     }
@@ -208,11 +204,9 @@ final class SlotPipeline {
     private void sendSlot(Slot slot) {
         byte[] body = StoredMessages.encodeMessage(slot.content);
         sentSlots.add(slot);
-        budget.recordSlot(
-                Math.max(body.length, slot.commitHandlers.size() * MIN_BUDGET_BYTES_PER_REQUEST),
-                uploader.getMedianLatency());
+        double load = SlotBudget.computeLoad(body.length, slot.rowCount, slot.commitHandlers.size());
         slot.sendNanos = term.loop.getNanoTime();
-        term.handleResult(uploader.uploadSlot(term.getStream().getSlotKey(slot.number), body), isStored -> {
+        term.handleResult(uploader.uploadSlot(term.getStream().getSlotKey(slot.number), body, load), isStored -> {
             if (!isStored) {
                 LOGGER.info("Found a fence in slot {} of log stream {}", slot.number, term.streamIndex);
                 term.endTerm();

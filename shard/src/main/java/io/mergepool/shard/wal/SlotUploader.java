@@ -1,6 +1,5 @@
 package io.mergepool.shard.wal;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import io.mergepool.common.EventLoop;
 import io.mergepool.store.ObjectStore;
@@ -8,9 +7,11 @@ import io.mergepool.store.RetryingStore;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
-/** Stores a log's slots, and sends a second PUT for one that is slower than usual. Event loop only. */
+/**
+ * Stores a log's slots. It sends a second PUT for one that is slower than usual or, if the store's latency varies widely,
+ * for every slot at once. Event loop only. See journal/group-log.md.
+ */
 final class SlotUploader {
     private static final double HEDGE_LATENCY_FACTOR = 1.5;
     /** Shorter delays are scheduling noise, which a second request would meet too. */
@@ -24,12 +25,22 @@ final class SlotUploader {
 
     private static final long TRANSFER_BYTES_PER_MILLI = 200_000;
 
+    /** Under a higher load, a second copy of every slot would slow the store down. */
+    private static final double MAX_DUPLICATED_PUTS_PER_SECOND = 160;
+
+    private static final int SPREAD_SAMPLE_COUNT = 64;
+    /** Above 1, because a write also waits for the earlier slots, which gain as well. */
+    private static final double SAVING_PER_SPREAD = 1.25;
+
     private final ObjectStore store;
     private final RetryingStore retryingStore;
     private final EventLoop loop;
     private final SlotBudget budget;
     private double medianNanos = 20_000_000;
     private double hedgeAllowance;
+    private long lastPutNanos;
+    /** The mean difference between the latencies of two PUTs. The faster of two saves half of it. */
+    private double spreadNanos;
 
     SlotUploader(ObjectStore store, RetryingStore retryingStore, EventLoop loop, SlotBudget budget) {
         this.store = store;
@@ -38,53 +49,94 @@ final class SlotUploader {
         this.budget = budget;
     }
 
-    Duration getMedianLatency() {
-        return Duration.ofNanos((long) medianNanos);
-    }
-
-    /** Completes on the event loop: with true once {@code key} holds {@code body}, with false if it holds another. */
-    CompletableFuture<Boolean> uploadSlot(String key, byte[] body) {
-        CompletableFuture<Boolean> result = new CompletableFuture<>();
+    /**
+     * Completes on the event loop: with true once {@code key} holds {@code body}, with false if it holds another.
+     *
+     * @param load see {@link SlotBudget#computeLoad}
+     */
+    CompletableFuture<Boolean> uploadSlot(String key, byte[] body, double load) {
+        Upload upload = new Upload(key, body);
         long startNanos = loop.getNanoTime();
+        boolean isDuplicated = shouldDuplicate();
+        Duration median = Duration.ofNanos((long) medianNanos);
+        budget.recordSlot(load, isDuplicated ? 2 : 1, median);
         if (retryingStore.isThrottled()) {
             budget.recordThrottling();
         }
         hedgeAllowance = Math.min(MAX_HEDGE_BURST_COUNT, hedgeAllowance + MAX_HEDGED_FRACTION);
         Duration hedgeDelay = Comparators.max(
-                        Duration.ofNanos((long) (HEDGE_LATENCY_FACTOR * medianNanos)),
-                        getMedianLatency().plus(MIN_HEDGE_MARGIN))
+                        Duration.ofNanos((long) (HEDGE_LATENCY_FACTOR * medianNanos)), median.plus(MIN_HEDGE_MARGIN))
                 .plusMillis(body.length / TRANSFER_BYTES_PER_MILLI);
-        Supplier<?> resolution = Suppliers.memoize(() -> retryingStore
-                .writeConditionally(key, body, null)
-                .thenAccept(outcome -> result.complete(outcome.isApplied())));
-        sendPut(key, body, result, resolution);
+        upload.sendPut();
+        if (isDuplicated) {
+            upload.sendPut();
+        }
         EventLoop.Timer hedge = loop.schedule(hedgeDelay, () -> {
-            if (hedgeAllowance >= 1 && !retryingStore.isThrottled()) {
+            if (!isDuplicated && hedgeAllowance >= 1 && !retryingStore.isThrottled()) {
                 hedgeAllowance--;
                 budget.recordHedge();
-                sendPut(key, body, result, resolution);
+                upload.sendPut();
             }
         });
-        EventLoop.Timer timeout = loop.schedule(hedgeDelay.multipliedBy(4), () -> {
-            var _ = resolution.get();
-        });
-        return result.whenComplete((_, _) -> {
+        EventLoop.Timer timeout = loop.schedule(hedgeDelay.multipliedBy(4), upload::resolveOutcome);
+        return upload.result.whenComplete((_, _) -> {
             hedge.cancel();
             timeout.cancel();
             medianNanos *= loop.getNanoTime() - startNanos > medianNanos ? MEDIAN_STEP : 1 / MEDIAN_STEP;
         });
     }
 
-    /** @param resolution starts the one write that is repeated until the slot's outcome is known */
-    private void sendPut(String key, byte[] body, CompletableFuture<Boolean> result, Supplier<?> resolution) {
-        var _ = store.putIfAbsent(key, ByteBuffer.wrap(body))
-                .whenComplete((etag, error) -> loop.execute(() -> {
-                    if (error == null && etag.isPresent()) {
-                        result.complete(true);
-                    }
-                    if (!result.isDone()) {
-                        var _ = resolution.get();
-                    }
-                }));
+    /** Two PUTs a slot halve the number of slots, so a write waits longer by half the budget's interval between PUTs. */
+    private boolean shouldDuplicate() {
+        double putsPerSecond = budget.getPutsPerSecond();
+        return putsPerSecond <= MAX_DUPLICATED_PUTS_PER_SECOND
+                && spreadNanos > Math.max(MIN_HEDGE_MARGIN.toNanos(), 1e9 / putsPerSecond / SAVING_PER_SPREAD)
+                && !retryingStore.isThrottled();
+    }
+
+    private void recordPutLatency(long latencyNanos) {
+        // The limit keeps an outage of the store from counting as its usual spread.
+        double differenceNanos = Math.min(Math.abs(latencyNanos - lastPutNanos), 2 * medianNanos);
+        spreadNanos += (differenceNanos - spreadNanos) / SPREAD_SAMPLE_COUNT;
+        lastPutNanos = latencyNanos;
+    }
+
+    /** The PUTs of one slot. */
+    private final class Upload {
+        final CompletableFuture<Boolean> result = new CompletableFuture<>();
+        private final String key;
+        private final byte[] body;
+        private int inFlightCount;
+        private boolean isResolving;
+
+        Upload(String key, byte[] body) {
+            this.key = key;
+            this.body = body;
+        }
+
+        void sendPut() {
+            long startNanos = loop.getNanoTime();
+            inFlightCount++;
+            var _ = store.putIfAbsent(key, ByteBuffer.wrap(body))
+                    .whenComplete((etag, error) -> loop.execute(() -> {
+                        inFlightCount--;
+                        recordPutLatency(loop.getNanoTime() - startNanos);
+                        if (error == null && etag.isPresent()) {
+                            result.complete(true);
+                        } else if (inFlightCount == 0) {
+                            resolveOutcome();
+                        }
+                    }));
+        }
+
+        /** Starts the one write that is repeated until the slot's outcome is known. */
+        void resolveOutcome() {
+            if (!result.isDone() && !isResolving) {
+                isResolving = true;
+                var _ = retryingStore
+                        .writeConditionally(key, body, null)
+                        .thenAccept(outcome -> result.complete(outcome.isApplied()));
+            }
+        }
     }
 }

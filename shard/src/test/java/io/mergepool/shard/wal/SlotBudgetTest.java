@@ -15,7 +15,7 @@ class SlotBudgetTest {
         for (long endNanos = nowNanos + durationSeconds * 1_000_000_000L; nowNanos < endNanos; slotCount++) {
             long delayNanos = budget.getDelay().toNanos();
             nowNanos += delayNanos;
-            budget.recordSlot(bytesPerSecond * delayNanos / 1_000_000_000, Duration.ofMillis(20));
+            budget.recordSlot(SlotBudget.computeLoad(bytesPerSecond * delayNanos / 1_000_000_000, 0, 0), 1, Duration.ofMillis(20));
             if (isThrottled) {
                 budget.recordThrottling();
             }
@@ -33,7 +33,10 @@ class SlotBudgetTest {
     @Test
     void shortensSlotsAsByteRateRises() {
         countSlots(5, 1000, false);
+        assertThat(countSlots(1, 10 << 20, false)).isGreaterThan(35);
+        countSlots(5, 10 << 20, false);
         assertThat(countSlots(10, 10 << 20, false)).isBetween(1040, 1090);
+        countSlots(1, 200 << 20, false);
         assertThat(countSlots(10, 200 << 20, false)).isBetween(2490, 2501);
     }
 
