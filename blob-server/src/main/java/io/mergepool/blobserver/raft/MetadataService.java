@@ -109,12 +109,18 @@ public final class MetadataService implements Closeable {
                 result.complete(response);
             } else if (error != null && !RequestBatcher.isRead(request)) {
                 result.completeExceptionally(error);
-            } else if (System.nanoTime() - deadlineNanos > 0) {
+            } else if (System.nanoTime() - deadlineNanos > 0 || !reachesMajority()) {
                 result.complete(NOT_LEADER);
             } else {
                 scheduleRetry(() -> executeUntil(deadlineNanos, request, result));
             }
         });
+    }
+
+    /** A server that is cut off will get no leader, so its clients should try another server at once. */
+    private boolean reachesMajority() {
+        return 1 + peers.getPeers().stream().filter(Peer::isResponsive).count()
+                >= BlobServerConfig.computeMajority(1 + peers.getPeers().size());
     }
 
     private void scheduleRetry(Runnable task) {
@@ -139,7 +145,7 @@ public final class MetadataService implements Closeable {
     }
 
     public CompletableFuture<MetadataResponse> executeAsLeader(MetadataRequest request) {
-        return raft.isLeader() ? batcher.submitRequest(request) : completedFuture(NOT_LEADER);
+        return raft.isLeader() && reachesMajority() ? batcher.submitRequest(request) : completedFuture(NOT_LEADER);
     }
 
     public boolean isCaughtUp() {
@@ -147,7 +153,7 @@ public final class MetadataService implements Closeable {
     }
 
     public boolean isServing() {
-        return isCaughtUp() && (raft.isLeader() || findRemoteLeader().isPresent());
+        return isCaughtUp() && reachesMajority() && (raft.isLeader() || findRemoteLeader().isPresent());
     }
 
     public boolean isLeader() {
