@@ -1,17 +1,18 @@
 package io.mergepool.node.membership;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.SetMultimap;
 import io.mergepool.protocol.GroupCatalog;
 import io.mergepool.protocol.GroupCatalogOrBuilder;
 import io.mergepool.protocol.GroupMember;
 import io.mergepool.protocol.LinkReport;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /** The pairs of members of which at least one has reported that it cannot reach the other. Immutable. */
@@ -20,7 +21,10 @@ public final class BrokenLinks {
     /** From the reporting node's id to the unreachable node's id. */
     private final ImmutableSetMultimap<String, String> reports;
 
+    private final Set<String> isolatedNodeIds;
+
     public BrokenLinks(GroupCatalogOrBuilder catalog) {
+isolatedNodeIds = ImmutableSet.copyOf(catalog.getIsolatedNodeIdsList());
         members = List.copyOf(catalog.getMembersList());
         Set<String> memberIds = members.stream().map(GroupMember::getNodeId).collect(Collectors.toSet());
         reports = catalog.getLinkReportsList().stream()
@@ -54,25 +58,44 @@ public final class BrokenLinks {
         return reports.containsEntry(firstNodeId, secondNodeId) || reports.containsEntry(secondNodeId, firstNodeId);
     }
 
+    /** Returns the members that may own shards and lead log streams, at least one if there is any. */
+    List<GroupMember> listConnectedMembers() {
+        List<GroupMember> connectedMembers = members.stream()
+                .filter(member -> !isolatedNodeIds.contains(member.getNodeId()))
+                .toList();
+        return connectedMembers.isEmpty() ? members : connectedMembers;
+    }
+
+    /** Returns whether {@link #updateIsolatedNodes} would change nothing. */
+    boolean areIsolatedNodesCurrent() {
+        return selectIsolatedNodes().equals(isolatedNodeIds);
+    }
+
+    static void updateIsolatedNodes(GroupCatalog.Builder catalog) {
+        Set<String> nodeIds = new BrokenLinks(catalog).selectIsolatedNodes();
+        catalog.clearIsolatedNodeIds().addAllIsolatedNodeIds(nodeIds);
+    }
+
     /**
-     * Returns members that all reach each other, at least one if there is any. The member with the most broken links is
-     * left out first, so the larger side of a partition remains. A tie leaves out the member that more others have
-     * reported, because a member that reports is known to reach the store.
+     * Returns members without which the others all reach each other. The member with the most broken links is
+     * left out first, so the larger side of a partition remains. A tie leaves out a member that is isolated already, or else
+     * the one that more others have reported, because a member that reports is known to reach the store.
      */
-    List<GroupMember> selectConnectedMembers() {
+    private Set<String> selectIsolatedNodes() {
         SetMultimap<String, String> links = HashMultimap.create(reports);
         links.putAll(reports.inverse());
         Comparator<GroupMember> byExclusionPriority = Comparator.<GroupMember>comparingInt(
                         member -> links.get(member.getNodeId()).size())
+                .thenComparing(member -> isolatedNodeIds.contains(member.getNodeId()))
                 .thenComparingInt(
                         member -> reports.inverse().get(member.getNodeId()).size())
                 .thenComparing(GroupMember::getNodeName);
-        List<GroupMember> connectedMembers = new ArrayList<>(members);
+        Set<String> excludedIds = new TreeSet<>();
         while (!links.isEmpty()) {
-            GroupMember excluded = Collections.max(connectedMembers, byExclusionPriority);
-            connectedMembers.remove(excluded);
-            links.removeAll(excluded.getNodeId()).forEach(nodeId -> links.remove(nodeId, excluded.getNodeId()));
+            String excludedId = Collections.max(members, byExclusionPriority).getNodeId();
+            excludedIds.add(excludedId);
+            links.removeAll(excludedId).forEach(nodeId -> links.remove(nodeId, excludedId));
         }
-        return connectedMembers;
+        return excludedIds;
     }
 }

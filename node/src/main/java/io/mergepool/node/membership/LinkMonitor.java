@@ -22,7 +22,7 @@ public final class LinkMonitor {
     public static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
     /** Longer than a lease, so that a member that has crashed or paused is removed before it is reported. */
-    static final int SILENT_ROUND_COUNT_TO_BREAK = 8;
+    static final int SILENT_ROUND_COUNT_TO_BREAK = 6;
 
     /** Keeps an intermittent link from moving the shards back and forth. */
     static final int ANSWERED_ROUND_COUNT_TO_RESTORE = 5;

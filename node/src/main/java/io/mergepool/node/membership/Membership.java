@@ -44,6 +44,7 @@ public final class Membership implements AutoCloseable {
     private final ShardReconciler reconciler;
     private final LinkMonitor linkMonitor;
     private final FailureMonitor failureMonitor;
+    private final IsolationDebouncer isolationDebouncer = new IsolationDebouncer();
     private final Semaphore wakeUps = new Semaphore(0);
     private final CompletableFuture<Void> drain = new CompletableFuture<>();
     private final Thread thread =
@@ -52,6 +53,7 @@ public final class Membership implements AutoCloseable {
     private volatile boolean isReady;
     private GroupCatalog evaluatedCatalog = GroupCatalog.getDefaultInstance();
     private CompletableFuture<?> removal = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> linkUpdate = CompletableFuture.completedFuture(null);
     private boolean willGainShards;
     /** Reads the shards of the next step while their owners still serve them. */
     private @Nullable CompletableFuture<?> prefetch;
@@ -76,7 +78,7 @@ public final class Membership implements AutoCloseable {
             snapshot.findMember(self.getNodeName()).filter(this::isSelf).ifPresent(member -> {
                 host.setPreferredStream(member.getStreamIndex());
                 host.setIsolated(
-                        !snapshot.getBrokenLinks().selectConnectedMembers().contains(member));
+                        !snapshot.getBrokenLinks().listConnectedMembers().contains(member));
             });
             wakeUps.release();
         });
@@ -223,10 +225,22 @@ public final class Membership implements AutoCloseable {
         }
         nextProbeNanos = System.nanoTime() + LinkMonitor.PROBE_INTERVAL.toNanos();
         Set<String> unreachableNodeIds = linkMonitor.runRound(otherMembers);
+        boolean isIsolationDue = isolationDebouncer.runRound(snapshot.getMessage());
+        // The updates are not awaited, because notifying an unreachable member takes a timeout.
+        if (!linkUpdate.isDone()) {
+            return;
+        }
         if (!unreachableNodeIds.equals(snapshot.getBrokenLinks().getReport(self.getNodeId()))) {
             LOGGER.warn("The unreachable members have changed: node_ids={}", unreachableNodeIds);
-            peers.publishUpdate(
+            linkUpdate = peers.startUpdate(
                     (_, builder) -> BrokenLinks.replaceReport(builder, self.getNodeId(), unreachableNodeIds));
+        } else if (isIsolationDue) {
+            linkUpdate = peers.startUpdate((current, builder) -> {
+                // The other side's reports reach this node only by polling, so its copy may have been outdated.
+                if (current.getMessage().getLinkReportsList().equals(snapshot.getMessage().getLinkReportsList())) {
+                    BrokenLinks.updateIsolatedNodes(builder);
+                }
+            });
         }
     }
 

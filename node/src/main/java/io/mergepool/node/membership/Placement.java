@@ -117,7 +117,7 @@ public final class Placement {
         return catalog.getMembersCount() == 0
                 ? List.of()
                 : new BrokenLinks(catalog)
-                        .selectConnectedMembers().stream()
+                        .listConnectedMembers().stream()
                                 .map(GroupMember::getNodeName)
                                 .toList();
     }

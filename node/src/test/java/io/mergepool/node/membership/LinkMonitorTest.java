@@ -26,12 +26,12 @@ class LinkMonitorTest {
     /** Each character of {@code responses} is one round: '+' if its probe is answered, and '-' if it fails. */
     @ParameterizedTest
     @CsvSource({
-        "-------, false",
-        "--------, true",
-        "-------+-------, false",
-        "--------++++, true",
-        "--------++++-++++, true",
-        "--------+++++, false"
+        "-----, false",
+        "------, true",
+        "-----+-----, false",
+        "------++++, true",
+        "------++++-++++, true",
+        "------+++++, false"
     })
     void changesStateOnlyAfterConsecutiveRounds(String responses, boolean isBroken) {
         for (char response : Lists.charactersOf(responses)) {

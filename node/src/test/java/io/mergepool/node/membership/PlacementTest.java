@@ -8,6 +8,7 @@ import io.mergepool.protocol.GroupCatalog;
 import io.mergepool.protocol.GroupMember;
 import io.mergepool.protocol.ShardId;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -142,10 +143,35 @@ class PlacementTest {
             Set<String> unreachableNodeIds =
                     report.substring(2).chars().mapToObj(Character::toString).collect(Collectors.toSet());
             BrokenLinks.replaceReport(catalog, report.substring(0, 1), unreachableNodeIds);
-            Placement.rebalanceShards(catalog);
         }
+        BrokenLinks.updateIsolatedNodes(catalog);
+        Placement.rebalanceShards(catalog);
 
         assertThat(String.join("", new TreeSet<>(listAssignments(catalog)))).isEqualTo(expectedOwners);
+    }
+
+    @Test
+    void movesShardsOnceForAPartitionAndOnceForItsEnd() {
+        GroupCatalog.Builder catalog = GroupCatalog.newBuilder();
+        List.of("a", "b", "c", "d", "e", "f").forEach(name -> addMember(catalog, name));
+        addTable(catalog, 12);
+        IsolationDebouncer debouncer = new IsolationDebouncer();
+        Set<String> ownerSets = new LinkedHashSet<>();
+
+        // One round of probes follows each report, or "" for none.
+        for (String report : List.of("", "a:def", "d:abc", "e:abc", "b:def", "c:def", "f:abc", "", "a:", "d:", "b:", "e:", "c:", "f:", "")) {
+            if (!report.isEmpty()) {
+                BrokenLinks.replaceReport(catalog, report.substring(0, 1), Set.copyOf(Splitter.fixedLength(1).omitEmptyStrings().splitToList(report.substring(2))));
+            }
+            if (debouncer.runRound(catalog.build())) {
+                BrokenLinks.updateIsolatedNodes(catalog);
+            }
+            Placement.rebalanceShards(catalog);
+            ownerSets.add(String.join("", new TreeSet<>(listAssignments(catalog))));
+        }
+
+        assertThat(ownerSets).containsExactly("abcdef", "abc");
+        assertThat(listAssignments(catalog)).contains("d", "e", "f");
     }
 
     private static void assertBalanced(GroupCatalog.Builder catalog, List<String> assignments) {
