@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,16 +25,25 @@ final class LeaderElection {
     private static final LeaseConfiguration LEASE_CONFIGURATION = new LeaseConfiguration(
             Duration.ofMillis(400), Duration.ofMillis(1500), Duration.ofMillis(1500), Duration.ofMillis(100));
 
+    /** An idle pool has no job that a slower failover would delay, and its renewals cost a tenth. */
+    private static final LeaseConfiguration IDLE_LEASE_CONFIGURATION = new LeaseConfiguration(
+            Duration.ofSeconds(4), Duration.ofSeconds(6), Duration.ofSeconds(6), Duration.ofMillis(100));
+
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(40);
+
     /** While renewals are late and no successor is known, the term continues for this long. */
     private static final Duration STORE_OUTAGE_TOLERANCE = Duration.ofSeconds(3);
 
     private final RetryingStore store;
     private final EventLoop loop;
     private final String address;
+    private final LongSupplier assignmentCount;
     private final Consumer<Boolean> leadershipListener;
     private final Consumer<String> leaderAddressListener;
     private @Nullable Lease lease;
     private long activeUntilNanos;
+    private long lastAssignmentCount;
+    private long lastActivityNanos;
     private boolean hasResigned;
 
     /** @param leaderAddressListener receives the address of the other scheduler that holds the lease, or "" */
@@ -41,12 +51,15 @@ final class LeaderElection {
             RetryingStore store,
             EventLoop loop,
             String address,
+LongSupplier assignmentCount,
             Consumer<Boolean> leadershipListener,
             Consumer<String> leaderAddressListener) {
         this.store = store;
         this.loop = loop;
         this.address = address;
         this.activeUntilNanos = loop.getNanoTime();
+this.assignmentCount = assignmentCount;
+this.lastActivityNanos = activeUntilNanos;
         this.leadershipListener = leadershipListener;
         this.leaderAddressListener = leaderAddressListener;
     }
@@ -89,9 +102,21 @@ final class LeaderElection {
         var _ = lease.getTermination().thenRun(() -> loop.schedule(CONTENTION_DELAY, this::contendForLease));
     }
 
+    private boolean isIdle() {
+        long currentCount = assignmentCount.getAsLong();
+        if (currentCount != lastAssignmentCount) {
+            lastAssignmentCount = currentCount;
+            lastActivityNanos = loop.getNanoTime();
+        }
+        return loop.getNanoTime() - lastActivityNanos > IDLE_TIMEOUT.toNanos();
+    }
+
     private void checkLease() {
         if (lease != null && lease.isValid()) {
             activeUntilNanos = loop.getNanoTime() + STORE_OUTAGE_TOLERANCE.toNanos();
+            lease.changeTiming(isIdle() ? IDLE_LEASE_CONFIGURATION : LEASE_CONFIGURATION);
+        } else {
+            lastActivityNanos = loop.getNanoTime();
         }
         leadershipListener.accept(!hasResigned && activeUntilNanos - loop.getNanoTime() > 0);
         String holderAddress = lease == null ? "" : lease.getObservedAddress();

@@ -41,6 +41,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -82,7 +83,7 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
 
     private long tickCount;
     private long lastTickNanos;
-    private long assignmentCount;
+    private final AtomicLong assignmentCount = new AtomicLong();
     private long preemptionCount;
     private boolean isDispatchScheduled;
     private boolean isClosed;
@@ -149,6 +150,11 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
         scheduleDispatch();
     }
 
+    /** Thread-safe. */
+    long getAssignmentCount() {
+        return assignmentCount.get();
+    }
+
     public PoolSummary getSummary() {
         Collection<Tenant> tenants = jobs.getTenants();
         return PoolSummary.newBuilder()
@@ -163,7 +169,7 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
                         .mapToInt(tenant -> tenant.deferredJobCount)
                         .sum())
                 .setDesiredExecutorCount(autoscaler.getDesiredExecutorCount(loop.getNanoTime()))
-                .setAssignmentCount(assignmentCount)
+                .setAssignmentCount(getAssignmentCount())
                 .setPreemptionCount(preemptionCount)
                 .setRefusalCount(jobs.getRefusalCount())
                 .setFailingJobCount(jobs.getFailingJobCount())
@@ -383,7 +389,7 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
             ExecutorSession executor = executors.selectFreeExecutor(job.avoidedExecutorNames, loop.getNanoTime());
             long assignmentId = ++executor.lastAssignmentId;
             executors.updateExecutor(executor, () -> {
-                executor.lastAssignmentSequence = ++assignmentCount;
+                executor.lastAssignmentSequence = assignmentCount.incrementAndGet();
                 jobs.addAssignment(executor, assignmentId, job.descriptor, loop.getNanoTime());
             });
             fairShare.recordAssignment(tenant, loop.getNanoTime());

@@ -55,6 +55,12 @@ public final class SchedulerServer implements AutoCloseable {
         host.setActive(isActive);
     }
 
+    /** Returns the number of jobs assigned in the current term, or 0 on a standby. */
+    long getAssignmentCount() {
+        Scheduler scheduler = host.findScheduler();
+        return scheduler == null ? 0 : scheduler.getAssignmentCount();
+    }
+
     /** While this scheduler is a standby, relays its peers to {@code address}. An empty address ends the relay. */
     public void setLeaderAddress(String address) {
         host.setLeaderAddress(address);

@@ -81,9 +81,27 @@ class LeaderElectionTest {
         assertThat(first.isActive).isTrue();
     }
 
+    @Test
+    void renewsSlowlyOnlyWhileNoJobIsAssigned() {
+        loop.advanceTime(Duration.ofSeconds(30));
+        first.setPaused(true);
+        loop.advanceTime(Duration.ofMillis(1900));
+        first.setPaused(false);
+        loop.advanceTime(Duration.ofSeconds(20));
+        assertThat(second.isActive).isFalse();
+
+        first.assignmentCount++;
+        loop.advanceTime(Duration.ofSeconds(1));
+        assertThat(first.isActive).isTrue();
+        first.setPaused(true);
+        loop.advanceTime(Duration.ofMillis(1900));
+        assertThat(second.isActive).isTrue();
+    }
+
     /** One scheduler process, whose tasks do not run while it is paused. */
     private final class Candidate implements EventLoop {
         final List<Runnable> delayedTasks = new ArrayList<>();
+        long assignmentCount;
         boolean isPaused;
         boolean isActive;
         String leaderAddress = "";
@@ -94,6 +112,7 @@ class LeaderElectionTest {
                     new RetryingStore(store, this, new SplittableRandom(1)),
                     this,
                     address,
+() -> assignmentCount,
                     value -> isActive = value,
                     value -> leaderAddress = value);
         }

@@ -29,13 +29,13 @@ public final class Lease {
     private final RetryingStore store;
     private final EventLoop loop;
     private final String key;
-    private final LeaseConfiguration configuration;
     private final LeaseObserver observer;
     private final Runnable lossHandler;
     private final LeaseRecord.Builder record;
     private final CompletableFuture<Void> acquisition = new CompletableFuture<>();
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final List<CompletableFuture<Void>> unsentUpdates = new ArrayList<>();
+    private volatile LeaseConfiguration configuration;
     private volatile @Nullable SendTime lastRenewal;
     private @Nullable String etag;
     private EventLoop.@Nullable Timer renewalTimer;
@@ -82,6 +82,15 @@ public final class Lease {
     public void replaceHolder(String address) {
         if (address.equals(getObservedAddress())) {
             replacedHolderId = observedHolder.getHolderId();
+        }
+    }
+
+    /** Renews a held lease with {@code timing}. Observers learn of it only then, so use this only where two holders are safe. */
+    public void changeTiming(LeaseConfiguration timing) {
+        if (!timing.equals(configuration)) {
+            configuration = timing;
+            record.setTimeoutMillis(timing.timeout().toMillis());
+            renewLease();
         }
     }
 
