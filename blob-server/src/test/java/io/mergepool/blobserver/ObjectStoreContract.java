@@ -74,7 +74,10 @@ public abstract class ObjectStoreContract {
                         getStore().get("size/" + length).join().orElseThrow().body(), bytes))
                 .isEqualTo(-1);
         assertThat(getStore().getAttributes("size/" + length).join())
-                .contains(new ObjectAttributes(length, ObjectChecksums.compute(ByteBuffer.wrap(bytes)), getStore().get("size/" + length).join().orElseThrow().etag()));
+                .contains(new ObjectAttributes(
+                        length,
+                        ObjectChecksums.compute(ByteBuffer.wrap(bytes)),
+                        getStore().get("size/" + length).join().orElseThrow().etag()));
     }
 
     @Test

@@ -51,15 +51,15 @@ final class LeaderElection {
             RetryingStore store,
             EventLoop loop,
             String address,
-LongSupplier assignmentCount,
+            LongSupplier assignmentCount,
             Consumer<Boolean> leadershipListener,
             Consumer<String> leaderAddressListener) {
         this.store = store;
         this.loop = loop;
         this.address = address;
         this.activeUntilNanos = loop.getNanoTime();
-this.assignmentCount = assignmentCount;
-this.lastActivityNanos = activeUntilNanos;
+        this.assignmentCount = assignmentCount;
+        this.lastActivityNanos = activeUntilNanos;
         this.leadershipListener = leadershipListener;
         this.leaderAddressListener = leaderAddressListener;
     }

@@ -147,7 +147,7 @@ public final class SchedulerCommand implements Callable<Integer> {
                     new RetryingStore(store, leaseLoop, new SplittableRandom()),
                     leaseLoop,
                     address,
-server::getAssignmentCount,
+                    server::getAssignmentCount,
                     server::setActive,
                     server::setLeaderAddress);
             server.setLeaderExitListener(

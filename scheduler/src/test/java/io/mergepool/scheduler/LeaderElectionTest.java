@@ -112,7 +112,7 @@ class LeaderElectionTest {
                     new RetryingStore(store, this, new SplittableRandom(1)),
                     this,
                     address,
-() -> assignmentCount,
+                    () -> assignmentCount,
                     value -> isActive = value,
                     value -> leaderAddress = value);
         }

@@ -93,11 +93,15 @@ final class S3ObjectClient {
     ObjectAttributes headObject(String key) {
         Optional<ObjectAttributes> stored = sendRequest(SdkHttpMethod.HEAD, key, CHECKSUM_MODE, null, (response, _) -> {
             long sizeBytes = getContentLength(response);
-String etag = getRequiredHeader(response, "ETag");
+            String etag = getRequiredHeader(response, "ETag");
             return findChecksum(response).map(checksum -> new ObjectAttributes(sizeBytes, checksum, etag));
         });
-        return stored.orElseGet(
-                () -> sendRequest(SdkHttpMethod.GET, key, Map.of(), null, (response, input) -> computeAttributes(input, getRequiredHeader(response, "ETag"))));
+        return stored.orElseGet(() -> sendRequest(
+                SdkHttpMethod.GET,
+                key,
+                Map.of(),
+                null,
+                (response, input) -> computeAttributes(input, getRequiredHeader(response, "ETag"))));
     }
 
     private ObjectAttributes computeAttributes(InputStream input, String etag) throws IOException {

@@ -153,7 +153,9 @@ public final class MetadataService implements Closeable {
     }
 
     public boolean isServing() {
-        return isCaughtUp() && reachesMajority() && (raft.isLeader() || findRemoteLeader().isPresent());
+        return isCaughtUp()
+                && reachesMajority()
+                && (raft.isLeader() || findRemoteLeader().isPresent());
     }
 
     public boolean isLeader() {

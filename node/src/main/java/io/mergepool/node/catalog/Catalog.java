@@ -134,8 +134,8 @@ public final class Catalog implements AutoCloseable {
     /** Refreshes the local copy if the stored object's ETag differs, without downloading it otherwise. */
     public CompletableFuture<CatalogSnapshot> pollSnapshot() {
         return runOnLoop(_ -> store.getAttributes(key)
-                .thenCompose(
-                        attributes -> attributes.isEmpty() || attributes.get().etag().equals(snapshot.getEtag())
+                .thenCompose(attributes ->
+                        attributes.isEmpty() || attributes.get().etag().equals(snapshot.getEtag())
                                 ? CompletableFuture.completedFuture(snapshot)
                                 : refreshSnapshot()));
     }

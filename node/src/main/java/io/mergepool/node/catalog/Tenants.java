@@ -42,8 +42,13 @@ public final class Tenants {
         String tenantName = Names.checkName("tenant", update.getTenantName());
         String token = Secrets.generateToken();
         peers.publishUpdate((_, builder) -> {
-        TenantPolicy policy = applyUpdate(
-                TenantPolicy.newBuilder().setTenantName(tenantName).setWeight(1).setVersion(builder.getMaxDeletedPolicyVersion()).build(), update);
+            TenantPolicy policy = applyUpdate(
+                    TenantPolicy.newBuilder()
+                            .setTenantName(tenantName)
+                            .setWeight(1)
+                            .setVersion(builder.getMaxDeletedPolicyVersion())
+                            .build(),
+                    update);
             if (findTenant(builder, tenantName).isPresent()) {
                 throw new MergepoolException(ErrorCode.ALREADY_EXISTS, "Tenant " + tenantName + " already exists");
             }
@@ -77,7 +82,8 @@ public final class Tenants {
         return !peers.publishToAllMembers((_, builder) -> findTenant(builder, tenantName)
                         .filter(tenant -> tenant.getFirstPolicyVersion() <= deletion.getPolicyVersion())
                         .ifPresent(tenant -> {
-builder.setMaxDeletedPolicyVersion(Math.max(builder.getMaxDeletedPolicyVersion(), deletion.getPolicyVersion()));
+                            builder.setMaxDeletedPolicyVersion(
+                                    Math.max(builder.getMaxDeletedPolicyVersion(), deletion.getPolicyVersion()));
                             builder.removeTenants(builder.getTenantsList().indexOf(tenant.build()));
                             builder.getTablesBuilderList().stream()
                                     .filter(table -> table.getTenantName().equals(tenantName))

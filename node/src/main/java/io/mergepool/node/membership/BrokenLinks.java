@@ -24,7 +24,7 @@ public final class BrokenLinks {
     private final Set<String> isolatedNodeIds;
 
     public BrokenLinks(GroupCatalogOrBuilder catalog) {
-isolatedNodeIds = ImmutableSet.copyOf(catalog.getIsolatedNodeIdsList());
+        isolatedNodeIds = ImmutableSet.copyOf(catalog.getIsolatedNodeIdsList());
         members = List.copyOf(catalog.getMembersList());
         Set<String> memberIds = members.stream().map(GroupMember::getNodeId).collect(Collectors.toSet());
         reports = catalog.getLinkReportsList().stream()

@@ -237,7 +237,9 @@ public final class Membership implements AutoCloseable {
         } else if (isIsolationDue) {
             linkUpdate = peers.startUpdate((current, builder) -> {
                 // The other side's reports reach this node only by polling, so its copy may have been outdated.
-                if (current.getMessage().getLinkReportsList().equals(snapshot.getMessage().getLinkReportsList())) {
+                if (current.getMessage()
+                        .getLinkReportsList()
+                        .equals(snapshot.getMessage().getLinkReportsList())) {
                     BrokenLinks.updateIsolatedNodes(builder);
                 }
             });

@@ -28,7 +28,7 @@ import java.util.function.Supplier;
 public final class GroupQueryRunner implements QueryRunner {
     private static final Backoff BACKOFF = Backoff.ofMillis(5, 200);
     /** Queries that resume together would hold up the writes. */
-    private static final Duration RESUME_INTERVAL = Duration.ofMillis(3);
+    private static final Duration RESUME_INTERVAL = Duration.ofMillis(1);
 
     /** Each attempt runs on every owner, so the waiting queries together make only about 50 a second. */
     private static final Duration BACKOFF_PER_WAITING_QUERY = Duration.ofMillis(20);

@@ -7,18 +7,18 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.CatalogTenant;
+import io.mergepool.protocol.GroupCatalog;
 import io.mergepool.protocol.TenantPolicy;
 import io.mergepool.store.InMemoryObjectStore;
-import io.mergepool.store.ObjectStore;
-import java.lang.reflect.Proxy;
-import io.mergepool.protocol.GroupCatalog;
 import io.mergepool.store.ObjectChecksums;
+import io.mergepool.store.ObjectStore;
 import io.mergepool.store.StoredMessages;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -87,13 +87,25 @@ class CatalogTest {
         // An object that ends with its own CRC32C has only 65,536 possible checksums.
         Map<Integer, byte[]> bodiesByChecksum = new HashMap<>();
         for (int version = 1 << 20; ; version++) {
-            byte[] body = StoredMessages.encodeMessage(GroupCatalog.newBuilder().setVersion(version).addUpdateIds(new SplittableRandom(version).nextLong()).build());
+            byte[] body = StoredMessages.encodeMessage(GroupCatalog.newBuilder()
+                    .setVersion(version)
+                    .addUpdateIds(new SplittableRandom(version).nextLong())
+                    .build());
             byte[] earlierBody = bodiesByChecksum.put(ObjectChecksums.compute(ByteBuffer.wrap(body)), body);
             if (earlierBody != null) {
-                store.putIfMatch(key, ByteBuffer.wrap(earlierBody), reader.getSnapshot().getEtag()).join();
-                store.putIfMatch(key, ByteBuffer.wrap(body), reader.readSnapshot().getEtag()).join();
+                store.putIfMatch(
+                                key,
+                                ByteBuffer.wrap(earlierBody),
+                                reader.getSnapshot().getEtag())
+                        .join();
+                store.putIfMatch(
+                                key,
+                                ByteBuffer.wrap(body),
+                                reader.readSnapshot().getEtag())
+                        .join();
 
-                assertThat(reader.pollSnapshot().join().getMessage().getVersion()).isEqualTo(version);
+                assertThat(reader.pollSnapshot().join().getMessage().getVersion())
+                        .isEqualTo(version);
                 return;
             }
         }

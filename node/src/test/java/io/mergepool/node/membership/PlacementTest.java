@@ -159,9 +159,13 @@ class PlacementTest {
         Set<String> ownerSets = new LinkedHashSet<>();
 
         // One round of probes follows each report, or "" for none.
-        for (String report : List.of("", "a:def", "d:abc", "e:abc", "b:def", "c:def", "f:abc", "", "a:", "d:", "b:", "e:", "c:", "f:", "")) {
+        for (String report : List.of(
+                "", "a:def", "d:abc", "e:abc", "b:def", "c:def", "f:abc", "", "a:", "d:", "b:", "e:", "c:", "f:", "")) {
             if (!report.isEmpty()) {
-                BrokenLinks.replaceReport(catalog, report.substring(0, 1), Set.copyOf(Splitter.fixedLength(1).omitEmptyStrings().splitToList(report.substring(2))));
+                BrokenLinks.replaceReport(
+                        catalog,
+                        report.substring(0, 1),
+                        Set.copyOf(Splitter.fixedLength(1).omitEmptyStrings().splitToList(report.substring(2))));
             }
             if (debouncer.runRound(catalog.build())) {
                 BrokenLinks.updateIsolatedNodes(catalog);

@@ -13,7 +13,6 @@ import io.mergepool.protocol.ReportAttemptResponse;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.ownership.OwnedShard;
 import io.mergepool.storage.PreparedInstall;
-import io.mergepool.store.ObjectStore.ObjectAttributes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -91,7 +90,9 @@ final class ResultInstaller {
         List<CompletableFuture<Optional<String>>> checks = result.getOutputsList().stream()
                 .map(output -> context.store
                         .getAttributes(output.getName())
-                        .thenApply(attributes -> attributes.isPresent() && attributes.get().sizeBytes() == output.getSizeBytes() && attributes.get().checksum() == output.getChecksum()
+                        .thenApply(attributes -> attributes.isPresent()
+                                        && attributes.get().sizeBytes() == output.getSizeBytes()
+                                        && attributes.get().checksum() == output.getChecksum()
                                 ? Optional.<String>empty()
                                 : Optional.of("output " + output.getName() + " is missing or differs from the report")))
                 .toList();

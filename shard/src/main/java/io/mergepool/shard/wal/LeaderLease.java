@@ -16,7 +16,7 @@ final class LeaderLease {
     private static final double SUCCESSOR_WAIT_FACTOR = 1.1;
 
     // In leader timeouts.
-    private static final double BUSY_RENEWAL_INTERVAL = 0.3;
+    private static final double BUSY_RENEWAL_INTERVAL = 0.15;
     private static final double IDLE_RENEWAL_INTERVAL = 2;
     private static final double BUSY_DURATION = 20;
     private static final double STORE_TIMEOUT = 6;

@@ -60,6 +60,6 @@ public record LogConfiguration(
     }
 
     Duration getLeaderLease() {
-        return leaderTimeout.plus(getTickInterval());
+        return leaderTimeout.minus(getTickInterval());
     }
 }

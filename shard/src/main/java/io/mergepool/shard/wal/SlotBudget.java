@@ -71,7 +71,8 @@ final class SlotBudget {
         long elapsedNanos = clock.getAsLong() - lastSlotNanos;
         lastSlotNanos += elapsedNanos;
         // An idle period fills the bucket at the base rate, whatever the load was before it.
-        double earnedCount = Math.max(elapsedNanos * baseTokensPerNano, Math.min(elapsedNanos, LOAD_WINDOW_NANOS) * loadTokensPerNano);
+        double earnedCount = Math.max(
+                elapsedNanos * baseTokensPerNano, Math.min(elapsedNanos, LOAD_WINDOW_NANOS) * loadTokensPerNano);
         tokenCount = Math.min(maxTokenCount, tokenCount + earnedCount) - putCount;
         loadTokensPerNano = loadTokensPerNano * Math.exp(-elapsedNanos / LOAD_WINDOW_NANOS) + load / LOAD_WINDOW_NANOS;
         // Slots that are sealed for their size do not wait for tokens, and must not delay later ones.

@@ -49,6 +49,7 @@ final class SlotPipeline {
     private static final long MAX_UNCOMMITTED_BYTES = 64L << 20;
     /** Bounds the memory that an entry takes beyond its rows. */
     private static final long ENTRY_OVERHEAD_BYTES = 128;
+
     private static final int MIN_CHECKPOINT_SLOT_COUNT = 16;
     private static final int MAX_CHECKPOINT_SLOT_COUNT = 128;
     private static final int LOG_BYTES_PER_CHECKPOINT_BYTE = 16;
@@ -103,8 +104,7 @@ final class SlotPipeline {
     /** Returns whether a slot with rows has waited for the store for {@code timeoutCount} leader timeouts. */
     boolean hasStalledRows(double timeoutCount) {
         Slot oldest = sentSlots.peek();
-        return oldest != null
-                && term.hasElapsed(oldest.sendNanos, timeoutCount) && oldest.rowCount > 0;
+        return oldest != null && term.hasElapsed(oldest.sendNanos, timeoutCount) && oldest.rowCount > 0;
     }
 
     boolean isFull() {

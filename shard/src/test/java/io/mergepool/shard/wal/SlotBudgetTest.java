@@ -15,7 +15,10 @@ class SlotBudgetTest {
         for (long endNanos = nowNanos + durationSeconds * 1_000_000_000L; nowNanos < endNanos; slotCount++) {
             long delayNanos = budget.getDelay().toNanos();
             nowNanos += delayNanos;
-            budget.recordSlot(SlotBudget.computeLoad(bytesPerSecond * delayNanos / 1_000_000_000, 0, 0), 1, Duration.ofMillis(20));
+            budget.recordSlot(
+                    SlotBudget.computeLoad(bytesPerSecond * delayNanos / 1_000_000_000, 0, 0),
+                    1,
+                    Duration.ofMillis(20));
             if (isThrottled) {
                 budget.recordThrottling();
             }

@@ -30,7 +30,9 @@ class SlotUploaderTest {
         SlotUploader uploader =
                 new SlotUploader(store, new RetryingStore(store, loop, new SplittableRandom(1)), loop, budget);
 
-        for (int slot = 0; loop.getNanoTime() < Duration.ofSeconds(DURATION_SECONDS).toNanos(); slot++) {
+        for (int slot = 0;
+                loop.getNanoTime() < Duration.ofSeconds(DURATION_SECONDS).toNanos();
+                slot++) {
             var _ = uploader.uploadSlot("slot-" + slot, new byte[100], 0)
                     .thenAccept(isStored -> storedSlotCount += isStored ? 1 : 0);
             loop.advanceTime(budget.getDelay());
