@@ -24,6 +24,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
 import java.util.Calendar;
 import java.util.List;
 import java.util.TimeZone;
@@ -81,6 +82,31 @@ class JdbcDriverTest {
         constantUpdate.addBatch();
         assertThat(constantUpdate.executeBatch()).containsExactly(2, 2);
         assertThat(readColumn("n")).isEqualTo("21;23");
+    }
+
+    @Test
+    void appliesBatchOfUpdatesInOrderAcrossShards() throws SQLException {
+        statement.execute("INSERT INTO t (k, n, s) VALUES (0, 0, ''), (1, 0, ''), (2, 0, ''), (3, 0, ''), (4, 0, '')");
+        try (PreparedStatement update =
+                connection.prepareStatement("UPDATE t SET n = 2 * n + ?, s = s || ?, m = ? WHERE k = ? AND n < ?")) {
+            for (int index = 0; index < 14; index++) {
+                update.setInt(1, index);
+                update.setString(2, index == 4 ? null : "<" + index);
+                update.setBigDecimal(3, BigDecimal.valueOf(index, 1));
+                update.setInt(4, index % 6);
+                update.setInt(5, 7);
+                update.addBatch();
+            }
+            update.executeBatch();
+        }
+
+        List<String> rows = new ArrayList<>();
+        try (ResultSet result = statement.executeQuery("SELECT concat(n, '|', s, '|', m) FROM t ORDER BY k")) {
+            while (result.next()) {
+                rows.add(result.getString(1));
+            }
+        }
+        assertThat(rows).containsExactly("24|<0<6<12|1.20", "9|<1<7|0.70", "12|<2<8|0.80", "15|<3<9|0.90", "18||1.00");
     }
 
     @Test

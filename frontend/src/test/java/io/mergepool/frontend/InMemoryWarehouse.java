@@ -149,11 +149,6 @@ final class InMemoryWarehouse implements Warehouse {
     }
 
     @Override
-    public List<Integer> selectMutationShards(TableDefinition table, ByteString encodedMutation) {
-        return List.of(0);
-    }
-
-    @Override
     public long readCatalogVersion(TableDefinition table) {
         throw new UnsupportedOperationException();
     }
@@ -175,33 +170,47 @@ final class InMemoryWarehouse implements Warehouse {
 
     @Override
     public synchronized CompletableFuture<Void> checkShards(
-            TableDefinition table, List<Integer> shardIndexes, ByteString encodedMutation) {
-        if (!encodedMutation.isEmpty()) {
-            computeChanges(table, encodedMutation);
-        }
+            TableDefinition table, Map<Integer, ByteString> mutationsByShard, RequestId requestId) {
+        computeChanges(table, mutationsByShard);
         return CompletableFuture.completedFuture(null);
     }
 
     @Override
     public synchronized CompletableFuture<Map<Integer, ShardOutcome>> mutateShards(
-            TableDefinition table,
-            List<Integer> shardIndexes,
-            ByteString encodedMutation,
-            boolean isChecked,
-            RequestId requestId) {
-        List<RowBatch> changes = isDuplicate(requestId) ? List.of() : computeChanges(table, encodedMutation);
+            TableDefinition table, Map<Integer, ByteString> mutationsByShard, boolean isChecked, RequestId requestId) {
+        List<RowBatch> changes = isDuplicate(requestId) ? List.of() : computeChanges(table, mutationsByShard);
         changes.forEach(batch -> write(table, batch, null).join());
-        return CompletableFuture.completedFuture(Map.of(
-                0,
-                new ShardOutcome(changes.stream().mapToLong(RowBatch::rowCount).sum(), true, null)));
+        Map<Integer, ShardOutcome> outcomes = new TreeMap<>();
+        mutationsByShard
+                .keySet()
+                .forEach(shardIndex -> outcomes.put(
+                        shardIndex,
+                        new ShardOutcome(
+                                outcomes.isEmpty()
+                                        ? changes.stream()
+                                                .mapToLong(RowBatch::rowCount)
+                                                .sum()
+                                        : 0,
+                                true,
+                                null)));
+        return CompletableFuture.completedFuture(outcomes);
     }
 
-    private List<RowBatch> computeChanges(TableDefinition table, ByteString encodedMutation) {
+    /** All shards are in one map, so a mutation that several of them receive runs once. */
+    private List<RowBatch> computeChanges(TableDefinition table, Map<Integer, ByteString> mutationsByShard) {
+        return mutationsByShard.values().stream()
+                .filter(mutation -> !mutation.isEmpty())
+                .distinct()
+                .map(mutation -> computeChanges(table, mutation))
+                .toList();
+    }
+
+    private RowBatch computeChanges(TableDefinition table, ByteString encodedMutation) {
         RowMutation mutation = mutationDecoder.apply(table, encodedMutation.toByteArray());
         ScanRequest request = mutation.getScanRequest();
         checkRequest(request);
         scanRequests.add(request);
-        return List.of(mutation.computeChanges(selectRows(table, request)));
+        return mutation.computeChanges(selectRows(table, request));
     }
 
     /** Returns all rows of {@code table}, for one query. */

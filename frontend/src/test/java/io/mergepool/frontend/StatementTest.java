@@ -48,7 +48,7 @@ class StatementTest {
             SELECT '1.5'::DOUBLE, CAST(2.5 AS INT), CAST(k AS TEXT), CAST('t' AS BOOLEAN) FROM t WHERE k = 1 => 1.5|3|1|true
             SELECT round(2.45, 1), round(15, -1), round(2.5e0), sqrt(4), power(2, 10), sign(-3), mod(7, 4) => 2.5|20|3.0|2.0|1024.0|-1|3
             SELECT substr('abc', 2), position('c' IN 'a😀c'), ltrim(' a '), 'Ab' ILIKE 'a_', starts_with('ab', 'a') => bc|3|a |true|true
-            SELECT year(d), extract(DOW FROM d), quarter(d), d + INTERVAL '1' MONTH FROM t WHERE k = 1 => 2026|6|1|2026-02-28
+            SELECT year(d), extract(DOW FROM d), quarter(d), d + INTERVAL '1' MONTH FROM t WHERE k = 1 => 2026|6|1|2026-02-28T00:00
             SELECT CAST(TIMESTAMP '2026-01-01 01:02:03.000004' AS VARCHAR), now() = current_timestamp, current_date <= now() => 2026-01-01 01:02:03.000004|true|true
             SELECT CASE WHEN k = 1 THEN 'a' ELSE 'long' END || '.', ifnull(n, 0) FROM t WHERE k > 0 ORDER BY k => a.|1.01;long.|0.00
             SELECT 'a' = 'a ', 'a' < 'a ' => false|true
@@ -65,7 +65,7 @@ class StatementTest {
             SELECT sum(CAST(k AS BIGINT)) / 3, sum(CAST(k AS BIGINT)) * 0.5, CASE WHEN TRUE THEN 0.25 ELSE sum(CAST(k AS BIGINT)) END, coalesce(sum(n), 0) FROM t => 0.6666666666666667|1.0|0.25|3.01
             SELECT 0.25 UNION ALL SELECT sum(CAST(k AS BIGINT)) FROM t => 0.25;2.00
             SELECT CAST(1.2345678901 AS DECIMAL(38, 10)) * CAST(2.0000000001 AS DECIMAL(38, 10)), CAST(1.5 AS DECIMAL), CAST(1e-7 AS VARCHAR) => 2.46913578032345678901|1.5|1e-07
-            SELECT timestampadd(HOUR, k, CAST(d AS TIMESTAMP)), d - INTERVAL '31' DAY, INTERVAL '1' DAY * 2 + d FROM t WHERE k = 1 => 2026-01-31T01:00|2025-12-31|2026-02-02
+            SELECT timestampadd(HOUR, k, CAST(d AS TIMESTAMP)), d - INTERVAL '31' DAY, INTERVAL '1' DAY * 2 + d FROM t WHERE k = 1 => 2026-01-31T01:00|2025-12-31T00:00|2026-02-02T00:00
             SELECT k FROM t WHERE d = '2026-01-31' AND d < TIMESTAMP '2026-01-31 10:00:00' AND k = '1' => 1
             SELECT sum((SELECT max(u.k) FROM t u WHERE u.s <> t.s)) FROM t => 7
             SELECT k FROM t ORDER BY (SELECT count(*) FROM t u WHERE u.s > t.s) => 3;-2;1
@@ -131,7 +131,7 @@ class StatementTest {
             UPDATE t SET k = 5 => Key column k cannot be updated
             UPDATE t SET s = NULL => NOT NULL column s cannot be NULL
             UPDATE t SET n = max(n) => An aggregate in UPDATE
-            DELETE FROM t WHERE EXISTS (SELECT 1 FROM t AS u WHERE u.k > t.k) => A correlated subquery in UPDATE or DELETE
+            UPDATE t SET n = (SELECT u.k FROM t AS u WHERE u.k > t.k) => returned more than one row
             CREATE TABLE t (k INT PRIMARY KEY) => already exists
             CREATE TABLE u (k INT) => The table needs a PRIMARY KEY
             CREATE TABLE u (k INT PRIMARY KEY, j INT PRIMARY KEY) => more than one PRIMARY KEY

@@ -106,15 +106,10 @@ final class RetentionEnforcer {
 
     /** Uses the current catalog and the earliest clock of a majority, so that one node whose clock is ahead deletes nothing. */
     private void dropExpiredPartitions(ShardId shard) {
-        Collection<NodeStatus> statuses = Futures.awaitResult(peers.readStatuses(), "read the clocks of the group");
-        int memberCount = catalog.getSnapshot().getMessage().getMembersCount();
-        if (2 * statuses.size() <= memberCount) {
-            throw new MergepoolException(
-                    ErrorCode.UNAVAILABLE,
-                    "Only %d of %d members report their clock".formatted(statuses.size(), memberCount));
-        }
-        long nowMillis =
-                statuses.stream().mapToLong(NodeStatus::getEpochMillis).reduce(loop.getEpochMillis(), Math::min);
+        long nowMillis = selectEarliestClock(
+                Futures.awaitResult(peers.readStatuses(), "read the clocks of the group"),
+                catalog.getSnapshot().getMessage().getMembersCount(),
+                loop.getEpochMillis());
         Futures.awaitResult(catalog.refreshSnapshot(), "read the catalog")
                 .findTable(shard.getTableId())
                 .filter(table -> table.entry().getRetentionDays() > 0)
@@ -125,6 +120,16 @@ final class RetentionEnforcer {
                     Futures.awaitResult(host.dropPartitions(shard, range, requestId), "drop expired partitions");
                     producers.releaseRequestId(requestId);
                 });
+    }
+
+    /** Throws UNAVAILABLE unless {@code statuses} come from a majority of the members. */
+    static long selectEarliestClock(Collection<NodeStatus> statuses, int memberCount, long ownMillis) {
+        if (2 * statuses.size() <= memberCount) {
+            throw new MergepoolException(
+                    ErrorCode.UNAVAILABLE,
+                    "Only %d of %d members report their clock".formatted(statuses.size(), memberCount));
+        }
+        return statuses.stream().mapToLong(NodeStatus::getEpochMillis).reduce(ownMillis, Math::min);
     }
 
     /** Returns the first day that is kept. */

@@ -195,12 +195,7 @@ final class StorageNode implements AutoCloseable {
         catalog.addChangeListener(new CacheEraser(fileCache, controlLoop)::handleCatalogChange);
         sql = new FlightSqlService(
                 new GroupWarehouse(
-                        catalog,
-                        tenants,
-                        tables,
-                        router,
-                        new BatchRouter(catalog, host, router, requestThreads),
-                        this::decodeMutation),
+                        catalog, tenants, tables, router, new BatchRouter(catalog, host, router, requestThreads)),
                 new GroupQueryRunner(queryEngine, catalog),
                 statements,
                 settings.sqlLimits(),

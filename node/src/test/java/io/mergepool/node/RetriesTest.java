@@ -62,6 +62,8 @@ class RetriesTest {
             INSERT INTO t (k, n) SELECT k + 1000, 1 FROM t                  | 100 | 200 | 200
             DELETE FROM t WHERE k IN (SELECT k FROM t ORDER BY k LIMIT 20)  | 20  | 80  | 80
             UPDATE t SET n = (SELECT max(n) + 1 FROM t)                     | 100 | 100 | 200
+            UPDATE t SET n = n + (SELECT sum(n) FROM t u WHERE u.k = t.k)   | 100 | 100 | 200
+            DELETE FROM t USING t u WHERE u.k = t.k + 90                    | 10  | 90  | 90
             UPDATE t SET n = n + 2000000000                                 | 100 | 100 | 200000000100
             DELETE FROM t WHERE k < 30                                      | 30  | 70  | 70
             """)
@@ -196,14 +198,19 @@ class RetriesTest {
         String body = "x".repeat(200_000);
         String insert = "INSERT INTO pages SELECT k, 1 + 0 / (k - ?), CAST(? AS VARCHAR) FROM t ORDER BY k";
         String update = "UPDATE pages SET n = n + 1 + 0 / (k - ?), body = ?";
-        for (String sql : List.of(insert, update)) {
+        String keyedUpdate =
+                "UPDATE pages SET n = pages.n + 1 + 0 / (t.k - ?), body = u.body || ? FROM t, pages u WHERE t.k = pages.k AND u.k = t.k";
+        for (String sql : List.of(insert, update, keyedUpdate)) {
             assertFails(ErrorCode.INVALID_ARGUMENT, () -> first.execute(sql, 99L, body));
             assertThat(first.executeWithId("p", 1, sql, 100L, body)).isEqualTo(100);
             assertThat(second.executeWithId("p", 1, sql, 100L, body)).isEqualTo(100);
         }
 
         assertThat(first.queryRows("SELECT count(*), min(n), max(n) FROM pages"))
-                .containsExactly(List.of(100L, 2, 2));
+                .containsExactly(List.of(100L, 3, 3));
+        assertThat(first.execute("DELETE FROM pages WHERE body || k IN (SELECT body || k FROM pages WHERE k < 60)"))
+                .as("a subquery whose result is too large for constants")
+                .isEqualTo(60);
         assertThat(group.listKeys()).noneMatch(key -> key.contains("/parts/"));
     }
 
@@ -248,6 +255,43 @@ class RetriesTest {
 
         statements.forEach(sql -> assertFails(ErrorCode.NOT_FOUND, () -> second.executeWithId("p", 1, sql)));
 
+        assertTotals(1, 1);
+    }
+
+    @Test
+    void keyedUpdateKeepsConcurrentWrites() {
+        group.runBeforeNextStatementRecord(() -> second.execute("UPDATE t SET n = 10 WHERE k = 0"));
+        assertThat(first.executeWithId("p", 1, "UPDATE t SET n = n + (SELECT count(*) FROM t u WHERE u.k = t.k)"))
+                .isEqualTo(100);
+        assertTotals(100, 99 * 2 + 11);
+
+        group.runBeforeNextStatementRecord(() -> second.execute("UPDATE t SET n = 1000 WHERE k = 0"));
+        assertThat(first.executeWithId("p", 2, "DELETE FROM t WHERE EXISTS (SELECT 1 FROM t u WHERE u.k = t.n)"))
+                .isEqualTo(99);
+        assertTotals(1, 1000);
+    }
+
+    /** Format version 1 had no records. */
+    @Test
+    void acknowledgesARepeatWithoutARecordAtTheBacklogBound() {
+        String sql = "UPDATE t SET n = n + 2000000000";
+        first.executeWithId("p", 1, sql);
+        group.deleteKeys(key -> key.contains("/statements/"));
+        fillBacklog();
+
+        assertThat(second.executeWithId("p", 1, sql)).isEqualTo(100);
+        assertTotals(100, 200_000_000_100L);
+    }
+
+    @Test
+    void stalledAttemptLeavesARecreatedTableAlone() {
+        group.runBeforeNextStatementRecord(() -> {
+            second.execute("DROP TABLE t");
+            second.execute("CREATE TABLE t (k BIGINT PRIMARY KEY, n INT)");
+            second.execute("INSERT INTO t VALUES (1, 1)");
+        });
+
+        assertFails(ErrorCode.NOT_FOUND, () -> first.executeWithId("p", 1, "TRUNCATE t"));
         assertTotals(1, 1);
     }
 

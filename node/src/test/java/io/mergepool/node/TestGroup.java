@@ -34,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /** Storage nodes on real sockets and one in-memory bucket, without a pool. Clients do not retry. */
@@ -120,6 +121,10 @@ final class TestGroup implements AutoCloseable {
         return store.list("").join().stream()
                 .map(ObjectStore.ObjectSummary::key)
                 .toList();
+    }
+
+    void deleteKeys(Predicate<String> isDeleted) {
+        store.delete(listKeys().stream().filter(isDeleted).toList()).join();
     }
 
     /** Runs {@code action} when the next statement has been evaluated and checked, before its record is stored. */

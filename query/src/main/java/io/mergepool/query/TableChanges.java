@@ -6,7 +6,6 @@ import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.TableAlteration;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -44,17 +43,13 @@ public interface TableChanges {
     CompletableFuture<Void> write(TableDefinition table, RowBatch rows, @Nullable RequestId requestId);
 
     /**
-     * Returns the indexes of the shards in which an UPDATE or DELETE can change rows.
-     *
-     * @param encodedMutation the bytes from which the SQL service on each owner rebuilds the RowMutation
-     */
-    List<Integer> selectMutationShards(TableDefinition table, ByteString encodedMutation);
-
-    /**
      * Changes nothing. Fails with RETRY_LATER if a shard would now refuse a write, and with the statement's error if
-     * {@code encodedMutation}, which may be empty, is invalid for a row.
+     * its mutation, which may be empty, is invalid for a row. A shard that has applied {@code requestId} passes.
+     *
+     * @param mutationsByShard the bytes from which the SQL service on each owner rebuilds the RowMutation
      */
-    CompletableFuture<Void> checkShards(TableDefinition table, List<Integer> shardIndexes, ByteString encodedMutation);
+    CompletableFuture<Void> checkShards(
+            TableDefinition table, Map<Integer, ByteString> mutationsByShard, @Nullable RequestId requestId);
 
     /**
      * Applies the next part of an UPDATE or DELETE to each shard, and returns the outcomes by shard index.
@@ -62,11 +57,7 @@ public interface TableChanges {
      * @param isChecked whether {@link #checkShards} has succeeded, after which no row may fail the statement
      */
     CompletableFuture<Map<Integer, ShardOutcome>> mutateShards(
-            TableDefinition table,
-            List<Integer> shardIndexes,
-            ByteString encodedMutation,
-            boolean isChecked,
-            RequestId requestId);
+            TableDefinition table, Map<Integer, ByteString> mutationsByShard, boolean isChecked, RequestId requestId);
 
     /** Returns the highest batch number of {@code producerId} that any shard has applied. */
     CompletableFuture<OptionalLong> findLastBatchNumber(TableDefinition table, String producerId);

@@ -117,9 +117,9 @@ public interface ShardHost {
 
     /**
      * Changes nothing. Fails with RETRY_LATER if the shard would now refuse a write, and with the statement's error if
-     * {@code mutation} is invalid for a row.
+     * {@code mutation} is invalid for a row. Succeeds if the shard has applied {@code requestId}.
      */
-    CompletableFuture<Void> checkMutation(ShardId shard, @Nullable RowMutation mutation);
+    CompletableFuture<Void> checkMutation(ShardId shard, @Nullable RowMutation mutation, @Nullable RequestId requestId);
 
     /**
      * Deletes the acknowledged rows in {@code range} by a change of the manifest alone, even at the backlog bound. The shard is

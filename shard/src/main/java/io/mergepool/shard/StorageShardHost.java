@@ -332,12 +332,14 @@ public final class StorageShardHost implements ShardHost {
     }
 
     @Override
-    public CompletableFuture<Void> checkMutation(ShardId shard, @Nullable RowMutation mutation) {
+    public CompletableFuture<Void> checkMutation(
+            ShardId shard, @Nullable RowMutation mutation, @Nullable RequestId requestId) {
+        ProducerState request = requestId == null ? null : LedgerStates.createRequest(requestId);
         return callAfterAcknowledgedWrites(
                 shard,
                 () -> shards.getServingShard(shard)
                         .getMutationSequencer()
-                        .checkMutation(mutation, () -> acquireSnapshot(shard)));
+                        .checkMutation(mutation, request, () -> acquireSnapshot(shard)));
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -15,6 +16,18 @@ import java.util.function.Function;
 final class Coroutine {
     /** Unwinds the stack of a coroutine whose process has exited. Production code catches no Error. */
     private static final class ProcessExit extends Error {}
+
+    private static final class PendingFuture<T> extends CompletableFuture<T> {
+        @Override
+        public boolean isDone() {
+            return false;
+        }
+
+        @Override
+        public <U> CompletableFuture<U> newIncompleteFuture() {
+            return new PendingFuture<>();
+        }
+    }
 
     final SimulatedProcess process;
 
@@ -86,11 +99,19 @@ final class Coroutine {
         awaitResult(timer);
     }
 
-    /** Returns a view of {@code store} whose futures are done when they are returned, so that a caller may join them. */
-    ObjectStore createBlockingStore(ObjectStore store) {
+    /** Returns a view of {@code store} whose futures are done when they are returned, so that a caller may join them.
+     *
+     * @param hidesCompletion decides whether a future denies being done, as one whose response is still in transit would
+     */
+    ObjectStore createBlockingStore(ObjectStore store, BooleanSupplier hidesCompletion) {
         return Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
             Object result = method.invoke(store, arguments);
-            return result instanceof CompletableFuture<?> future ? awaitCompletion(future) : result;
+            if (!(result instanceof CompletableFuture<?> future)) {
+                return result;
+            }
+            return awaitCompletion(future).isCompletedExceptionally() || !hidesCompletion.getAsBoolean()
+                    ? future
+                    : new PendingFuture<>().completeAsync(future::join, Runnable::run);
         });
     }
 }

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.key.KeyCodec;
+import io.mergepool.protocol.MutationMessage;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardId;
@@ -47,17 +49,25 @@ record SimulatedWarehouse(SimulatedCluster cluster, Coroutine coroutine, Supplie
     private static final int MAX_CALL_COUNT = 6;
 
     /** Encodes a DELETE, or an UPDATE that increments the value, of {@code ids}, which are below 128. */
-    static ByteString encodeMutation(boolean isDelete, Collection<Long> ids) {
+    static MutationMessage encodeMutation(boolean isDelete, Collection<Long> ids) {
         ByteString.Output output = ByteString.newOutput();
         output.write(isDelete ? 1 : 0);
         ids.forEach(id -> output.write(id.intValue()));
-        return output.toByteString();
+        return MutationMessage.newBuilder()
+                .addEntries(MutationMessage.Entry.newBuilder().setChange(output.toByteString()))
+                .build();
     }
 
     private RowMutation decodeMutation(ByteString encodedMutation) {
+        ByteString change;
+        try {
+            change = MutationMessage.parseFrom(encodedMutation).getEntries(0).getChange();
+        } catch (InvalidProtocolBufferException error) {
+            throw new IllegalArgumentException(error);
+        }
         return cluster.table.createMutation(
-                id -> IntStream.range(1, encodedMutation.size()).anyMatch(index -> encodedMutation.byteAt(index) == id),
-                row -> encodedMutation.byteAt(0) == 1 ? Optional.empty() : Optional.of(row.incrementValue()));
+                id -> IntStream.range(1, change.size()).anyMatch(index -> change.byteAt(index) == id),
+                row -> change.byteAt(0) == 1 ? Optional.empty() : Optional.of(row.incrementValue()));
     }
 
     private <T> T callOwner(
@@ -159,26 +169,21 @@ record SimulatedWarehouse(SimulatedCluster cluster, Coroutine coroutine, Supplie
     }
 
     @Override
-    public List<Integer> selectMutationShards(TableDefinition table, ByteString encodedMutation) {
-        return listShardIndexes(table);
-    }
-
-    @Override
     public CompletableFuture<Void> checkShards(
-            TableDefinition table, List<Integer> shardIndexes, ByteString encodedMutation) {
+            TableDefinition table, Map<Integer, ByteString> mutationsByShard, @Nullable RequestId requestId) {
         return callOwners(
-                table, shardIndexes, (host, shard) -> host.checkMutation(shard, decodeMutation(encodedMutation)));
+                table,
+                mutationsByShard.keySet(),
+                (host, shard) -> host.checkMutation(
+                        shard, decodeMutation(requireNonNull(mutationsByShard.get(shard.getShardIndex()))), requestId));
     }
 
     @Override
     public CompletableFuture<Map<Integer, ShardOutcome>> mutateShards(
-            TableDefinition table,
-            List<Integer> shardIndexes,
-            ByteString encodedMutation,
-            boolean isChecked,
-            RequestId requestId) {
+            TableDefinition table, Map<Integer, ByteString> mutationsByShard, boolean isChecked, RequestId requestId) {
         Map<Integer, ShardOutcome> outcomes = new TreeMap<>();
-        for (int shardIndex : shardIndexes) {
+        for (int shardIndex : mutationsByShard.keySet()) {
+            ByteString encodedMutation = requireNonNull(mutationsByShard.get(shardIndex));
             try {
                 RequestOutcome outcome = callOwner(
                         table,

@@ -199,11 +199,11 @@ final class StatementClient implements Client {
                         table,
                         Volatility.KEYS,
                         false,
-                        () -> SimulatedWarehouse.encodeMutation(
+                        parts -> parts.accept(SimulatedWarehouse.encodeMutation(
                                 isDelete,
                                 selectRows(warehouse.readRows(table)).stream()
                                         .map(Map.Entry::getKey)
-                                        .toList())),
+                                        .toList()))),
                 changes.size(),
                 this::confirmWrite);
     }
@@ -285,7 +285,9 @@ final class StatementClient implements Client {
             BiFunction<SimulatedWarehouse, TableDefinition, PlannedUpdate> planner) {
         Coroutine coroutine = warehouse.coroutine();
         StatementStore store = new StatementStore(
-                coroutine.createBlockingStore(cluster.bucket.createClient(coroutine.process)),
+                coroutine.createBlockingStore(
+                        cluster.bucket.createClient(coroutine.process),
+                        () -> cluster.simulator.drawElement(List.of(true, false))),
                 SimulatedCluster.STATEMENT_PREFIX);
         Session session = new Session(
                 warehouse,

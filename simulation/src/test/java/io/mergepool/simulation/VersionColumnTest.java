@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,6 +107,20 @@ class VersionColumnTest {
         script.upsertRows(4, 1);
 
         assertThat(script.queryRows()).containsOnlyKeys(1L, 2L);
+    }
+
+    @Test
+    void keepsRowWhoseHigherVersionIsInARefusedWrite() {
+        ScriptedCluster bounded = new ScriptedCluster(new BacklogBound(100, 1L << 30, 10_000), createTable());
+        bounded.upsertRows(1, LongStream.range(100, 160).toArray());
+        RowBatch largeBatch = bounded.createUpserts(9, LongStream.range(0, 60).toArray());
+        RowBatch smallBatch = bounded.createUpserts(5, 1);
+
+        CompletableFuture<Void> largeWrite = bounded.owner.host.write(SHARD, BatchCodec.encode(largeBatch), null);
+        bounded.simulator.waitForResult(bounded.owner.host.write(SHARD, BatchCodec.encode(smallBatch), null));
+
+        assertThat(largeWrite).isCompletedExceptionally();
+        assertThat(bounded.queryRows()).containsEntry(1L, new TestTable.Row(5, 0));
     }
 
     private CompletableFuture<Void> sendChanges(List<Change> changes) {

@@ -2,6 +2,7 @@ package io.mergepool.frontend.statement;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
@@ -29,6 +30,7 @@ import io.mergepool.query.plan.RowChange;
 import io.mergepool.query.scan.ScanPlan;
 import io.mergepool.query.vector.Batch;
 import io.mergepool.sql.relation.Calls;
+import io.mergepool.sql.relation.Relations;
 import io.mergepool.storage.scan.PageFilter;
 import io.mergepool.storage.scan.RowMutation;
 import java.util.ArrayList;
@@ -57,9 +59,10 @@ public final class BoundMutation implements RowMutation {
     private final KeyCodec keyCodec;
     private final List<MutationMessage.Entry> entries;
     private final Map<Integer, RowChange> decodedChanges = new HashMap<>();
+    private final Map<Integer, RowBatch> decodedArguments = new HashMap<>();
 
-    /** The indexes of the changes that select whole keys, by key. The others are in {@link #rangeChangeIndexes}. */
-    private final ListMultimap<ByteString, Integer> changeIndexesByKey = ArrayListMultimap.create();
+    /** The changes that select whole keys, by key. The others are in {@link #rangeChangeIndexes}. */
+    private final ListMultimap<ByteString, KeyUse> usesByKey = ArrayListMultimap.create();
 
     private final List<Integer> rangeChangeIndexes = new ArrayList<>();
 
@@ -67,6 +70,11 @@ public final class BoundMutation implements RowMutation {
 
     /** Keeps the compiled condition of a single change, whose IN lists may be long. */
     private final @Nullable RowEvaluator conditionEvaluator;
+
+    private record KeyUse(int changeIndex, int keyIndex) {}
+
+    /** The candidates that a change may match and, if it has keys, the index of each one's key. */
+    private record Selection(List<Integer> rowIndexes, List<Integer> keyIndexes) {}
 
     public BoundMutation(TableSchema schema, MutationMessage message, Session session) {
         this.session = session;
@@ -76,8 +84,8 @@ public final class BoundMutation implements RowMutation {
         this.entries = message.getEntriesList();
         for (int changeIndex = 0; changeIndex < entries.size(); changeIndex++) {
             List<ByteString> keys = entries.get(changeIndex).getKeysList();
-            for (ByteString key : keys) {
-                changeIndexesByKey.put(key, changeIndex);
+            for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
+                usesByKey.put(keys.get(keyIndex), new KeyUse(changeIndex, keyIndex));
             }
             if (keys.isEmpty()) {
                 rangeChangeIndexes.add(changeIndex);
@@ -89,9 +97,14 @@ public final class BoundMutation implements RowMutation {
                 : ScanPlan.create(schema, uniteConditions()).request().toBuilder();
         IntStream.range(0, types.size()).forEach(request::addColumnIndexes);
         this.scanRequest = request.build();
-        this.conditionEvaluator = entries.size() == 1 && countCalls(getChange(0).condition()) <= MAX_FILTER_NODE_COUNT
-                ? new RowEvaluator(types, _ -> {})
-                : null;
+        this.conditionEvaluator =
+                hasSingleCondition() && countCalls(getChange(0).condition()) <= MAX_FILTER_NODE_COUNT
+                        ? new RowEvaluator(types, _ -> {})
+                        : null;
+    }
+
+    private boolean hasSingleCondition() {
+        return entries.size() == 1 && entries.getFirst().getArguments().isEmpty();
     }
 
     private synchronized RowChange getChange(int changeIndex) {
@@ -118,7 +131,7 @@ public final class BoundMutation implements RowMutation {
                                 rangeChangeIndexes.stream()
                                         .map(index -> retainKeyConditions(
                                                 getChange(index).condition())),
-                                changeIndexesByKey.keySet().stream().map(this::createKeyCondition))
+                                usesByKey.keySet().stream().map(this::createKeyCondition))
                         .toList());
     }
 
@@ -145,7 +158,7 @@ public final class BoundMutation implements RowMutation {
     /** A request without keys would read the whole table, so if no change can match, this returns an arbitrary one. */
     private List<ByteString> listKeys() {
         if (!entries.isEmpty()) {
-            return changeIndexesByKey.keySet().stream()
+            return usesByKey.keySet().stream()
                     .map(ByteString::toByteArray)
                     .sorted(Arrays::compareUnsigned)
                     .map(ByteString::copyFrom)
@@ -166,7 +179,7 @@ public final class BoundMutation implements RowMutation {
 
     @Override
     public PageFilter createFilter() {
-        if (entries.size() != 1) {
+        if (!hasSingleCondition()) {
             return PageFilter.NONE;
         }
         List<Expression> conjuncts = Expressions.splitConjuncts(getChange(0).condition()).stream()
@@ -209,11 +222,25 @@ public final class BoundMutation implements RowMutation {
 
     private void appendChanges(RowBatch candidates, RowBatchBuilder result) {
         @Nullable RowVersion[] versions = new RowVersion[candidates.rowCount()];
-        selectCandidates(candidates).forEach((changeIndex, rowIndexes) -> {
+        selectCandidates(candidates).forEach((changeIndex, selection) -> {
             try (MemoryReservation memory = session.createReservation(MemoryUse.STATEMENT)) {
-                RowEvaluator evaluator = new RowEvaluator(types, memory::reserveBytes);
+                List<Integer> rowIndexes = selection.rowIndexes();
+                List<ColumnType> inputTypes = new ArrayList<>(types);
                 RowChange change = getChange(changeIndex);
                 RowBatch rows = gatherRows(candidates, versions, rowIndexes);
+                RowBatch arguments = getArguments(changeIndex);
+                if (arguments != null) {
+                    change = appendArguments(change, inputTypes);
+                    rows = new RowBatch(
+                            rows.rowCount(),
+                            Relations.concatenateLists(
+                                    rows.columns(),
+                                    RowBatches.selectRows(
+                                                    arguments, Ints.toArray(selection.keyIndexes()), rows.rowCount())
+                                            .columns()),
+                            null);
+                }
+                RowEvaluator evaluator = new RowEvaluator(inputTypes, memory::reserveBytes);
                 int[] matches = Objects.requireNonNullElse(conditionEvaluator, evaluator)
                         .selectRows(change.condition(), rows);
                 RowBatch changedRows = evaluator.projectRows(
@@ -234,25 +261,46 @@ public final class BoundMutation implements RowMutation {
         }
     }
 
-    /** Returns the indexes of the candidates that each change may match, in the order of the changes. */
-    private Map<Integer, List<Integer>> selectCandidates(RowBatch candidates) {
-        Map<Integer, List<Integer>> rowIndexesByChangeIndex = new TreeMap<>();
+    private @Nullable RowBatch getArguments(int changeIndex) {
+        return decodedArguments.computeIfAbsent(
+                changeIndex, index -> MutationCodec.decodeArguments(entries.get(index)));
+    }
+
+    /** Returns {@code change} for an input in which its arguments follow the table's columns, and adds their types. */
+    private RowChange appendArguments(RowChange change, List<ColumnType> inputTypes) {
+        Map<Integer, ColumnType> argumentTypes = new TreeMap<>();
+        RowChange moved = change.mapExpressions(expression -> Expressions.replaceColumns(expression, column -> {
+            if (column.index() < RowChange.FIRST_ARGUMENT_INDEX) {
+                return column;
+            }
+            argumentTypes.put(column.index(), column.type());
+            return new ColumnReference(column.index() - RowChange.FIRST_ARGUMENT_INDEX + types.size(), column.type());
+        }));
+        inputTypes.addAll(argumentTypes.values());
+        return moved;
+    }
+
+    /** Returns the candidates that each change may match, in the order of the changes. */
+    private Map<Integer, Selection> selectCandidates(RowBatch candidates) {
+        Map<Integer, Selection> selectionsByChangeIndex = new TreeMap<>();
         List<Integer> allRowIndexes =
                 IntStream.range(0, candidates.rowCount()).boxed().toList();
-        rangeChangeIndexes.forEach(changeIndex -> rowIndexesByChangeIndex.put(changeIndex, allRowIndexes));
-        if (!changeIndexesByKey.isEmpty()) {
+        rangeChangeIndexes.forEach(
+                changeIndex -> selectionsByChangeIndex.put(changeIndex, new Selection(allRowIndexes, List.of())));
+        if (!usesByKey.isEmpty()) {
             BytesVector keys = keyCodec.encodeKeys(candidates);
             for (int rowIndex : allRowIndexes) {
                 int start = keys.getStart(rowIndex);
-                for (int changeIndex : changeIndexesByKey.get(
-                        ByteString.copyFrom(keys.data(), start, keys.getEnd(rowIndex) - start))) {
-                    rowIndexesByChangeIndex
-                            .computeIfAbsent(changeIndex, _ -> new ArrayList<>())
-                            .add(rowIndex);
+                for (KeyUse use :
+                        usesByKey.get(ByteString.copyFrom(keys.data(), start, keys.getEnd(rowIndex) - start))) {
+                    Selection selection = selectionsByChangeIndex.computeIfAbsent(
+                            use.changeIndex(), _ -> new Selection(new ArrayList<>(), new ArrayList<>()));
+                    selection.rowIndexes().add(rowIndex);
+                    selection.keyIndexes().add(use.keyIndex());
                 }
             }
         }
-        return rowIndexesByChangeIndex;
+        return selectionsByChangeIndex;
     }
 
     private RowBatch gatherRows(RowBatch candidates, @Nullable RowVersion[] versions, List<Integer> rowIndexes) {

@@ -15,7 +15,6 @@ import io.mergepool.query.TableDefinition;
 import io.mergepool.query.value.SqlErrors;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -105,7 +104,7 @@ public final class IngestWriter implements AutoCloseable {
         }
         RowBatch rows = takePendingRows();
         sentRowCount = rowCount;
-        partApplier.writePart(() -> Optional.of(rows));
+        partApplier.writePart(rows);
         writtenRowCount = rowCount;
         memory.setBytes(0);
     }

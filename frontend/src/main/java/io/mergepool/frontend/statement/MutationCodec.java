@@ -1,79 +1,140 @@
 package io.mergepool.frontend.statement;
 
-import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
-
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
+import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatches;
+import io.mergepool.format.key.KeyCodec;
+import io.mergepool.format.vector.BytesVector;
+import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.protocol.MutationMessage;
 import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.SqlLimits;
+import io.mergepool.query.TableDefinition;
 import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.Expression.Call;
 import io.mergepool.query.expression.Expression.Constant;
 import io.mergepool.query.expression.ExpressionCodec;
-import io.mergepool.query.expression.Expressions;
 import io.mergepool.query.plan.RowChange;
-import io.mergepool.query.scan.ScanPlan;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the changes of an UPDATE or DELETE with their keys apart, so that a shard decodes only those for its rows. */
 final class MutationCodec {
     private MutationCodec() {}
 
-    /** Omits the changes that no row can match. */
-    static ByteString encodeChanges(TableSchema schema, Iterable<RowChange> changes) {
-        MutationMessage.Builder message = MutationMessage.newBuilder();
-        long sizeBytes = 0;
-        for (RowChange change : changes) {
-            ScanPlan scan = ScanPlan.create(schema, change.condition());
-            if (!scan.isEmpty()) {
-                MutationMessage.Entry entry = encodeChange(change, scan);
-                message.addEntries(entry);
-                sizeBytes += entry.getSerializedSize();
-            }
-            if (sizeBytes > SqlLimits.MAX_MUTATION_BYTES) {
-                throw createInvalidArgument(
-                        "The statement with its parameters and subquery results has at least %d bytes; the limit is %d"
-                                .formatted(sizeBytes, SqlLimits.MAX_MUTATION_BYTES));
-            }
+    /** @param rows distinct keys, each followed by its arguments for {@code change} */
+    static MutationMessage.Entry encodeKeyedChange(TableSchema schema, RowChange change, RowBatch rows) {
+        List<Integer> keyIndexes = schema.keyColumnIndexes();
+        // The codec reads only the key columns.
+        List<ColumnVector> tableColumns = IntStream.range(0, schema.columns().size())
+                .mapToObj(index -> rows.columns().get(Math.max(0, keyIndexes.indexOf(index))))
+                .toList();
+        BytesVector keys = new KeyCodec(schema).encodeKeys(new RowBatch(rows.rowCount(), tableColumns, null));
+        MutationMessage.Entry.Builder entry = createEntry(change);
+        for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
+            entry.addKeys(ByteString.copyFrom(
+                    keys.data(), keys.getStart(rowIndex), keys.getEnd(rowIndex) - keys.getStart(rowIndex)));
         }
-        return message.build().toByteString();
+        List<ColumnVector> arguments =
+                rows.columns().subList(keyIndexes.size(), rows.columns().size());
+        if (!arguments.isEmpty()) {
+            entry.setArguments(encodeRows(new RowBatch(rows.rowCount(), arguments, null)));
+        }
+        return entry.build();
     }
 
-    private static MutationMessage.Entry encodeChange(RowChange change, ScanPlan scan) {
-        List<ByteString> keys = scan.request().getKeysList();
-        Expression condition = keys.isEmpty() ? change.condition() : Expressions.combineConjuncts(scan.conjuncts());
+    static ByteString encodeRows(RowBatch rows) {
+        return UnsafeByteOperations.unsafeWrap(BatchCodec.encode(rows));
+    }
+
+    /** Returns the entries that each shard needs. It names at least one shard, which reports a dropped table. */
+    static Map<Integer, ByteString> splitByShard(TableDefinition table, MutationMessage message) {
+        if (message.getEntriesList().stream().anyMatch(entry -> entry.getKeysCount() == 0)) {
+            return copyToShards(table, message.toByteString());
+        }
+        KeyCodec keyCodec = new KeyCodec(table.schema());
+        Map<Integer, MutationMessage.Builder> messagesByShard = new TreeMap<>();
+        for (MutationMessage.Entry entry : message.getEntriesList()) {
+            RowBatch arguments = decodeArguments(entry);
+            Map<Integer, List<Integer>> keyIndexesByShard = IntStream.range(0, entry.getKeysCount())
+                    .boxed()
+                    .collect(Collectors.groupingBy(index ->
+                            keyCodec.computeShardIndex(entry.getKeys(index).toByteArray(), table.shardCount())));
+            keyIndexesByShard.forEach((shardIndex, keyIndexes) -> messagesByShard
+                    .computeIfAbsent(shardIndex, _ -> MutationMessage.newBuilder())
+                    .addEntries(keyIndexesByShard.size() == 1 ? entry : selectKeys(entry, arguments, keyIndexes)));
+        }
+        return messagesByShard.isEmpty()
+                ? Map.of(0, ByteString.EMPTY)
+                : new TreeMap<>(Maps.transformValues(
+                        messagesByShard, shardMessage -> shardMessage.build().toByteString()));
+    }
+
+    static Map<Integer, ByteString> copyToShards(TableDefinition table, ByteString encodedMutation) {
+        return Maps.toMap(IntStream.range(0, table.shardCount()).iterator(), _ -> encodedMutation);
+    }
+
+    private static MutationMessage.Entry selectKeys(
+            MutationMessage.Entry entry, @Nullable RowBatch arguments, List<Integer> keyIndexes) {
+        MutationMessage.Entry.Builder selected =
+                entry.toBuilder().clearKeys().addAllKeys(Lists.transform(keyIndexes, entry::getKeys));
+        if (arguments != null) {
+            selected.setArguments(
+                    encodeRows(RowBatches.selectRows(arguments, Ints.toArray(keyIndexes), keyIndexes.size())));
+        }
+        return selected.build();
+    }
+
+    static MutationMessage.Entry.Builder createEntry(RowChange change) {
         MutationMessage.Change.Builder message =
-                MutationMessage.Change.newBuilder().setCondition(ExpressionCodec.toMessage(condition));
+                MutationMessage.Change.newBuilder().setCondition(ExpressionCodec.toMessage(change.condition()));
         change.assignments()
                 .forEach((columnIndex, value) -> message.putAssignments(columnIndex, ExpressionCodec.toMessage(value)));
         return MutationMessage.Entry.newBuilder()
-                .addAllKeys(keys)
                 .setChange(message.build().toByteString())
                 .setMaxAssignedBytes(change.assignments().values().stream()
                         .mapToLong(MutationCodec::getMaxTextBytes)
-                        .sum())
-                .build();
+                        .sum());
     }
 
     private static long getMaxTextBytes(Expression value) {
         if (value instanceof Constant constant) {
             return constant.value() instanceof String text ? 3L * text.length() : 0;
         }
-        return value.type().kind() == TypeKind.VARCHAR ? SqlLimits.MAX_VALUE_BYTES : 0;
+        return value instanceof Call && value.type().kind() == TypeKind.VARCHAR ? SqlLimits.MAX_VALUE_BYTES : 0;
     }
 
     static RowChange decodeChange(MutationMessage.Entry entry) {
+        MutationMessage.Change change = parseMessage(MutationMessage.Change.parser(), entry.getChange());
+        Map<Integer, Expression> assignments = new TreeMap<>();
+        change.getAssignmentsMap()
+                .forEach((columnIndex, value) -> assignments.put(columnIndex, ExpressionCodec.fromMessage(value)));
+        return new RowChange(ExpressionCodec.fromMessage(change.getCondition()), assignments);
+    }
+
+    static @Nullable RowBatch decodeArguments(MutationMessage.Entry entry) {
+        return entry.getArguments().isEmpty()
+                ? null
+                : BatchCodec.decode(entry.getArguments().toByteArray());
+    }
+
+    static <T> T parseMessage(Parser<T> parser, ByteString bytes) {
         try {
-            MutationMessage.Change change = MutationMessage.Change.parseFrom(entry.getChange());
-            Map<Integer, Expression> assignments = new TreeMap<>();
-            change.getAssignmentsMap()
-                    .forEach((columnIndex, value) -> assignments.put(columnIndex, ExpressionCodec.fromMessage(value)));
-            return new RowChange(ExpressionCodec.fromMessage(change.getCondition()), assignments);
+            return parser.parseFrom(bytes);
         } catch (InvalidProtocolBufferException error) {
             throw new MergepoolException(ErrorCode.CORRUPT_DATA, "Cannot parse a change of an UPDATE or DELETE", error);
         }

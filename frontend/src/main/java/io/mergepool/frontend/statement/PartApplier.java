@@ -7,17 +7,15 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.protocol.MutationMessage;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.query.Session;
 import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.TableDefinition;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -56,37 +54,48 @@ final class PartApplier implements AutoCloseable {
         return this;
     }
 
-    /** Writes the rows that {@code source} returns as the next part, and returns false if it returns none. */
-    boolean writePart(Supplier<Optional<RowBatch>> source) {
+    void writePart(RowBatch rows) {
         RequestId partId = Fingerprints.identifyPart(requestId, partCount++);
+        callWithRetries(() -> session.writeRows(table, rows, partId).join());
+        recordProgress();
+    }
+
+    /** Repeats {@code step} as a part would be repeated. */
+    <T extends @Nullable Object> T callWithRetries(Supplier<T> step) {
         while (true) {
             try {
-                Optional<RowBatch> rows = source.get();
-                rows.ifPresent(batch -> session.writeRows(table, batch, partId).join());
-                recordProgress();
-                return rows.isPresent();
+                return step.get();
             } catch (RuntimeException error) {
                 awaitRetry(error);
             }
         }
     }
 
-    /** Applies an UPDATE or DELETE, one part per shard at a time, and returns the number of changed rows. */
-    long applyMutation(List<Integer> shardIndexes, ByteString encodedMutation, boolean isChecked) {
-        Set<Integer> remainingIndexes = new LinkedHashSet<>(shardIndexes);
+    /** Applies a MutationMessage that the shards have checked as the next part, and returns the number of changed rows. */
+    long applyMutation(ByteString encodedMutation) {
+        return applyMutation(
+                MutationCodec.splitByShard(
+                        table, MutationCodec.parseMessage(MutationMessage.parser(), encodedMutation)),
+                true);
+    }
+
+    /** Applies an UPDATE or DELETE as the next part, which a shard may divide further, and returns the number of changed rows. */
+    long applyMutation(Map<Integer, ByteString> mutationsByShard, boolean isChecked) {
+        RequestId partId = Fingerprints.identifyPart(requestId, partCount++);
+        Map<Integer, ByteString> remainingMutations = new TreeMap<>(mutationsByShard);
         Map<Integer, Long> rowCountsByShard = new HashMap<>();
-        while (!remainingIndexes.isEmpty()) {
+        while (!remainingMutations.isEmpty()) {
             try {
                 checkNotCancelled();
                 Map<Integer, ShardOutcome> outcomes = session.warehouse()
-                        .mutateShards(table, List.copyOf(remainingIndexes), encodedMutation, isChecked, requestId)
+                        .mutateShards(table, remainingMutations, isChecked, partId)
                         .join();
                 outcomes.forEach((shardIndex, outcome) -> {
                     if (outcome.changedRowCount() > 0) {
                         rowCountsByShard.put(shardIndex, outcome.changedRowCount());
                     }
                     if (outcome.isComplete()) {
-                        remainingIndexes.remove(shardIndex);
+                        remainingMutations.remove(shardIndex);
                     }
                     if (outcome.error() == null && (isWaitingEnabled || !outcome.isComplete())) {
                         recordProgress();

@@ -1,13 +1,14 @@
 package io.mergepool.frontend.statement;
 
-import com.google.protobuf.ByteString;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchIterator;
+import io.mergepool.protocol.MutationMessage;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.Volatility;
 import io.mergepool.sql.parse.StatementSyntax;
 import java.util.OptionalInt;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** A statement that changes a table, with its parameters bound. Nothing has been read or evaluated yet. */
@@ -25,10 +26,13 @@ public sealed interface PlannedUpdate {
      *
      * @param isConstant whether it assigns only constants under a condition that cannot fail. It is then idempotent, and
      *     valid either for all rows or for none
-     * @param encodedMutation evaluates the subqueries and the current time
+     * @param evaluator evaluates the statement, and passes its parts, at least one and with disjoint keys, to its argument
      */
     record Mutation(
-            TableDefinition table, Volatility volatility, boolean isConstant, Supplier<ByteString> encodedMutation)
+            TableDefinition table,
+            Volatility volatility,
+            boolean isConstant,
+            Consumer<Consumer<MutationMessage>> evaluator)
             implements PlannedUpdate {}
 
     record CreateTable(

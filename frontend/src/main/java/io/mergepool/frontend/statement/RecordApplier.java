@@ -6,7 +6,6 @@ import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
-import io.mergepool.format.batch.RowBatch;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.RequestId;
@@ -26,7 +25,7 @@ record RecordApplier(
     /** Returns the number of changed rows. NOT_FOUND means that the statement's table is dropped. */
     long applyRecord(StatementRecord record) {
         return switch (record.getDecisionCase()) {
-            case INSERT, MUTATION -> changeRows(record);
+            case CHANGES -> changeRows(record);
             case CREATE_TABLE -> {
                 createTable(record);
                 yield 0;
@@ -86,12 +85,7 @@ record RecordApplier(
         TableDefinition table = getTable(record);
         try (PartApplier applier =
                 new PartApplier(session, table, services.producers(), requestId).requireCompletion()) {
-            return record.hasInsert()
-                    ? insertRows(record, applier)
-                    : applier.applyMutation(
-                            session.warehouse().selectMutationShards(table, record.getMutation()),
-                            record.getMutation(),
-                            true);
+            return applyParts(record, applier);
         } catch (RuntimeException error) {
             throw ShardOutcome.requireRepeat(GrpcErrors.toMergepoolException(error));
         }
@@ -109,29 +103,33 @@ record RecordApplier(
                 .orElseThrow(() -> SqlErrors.createTableNotFound(record.getTableName()));
     }
 
-    private long insertRows(StatementRecord record, PartApplier applier) {
-        StatementRecord.Insert insert = record.getInsert();
+    private long applyParts(StatementRecord record, PartApplier applier) {
+        StatementRecord.Changes changes = record.getChanges();
+        long rowCount = changes.getRowCount();
         try (MemoryReservation memory = session.memory().createReservation(session.tenantName(), MemoryUse.STATEMENT)) {
-            for (int index = 0; index < Math.max(1, insert.getPartCount()); index++) {
+            for (int index = 0; index < Math.max(1, changes.getPartCount()); index++) {
                 int partIndex = index;
-                if (!applier.writePart(() -> readPart(insert, partIndex, memory))) {
-                    throw new MergepoolException(
-                            ErrorCode.UNAVAILABLE,
-                            "Another attempt has completed the statement; repeat it for the result");
+                ByteString part = applier.callWithRetries(() -> readPart(changes, partIndex, memory))
+                        .orElseThrow(() -> new MergepoolException(
+                                ErrorCode.UNAVAILABLE,
+                                "Another attempt has completed the statement; repeat it for the result"));
+                if (changes.getIsMutation()) {
+                    rowCount += applier.applyMutation(part);
+                } else {
+                    applier.writePart(BatchCodec.decode(part.toByteArray()));
                 }
             }
         }
-        if (insert.getPartCount() > 0) {
-            decision.completeInsert(record);
+        if (changes.getPartCount() > 0) {
+            decision.completeChanges(record, rowCount);
         }
-        return insert.getRowCount();
+        return rowCount;
     }
 
-    private Optional<RowBatch> readPart(StatementRecord.Insert insert, int partIndex, MemoryReservation memory) {
-        memory.reserveBytes(RowStager.COPY_COUNT * insert.getMaxPartBytes() - memory.getUsedBytes());
-        Optional<ByteString> encodedRows = insert.getPartCount() == 0
-                ? Optional.of(insert.getInlineRows())
-                : services.store().readPart(insert.getPartPrefix(), partIndex);
-        return encodedRows.map(rows -> BatchCodec.decode(rows.toByteArray()));
+    private Optional<ByteString> readPart(StatementRecord.Changes changes, int partIndex, MemoryReservation memory) {
+        memory.reserveBytes(RowStager.COPY_COUNT * changes.getMaxPartBytes() - memory.getUsedBytes());
+        return changes.getPartCount() == 0
+                ? Optional.of(changes.getInlinePart())
+                : services.store().readPart(changes.getPartPrefix(), partIndex);
     }
 }

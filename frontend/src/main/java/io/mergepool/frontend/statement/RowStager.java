@@ -12,6 +12,7 @@ import io.mergepool.format.batch.RowBatches;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.protocol.StatementRecord;
 import io.mergepool.query.SqlLimits;
+import io.mergepool.sql.relation.Relations;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,98 +20,80 @@ import org.jspecify.annotations.Nullable;
 /** Validates the rows of an INSERT and holds them until it is decided: in memory, or in the bucket if they are many. */
 final class RowStager {
     static final int PART_BYTES = 16 << 20;
+
     /** A part exists as batches, as their concatenation, and encoded twice. */
     static final int COPY_COUNT = 4;
 
-    private static final int MAX_INLINE_BYTES = 64 << 10;
-
-    private final StatementStore store;
+    private final PartStager parts;
     private final TableSchema schema;
     private final MemoryReservation memory;
-    private final StatementRecord.Insert.Builder insert;
     private final List<RowBatch> pendingBatches = new ArrayList<>();
     private long pendingBytes;
+    private long rowCount;
 
-    RowStager(StatementStore store, String partPrefix, TableSchema schema, MemoryReservation memory) {
-        this.store = store;
+    RowStager(PartStager parts, TableSchema schema, MemoryReservation memory) {
+        this.parts = parts;
         this.schema = schema;
         this.memory = memory;
-        this.insert = StatementRecord.Insert.newBuilder().setPartPrefix(partPrefix);
     }
 
     /** Reads and closes {@code source}. */
     void addRows(BatchIterator source) {
         try (source) {
-            runOrDeleteParts(() -> {
-                for (RowBatch rows = source.readBatch(); rows != null; rows = source.readBatch()) {
-                    RowValidator.checkRows(schema, rows, rowIndex -> "Row " + (insert.getRowCount() + rowIndex + 1));
-                    insert.setRowCount(insert.getRowCount() + rows.rowCount());
-                    addBatch(rows);
-                }
-            });
+            for (RowBatch rows = source.readBatch(); rows != null; rows = source.readBatch()) {
+                RowValidator.checkRows(schema, rows, rowIndex -> "Row " + (rowCount + rowIndex + 1));
+                rowCount += rows.rowCount();
+                splitRows(rows, PART_BYTES).forEach(this::addBatch);
+            }
         }
     }
 
-    /** Runs {@code step}, and deletes the staged rows if it throws. */
-    void runOrDeleteParts(Runnable step) {
-        try {
-            step.run();
-        } catch (RuntimeException error) {
-            store.deleteParts(insert);
-            throw error;
+    /** Returns nonempty slices of {@code rows}, each of one row or of at most {@code maxBytes}. */
+    static List<RowBatch> splitRows(RowBatch rows, long maxBytes) {
+        int halfCount = rows.rowCount() / 2;
+        if (halfCount == 0 || RowBatches.estimateSizeBytes(rows) <= maxBytes) {
+            return rows.rowCount() == 0 ? List.of() : List.of(rows);
         }
+        return Relations.concatenateLists(
+                splitRows(RowBatches.sliceRows(rows, 0, halfCount), maxBytes),
+                splitRows(RowBatches.sliceRows(rows, halfCount, rows.rowCount() - halfCount), maxBytes));
     }
 
     private void addBatch(RowBatch rows) {
         long sizeBytes = RowBatches.estimateSizeBytes(rows);
-        int halfCount = rows.rowCount() / 2;
-        if (sizeBytes > PART_BYTES && halfCount > 0) {
-            addBatch(RowBatches.sliceRows(rows, 0, halfCount));
-            addBatch(RowBatches.sliceRows(rows, halfCount, rows.rowCount() - halfCount));
-        } else if (sizeBytes > SqlLimits.MAX_WRITE_BYTES) {
+        if (sizeBytes > SqlLimits.MAX_WRITE_BYTES) {
             throw createInvalidArgument(
                     "A row has %d bytes; the limit is %d".formatted(sizeBytes, SqlLimits.MAX_WRITE_BYTES));
-        } else if (rows.rowCount() > 0) {
-            if (pendingBytes + sizeBytes > PART_BYTES && !pendingBatches.isEmpty()) {
-                writePart(encodePendingRows());
-            }
-            memory.reserveBytes(COPY_COUNT * sizeBytes);
-            pendingBatches.add(rows);
-            pendingBytes += sizeBytes;
-            insert.setMaxPartBytes(Math.max(insert.getMaxPartBytes(), pendingBytes));
         }
+        if (pendingBytes + sizeBytes > PART_BYTES && !pendingBatches.isEmpty()) {
+            parts.writePart(encodePendingRows(), pendingBytes);
+            pendingBatches.clear();
+            memory.releaseBytes(COPY_COUNT * pendingBytes);
+            pendingBytes = 0;
+        }
+        memory.reserveBytes(COPY_COUNT * sizeBytes);
+        pendingBatches.add(rows);
+        pendingBytes += sizeBytes;
     }
 
     long getRowCount() {
-        return insert.getRowCount();
+        return rowCount;
     }
 
     /** Returns all rows, or null if there are none or some are in the bucket. */
     @Nullable
     RowBatch getRowsInMemory() {
-        return insert.getPartCount() > 0 || pendingBatches.isEmpty() ? null : RowBatches.concatenate(pendingBatches);
+        return parts.hasWrittenParts() || pendingBatches.isEmpty() ? null : RowBatches.concatenate(pendingBatches);
     }
 
     /** Returns the message from which any node can apply the rows. Requires at least one row. */
-    StatementRecord.Insert finishInsert() {
-        ByteString encodedRows = encodePendingRows();
-        if (insert.getPartCount() == 0 && encodedRows.size() <= MAX_INLINE_BYTES) {
-            insert.setInlineRows(encodedRows);
-        } else {
-            writePart(encodedRows);
-        }
-        return insert.build();
+    StatementRecord.Changes finishInsert() {
+        return parts.finishChanges(encodePendingRows(), pendingBytes)
+                .setRowCount(rowCount)
+                .build();
     }
 
     private ByteString encodePendingRows() {
         return UnsafeByteOperations.unsafeWrap(BatchCodec.encode(RowBatches.concatenate(pendingBatches)));
-    }
-
-    private void writePart(ByteString encodedRows) {
-        pendingBatches.clear();
-        store.writePart(insert.getPartPrefix(), insert.getPartCount(), encodedRows);
-        insert.setPartCount(insert.getPartCount() + 1);
-        memory.releaseBytes(COPY_COUNT * pendingBytes);
-        pendingBytes = 0;
     }
 }

@@ -1,12 +1,16 @@
 package io.mergepool.frontend.statement;
 
+import static java.util.Objects.requireNonNull;
+
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.frontend.statement.StatementStore.StoredRecord;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.StatementRecord;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,9 +27,8 @@ final class StatementDecision {
     private final String tenantName;
     private final @Nullable RequestId requestId;
     private @Nullable StoredRecord stored;
+    private @Nullable CompletableFuture<Optional<StoredRecord>> read;
     private boolean isRead;
-    private boolean isOwnCommit;
-    private boolean isObsolete;
 
     StatementDecision(StatementStore store, String tenantName, @Nullable RequestId requestId) {
         this.store = store;
@@ -40,34 +43,54 @@ final class StatementDecision {
                 .setExpiryMillis(Instant.now().plus(StatementStore.RETENTION).toEpochMilli());
     }
 
-    /** Returns the evaluation that an earlier attempt committed, or null. Only the first call reads from the store. */
-    @Nullable
-    StatementRecord findCommitted() {
-        if (!isRead && requestId != null) {
-            stored = store.readRecord(store.getRecordKey(tenantName, requestId));
-            isRead = true;
-        }
-        return stored == null || stored.record().hasAbort() || isObsolete ? null : stored.record();
+    boolean isStored() {
+        return requestId != null;
     }
 
-    /**
-     * Allows a new evaluation after this attempt has found its table dropped. Returns false if another attempt committed the
-     * statement, because a late repeat must not change a new table of the same name.
-     */
-    boolean tryMarkObsolete() {
-        isObsolete = isOwnCommit;
-        return isOwnCommit || stored == null || stored.record().hasAbort();
+    /** Only the first call reads from the store. */
+    void startRead() {
+        if (read == null && requestId != null) {
+            read = store.startRead(store.getRecordKey(tenantName, requestId));
+        }
+    }
+
+    boolean hasStartedRead() {
+        return read != null;
+    }
+
+    /** Waits for {@code step} or the started read, and returns whether that has found a committed evaluation. */
+    boolean isCommittedBefore(CompletableFuture<?> step) {
+        if (read != null) {
+            CompletableFuture.anyOf(step, read).exceptionally(_ -> false).join();
+        }
+        return read != null && read.isDone() && findCommitted() != null;
+    }
+
+    /** Returns the evaluation that an earlier attempt committed, or null. */
+    @Nullable
+    StatementRecord findCommitted() {
+        startRead();
+        if (!isRead && read != null) {
+            stored = StatementStore.awaitResponse(read).orElse(null);
+            isRead = true;
+        }
+        return stored == null || stored.record().hasAbort() ? null : stored.record();
+    }
+
+    /** Returns whether this attempt knows of a stored evaluation, which is never replaced by another. */
+    boolean hasSeenCommit() {
+        return stored != null && !stored.record().hasAbort();
     }
 
     /** Returns {@code proposal} or the evaluation that another attempt committed first. Throws the error of an abort. */
     StatementRecord commitRecord(StatementRecord proposal) {
-        StatementRecord winner = findCommitted();
+        startRead();
+        StatementRecord winner = tryCreateRecord(proposal) ? proposal : findCommitted();
         if (winner == null) {
             winner = replaceRecord(proposal);
         }
-        isOwnCommit = winner.getAttemptId().equals(proposal.getAttemptId());
-        if (!isOwnCommit) {
-            store.deleteParts(proposal.getInsert());
+        if (!winner.getAttemptId().equals(proposal.getAttemptId())) {
+            store.deleteParts(proposal.getChanges());
         }
         if (winner.hasAbort()) {
             throw new MergepoolException(
@@ -75,6 +98,19 @@ final class StatementDecision {
                     winner.getAbort().getErrorMessage());
         }
         return winner;
+    }
+
+    /** Stores the first record of the statement without waiting for the read, which most likely finds none. */
+    private boolean tryCreateRecord(StatementRecord proposal) {
+        StoredRecord created =
+                requestId == null || isRead || requireNonNull(read).isDone()
+                        ? null
+                        : store.tryCreateRecord(store.getRecordKey(tenantName, requestId), proposal);
+        if (created != null) {
+            stored = created;
+            isRead = true;
+        }
+        return created != null;
     }
 
     /** Throws {@code error} once no running attempt can commit any more, or returns the evaluation that one has committed. */
@@ -89,12 +125,10 @@ final class StatementDecision {
                 .build());
     }
 
-    /** Deletes the staged rows of the committed {@code record}, all of which are applied. */
-    void completeInsert(StatementRecord record) {
-        replaceRecord(record.toBuilder()
-                .setCompletedRowCount(record.getInsert().getRowCount())
-                .build());
-        store.deleteParts(record.getInsert());
+    /** Deletes the staged parts of the committed {@code record}, all of which are applied. */
+    void completeChanges(StatementRecord record, long rowCount) {
+        replaceRecord(record.toBuilder().setCompletedRowCount(rowCount).build());
+        store.deleteParts(record.getChanges());
     }
 
     /** Ends the committed {@code record}, because the catalog remembers only a table's latest alterations. */
@@ -107,7 +141,7 @@ final class StatementDecision {
             return record;
         }
         stored = store.replaceRecord(store.getRecordKey(tenantName, requestId), stored, record);
-        isObsolete = false;
+
         return stored.record();
     }
 }

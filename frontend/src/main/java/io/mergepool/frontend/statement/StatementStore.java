@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A group's statement records and staged rows in the bucket. Thread-safe. Methods block, and fail with UNAVAILABLE. */
+/** A group's statement records and staged parts in the bucket. Thread-safe. Methods block, and fail with UNAVAILABLE. */
 public final class StatementStore {
     /** The interval at which one node of the group calls {@link #deleteExpiredObjects}. */
     public static final Duration SWEEP_INTERVAL = Duration.ofMinutes(5);
@@ -83,10 +83,18 @@ public final class StatementStore {
         return awaitResponse(startRead(key)).orElse(null);
     }
 
-    private CompletableFuture<Optional<StoredRecord>> startRead(String key) {
+    CompletableFuture<Optional<StoredRecord>> startRead(String key) {
         return store.get(key)
                 .thenApply(response -> response.map(object -> new StoredRecord(
                         StoredMessages.decodeMessage(key, object.body(), StatementRecord.parser()), object.etag())));
+    }
+
+    /** Returns null if {@code key} may have a record already. */
+    @Nullable
+    StoredRecord tryCreateRecord(String key, StatementRecord record) {
+        return awaitResponse(store.putIfAbsent(key, ByteBuffer.wrap(StoredMessages.encodeMessage(record))))
+                .map(etag -> new StoredRecord(record, etag))
+                .orElse(null);
     }
 
     /** Replaces {@code expected}, which is null for no record, and returns {@code record} or the one that was stored first. */
@@ -102,11 +110,11 @@ public final class StatementStore {
         return current;
     }
 
-    void writePart(String partPrefix, int partIndex, ByteString encodedRows) {
+    void writePart(String partPrefix, int partIndex, ByteString content) {
         awaitResponse(store.put(
                 partPrefix + partIndex,
                 ByteBuffer.wrap(StoredMessages.encodeMessage(
-                        StagedPart.newBuilder().setRows(encodedRows).build()))));
+                        StagedPart.newBuilder().setContent(content).build()))));
     }
 
     /** Returns nothing if the part is deleted, because another attempt has completed the statement. */
@@ -114,17 +122,17 @@ public final class StatementStore {
         String key = partPrefix + partIndex;
         return awaitResponse(store.get(key))
                 .map(object -> StoredMessages.decodeMessage(key, object.body(), StagedPart.parser())
-                        .getRows());
+                        .getContent());
     }
 
     /** Does not wait. What this fails to delete expires. */
-    void deleteParts(StatementRecord.InsertOrBuilder insert) {
-        List<String> keys = IntStream.range(0, insert.getPartCount())
-                .mapToObj(index -> insert.getPartPrefix() + index)
+    void deleteParts(StatementRecord.ChangesOrBuilder changes) {
+        List<String> keys = IntStream.range(0, changes.getPartCount())
+                .mapToObj(index -> changes.getPartPrefix() + index)
                 .toList();
         if (!keys.isEmpty()) {
             var _ = store.delete(keys).exceptionally(error -> {
-                LOGGER.warn("Cannot delete the staged rows at {}: {}", keys.getFirst(), error.toString());
+                LOGGER.warn("Cannot delete the staged parts at {}: {}", keys.getFirst(), error.toString());
                 return null;
             });
         }
@@ -171,7 +179,7 @@ public final class StatementStore {
                                 .orElse(Long.MAX_VALUE));
     }
 
-    private static <T> T awaitResponse(CompletableFuture<T> response) {
+    static <T> T awaitResponse(CompletableFuture<T> response) {
         try {
             return response.copy()
                     .orTimeout(REQUEST_TIMEOUT.toSeconds(), TimeUnit.SECONDS)

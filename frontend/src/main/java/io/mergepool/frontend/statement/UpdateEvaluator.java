@@ -2,13 +2,15 @@ package io.mergepool.frontend.statement;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
-import com.google.protobuf.ByteString;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatches;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
+import io.mergepool.protocol.MutationMessage;
 import io.mergepool.query.Session;
+import io.mergepool.query.Volatility;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.value.Batches;
 import io.mergepool.query.value.SqlValues;
@@ -17,12 +19,21 @@ import io.mergepool.sql.plan.StatementPlan;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the queries that an INSERT, UPDATE or DELETE contains, when its {@link PlannedUpdate} asks for their result. */
 public record UpdateEvaluator(Session session, String sql) {
     /** The heap size of the expression nodes and messages that one value of a subquery becomes. */
     private static final int SUBQUERY_VALUE_BYTES = 250;
+
+    /** The heap size up to which the results of subqueries become constants, which every shard receives. */
+    private static final int MAX_SUBQUERY_BYTES = 8 << 20;
+
+    /** The heap size of one part of a keyed mutation, and that of the objects for each of its keys. */
+    private static final int KEYED_PART_BYTES = 16 << 20;
+
+    private static final int KEY_BYTES = 150;
 
     public PlannedUpdate toPlannedUpdate(StatementPlan plan) {
         return switch (plan) {
@@ -33,7 +44,17 @@ public record UpdateEvaluator(Session session, String sql) {
                         () -> new InsertedRows(insert.sources().iterator()));
             case StatementPlan.Mutation mutation ->
                 new PlannedUpdate.Mutation(
-                        mutation.table(), mutation.volatility(), mutation.isConstant(), () -> encodeMutation(mutation));
+                        mutation.table(),
+                        mutation.volatility(),
+                        mutation.isConstant(),
+                        parts -> parts.accept(
+                                ChangeEncoder.encodeChanges(mutation.table().schema(), mutation.changes())));
+            case StatementPlan.SubqueryMutation mutation ->
+                new PlannedUpdate.Mutation(
+                        mutation.table(), Volatility.KEYS, false, parts -> evaluateSubqueries(mutation, parts));
+            case StatementPlan.KeyedMutation mutation ->
+                new PlannedUpdate.Mutation(
+                        mutation.table(), Volatility.KEYS, false, parts -> evaluateKeys(mutation, parts));
             case StatementPlan.Definition(StatementSyntax.CreateTable creation) ->
                 new PlannedUpdate.CreateTable(
                         creation.tableName(),
@@ -53,16 +74,42 @@ public record UpdateEvaluator(Session session, String sql) {
         };
     }
 
-    private ByteString encodeMutation(StatementPlan.Mutation mutation) {
+    private void evaluateSubqueries(StatementPlan.SubqueryMutation mutation, Consumer<MutationMessage> parts) {
         try (MemoryReservation memory = session.createReservation(MemoryUse.STATEMENT)) {
-            PlanNode subqueryPlan = mutation.subqueryPlan();
-            return MutationCodec.encodeChanges(
-                    mutation.table().schema(),
-                    mutation.changeFactory().apply(subqueryPlan == null ? List.of() : readRows(subqueryPlan, memory)));
+            List<@Nullable Object[]> rows = tryReadRows(mutation.subqueryPlan(), memory);
+            if (rows != null) {
+                parts.accept(ChangeEncoder.encodeChanges(
+                        mutation.table().schema(),
+                        List.of(mutation.changeFactory().apply(rows))));
+                return;
+            }
+        }
+        evaluateKeys(mutation.fallback().get(), parts);
+    }
+
+    private void evaluateKeys(StatementPlan.KeyedMutation mutation, Consumer<MutationMessage> parts) {
+        try (MemoryReservation memory = session.createReservation(MemoryUse.STATEMENT);
+                BatchIterator batches = session.executeQuery(mutation.rowPlan(), sql)) {
+            MutationMessage.Builder part = MutationMessage.newBuilder();
+            for (RowBatch batch = batches.readBatch(); batch != null; batch = batches.readBatch()) {
+                for (RowBatch rows : RowStager.splitRows(batch, KEYED_PART_BYTES / RowStager.COPY_COUNT)) {
+                    if (memory.getUsedBytes() >= KEYED_PART_BYTES) {
+                        parts.accept(part.build());
+                        part.clear();
+                        memory.setBytes(0);
+                    }
+                    memory.reserveBytes(RowStager.COPY_COUNT * RowBatches.estimateSizeBytes(rows)
+                            + (long) KEY_BYTES * rows.rowCount());
+                    part.addEntries(
+                            MutationCodec.encodeKeyedChange(mutation.table().schema(), mutation.change(), rows));
+                }
+            }
+            parts.accept(part.build());
         }
     }
 
-    private List<@Nullable Object[]> readRows(PlanNode plan, MemoryReservation memory) {
+    /** Returns null if the rows exceed {@link #MAX_SUBQUERY_BYTES}. */
+    private @Nullable List<@Nullable Object[]> tryReadRows(PlanNode plan, MemoryReservation memory) {
         List<ColumnType> types = plan.getColumnTypes();
         List<@Nullable Object[]> rows = new ArrayList<>();
         try (BatchIterator batches = session.executeQuery(plan, sql)) {
@@ -71,6 +118,9 @@ public record UpdateEvaluator(Session session, String sql) {
                     rows.add(Batches.readRow(batch, types, rowIndex));
                     memory.reserveBytes(
                             SqlValues.estimateSizeBytes(rows.getLast()) + (types.size() - 1L) * SUBQUERY_VALUE_BYTES);
+                    if (memory.getUsedBytes() > MAX_SUBQUERY_BYTES) {
+                        return null;
+                    }
                 }
             }
         }

@@ -16,11 +16,12 @@ import io.mergepool.query.Volatility;
 import io.mergepool.query.value.SqlErrors;
 import java.security.SecureRandom;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,10 +70,10 @@ public final class UpdateExecution implements AutoCloseable {
             try {
                 return application.getAsLong();
             } catch (RuntimeException error) {
-                if (!MergepoolException.hasCode(error, ErrorCode.NOT_FOUND) || planCount == MAX_PLAN_COUNT) {
-                    throw error;
-                }
-                if (!decision.tryMarkObsolete()) {
+                // Another attempt may have applied a stored evaluation before its table was dropped.
+                if (!MergepoolException.hasCode(error, ErrorCode.NOT_FOUND)
+                        || planCount == MAX_PLAN_COUNT
+                        || decision.hasSeenCommit()) {
                     throw error;
                 }
             }
@@ -80,28 +81,29 @@ public final class UpdateExecution implements AutoCloseable {
     }
 
     private LongSupplier prepareUpdate(PlannedUpdate update) {
-        boolean isVolatile = switch (update) {
-            case PlannedUpdate.Insert insert -> insert.volatility() == Volatility.KEYS;
-            case PlannedUpdate.Mutation mutation -> mutation.volatility() == Volatility.KEYS;
-            case PlannedUpdate.CreateTable _,
-                    PlannedUpdate.AlterTable _,
-                    PlannedUpdate.DropPartitions _,
-                    PlannedUpdate.SetRetention _,
-                    PlannedUpdate.DropTable _ -> true;
-        };
-        StatementRecord committed = isVolatile ? decision.findCommitted() : null;
+        StatementRecord committed = update instanceof PlannedUpdate.Insert || update instanceof PlannedUpdate.Mutation
+                ? null
+                : decision.findCommitted();
         if (committed != null) {
             return applyLater(committed);
         }
         return switch (update) {
-            case PlannedUpdate.Insert insert -> prepareInsert(insert);
-            case PlannedUpdate.Mutation mutation -> prepareMutation(mutation);
+            case PlannedUpdate.Insert insert ->
+                prepareChanges(
+                        insert.table(), insert.volatility(), (record, parts) -> prepareInsert(insert, record, parts));
+            case PlannedUpdate.Mutation mutation ->
+                prepareChanges(
+                        mutation.table(),
+                        mutation.volatility(),
+                        (record, parts) -> prepareMutation(mutation, record, parts));
             case PlannedUpdate.CreateTable creation -> commitLater(evaluateCreation(creation));
             case PlannedUpdate.AlterTable alteration ->
                 commitLater(AlterationEvaluator.evaluateAlteration(session, alteration.statement()));
-            case PlannedUpdate.DropPartitions drop ->
-                commitLater(createRecord(drop.table().name(), drop.table().tableId())
+            case PlannedUpdate.DropPartitions drop -> {
+                confirmTable(drop.table());
+                yield commitLater(createRecord(drop.table().name(), drop.table().tableId())
                         .setDroppedPartitions(drop.range()));
+            }
             case PlannedUpdate.SetRetention retention ->
                 commitLater(
                         createRecord(retention.table().name(), retention.table().tableId())
@@ -110,6 +112,15 @@ public final class UpdateExecution implements AutoCloseable {
                                         .setCatalogVersion(session.warehouse().readCatalogVersion(retention.table()))));
             case PlannedUpdate.DropTable drop -> commitLater(evaluateDrop(drop));
         };
+    }
+
+    /** A plan may come from an outdated catalog, and can be made again only until it is committed. */
+    private void confirmTable(TableDefinition table) {
+        if (!session.warehouse()
+                .readTableId(session.tenantName(), table.name())
+                .equals(OptionalLong.of(table.tableId()))) {
+            throw SqlErrors.createTableNotFound(table.name());
+        }
     }
 
     private LongSupplier applyLater(StatementRecord record) {
@@ -124,14 +135,40 @@ public final class UpdateExecution implements AutoCloseable {
         return StatementDecision.createRecord().setTableName(tableName).setTableId(tableId);
     }
 
-    private LongSupplier prepareInsert(PlannedUpdate.Insert insert) {
-        TableDefinition table = insert.table();
+    /** Evaluates the statement while its record is being read, because most attempts are the first one. */
+    private LongSupplier prepareChanges(
+            TableDefinition table,
+            Volatility volatility,
+            BiFunction<StatementRecord.Builder, PartStager, LongSupplier> evaluation) {
+        if (volatility == Volatility.KEYS) {
+            decision.startRead();
+        }
         StatementRecord.Builder record = createRecord(table.name(), table.tableId());
-        RowStager stager = new RowStager(
-                services.store(),
-                services.store().getPartPrefix(session.tenantName(), record.build()),
-                table.schema(),
-                memory);
+        PartStager parts = new PartStager(
+                services.store(), decision, services.store().getPartPrefix(session.tenantName(), record.build()));
+        try {
+            return evaluation.apply(record, parts);
+        } catch (RuntimeException error) {
+            parts.deleteParts();
+            StatementRecord committed = decision.hasStartedRead() ? decision.findCommitted() : null;
+            if (committed == null) {
+                throw error;
+            }
+            return applyLater(committed);
+        }
+    }
+
+    /** Waits for {@code check}, unless the record shows earlier that it is needless. */
+    private void awaitCheck(CompletableFuture<Void> check) {
+        if (decision.isCommittedBefore(check)) {
+            throw new PartStager.AlreadyCommittedException();
+        }
+        check.join();
+    }
+
+    private LongSupplier prepareInsert(PlannedUpdate.Insert insert, StatementRecord.Builder record, PartStager parts) {
+        TableDefinition table = insert.table();
+        RowStager stager = new RowStager(parts, table.schema(), memory);
         stager.addRows(insert.rows().get());
         RowBatch rows = stager.getRowsInMemory();
         if (rows != null && isDirect(insert, rows)) {
@@ -145,13 +182,14 @@ public final class UpdateExecution implements AutoCloseable {
         }
         if (requestId == null) {
             // Nobody can resume this statement, so RETRY_LATER must come before its first change.
-            stager.runOrDeleteParts(session.warehouse()
-                    .checkShards(
-                            table,
-                            IntStream.range(0, table.shardCount()).boxed().toList(),
-                            ByteString.EMPTY)::join);
+            session.warehouse()
+                    .checkShards(table, MutationCodec.copyToShards(table, ByteString.EMPTY), null)
+                    .join();
+        } else {
+            decision.startRead();
+            confirmTable(table);
         }
-        record.setInsert(stager.finishInsert());
+        record.setChanges(stager.finishInsert());
         memory.setBytes(0);
         return commitLater(record);
     }
@@ -167,26 +205,25 @@ public final class UpdateExecution implements AutoCloseable {
                 && Arrays.stream(shardIndexes).allMatch(shardIndex -> shardIndex == shardIndexes[0]);
     }
 
-    private LongSupplier prepareMutation(PlannedUpdate.Mutation mutation) {
+    private LongSupplier prepareMutation(
+            PlannedUpdate.Mutation mutation, StatementRecord.Builder record, PartStager parts) {
         TableDefinition table = mutation.table();
-        ByteString encodedMutation = mutation.encodedMutation().get();
-        List<Integer> shardIndexes = session.warehouse().selectMutationShards(table, encodedMutation);
-        boolean isDirect = shardIndexes.size() <= 1
+        MutationStager stager = new MutationStager(session, table, parts);
+        mutation.evaluator().accept(stager::addPart);
+        Map<Integer, ByteString> mutationsByShard = MutationCodec.splitByShard(table, stager.getLastPart());
+        boolean isDirect = mutationsByShard.size() <= 1
                 ? mutation.volatility() != Volatility.KEYS || requestId == null
                 : mutation.volatility() == Volatility.NONE && mutation.isConstant();
-        if (isDirect) {
+        if (isDirect && !parts.hasWrittenParts()) {
             return () -> {
                 try (PartApplier applier = new PartApplier(session, table, services.producers(), requestId)) {
-                    return applier.applyMutation(shardIndexes, encodedMutation, false);
+                    return applier.applyMutation(mutationsByShard, false);
                 }
             };
         }
-        if (decision.findCommitted() == null) {
-            session.warehouse()
-                    .checkShards(table, shardIndexes, encodedMutation)
-                    .join();
-        }
-        return commitLater(createRecord(table.name(), table.tableId()).setMutation(encodedMutation));
+        decision.startRead();
+        awaitCheck(session.warehouse().checkShards(table, mutationsByShard, requestId));
+        return commitLater(record.setChanges(stager.finishMutation()));
     }
 
     private StatementRecord.Builder evaluateCreation(PlannedUpdate.CreateTable creation) {

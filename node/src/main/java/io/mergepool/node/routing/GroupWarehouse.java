@@ -1,5 +1,6 @@
 package io.mergepool.node.routing;
 
+import com.google.common.collect.Collections2;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.mergepool.format.TableSchema;
@@ -14,14 +15,12 @@ import io.mergepool.node.rpc.Futures;
 import io.mergepool.node.rpc.ShardErrors;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
-import io.mergepool.protocol.ScanRequest;
 import io.mergepool.protocol.ShardOperation;
 import io.mergepool.protocol.ShardResult;
 import io.mergepool.protocol.TableAlteration;
 import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.Warehouse;
-import io.mergepool.storage.scan.RowMutation;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,22 +40,16 @@ public final class GroupWarehouse implements Warehouse {
     private final Tables tables;
     private final ShardRouter router;
     private final BatchRouter batchRouter;
-    private final BiFunction<TableDefinition, byte[], RowMutation> mutationDecoder;
+
     private final ProducerPool producers = new ProducerPool();
 
     public GroupWarehouse(
-            Catalog catalog,
-            Tenants tenants,
-            Tables tables,
-            ShardRouter router,
-            BatchRouter batchRouter,
-            BiFunction<TableDefinition, byte[], RowMutation> mutationDecoder) {
+            Catalog catalog, Tenants tenants, Tables tables, ShardRouter router, BatchRouter batchRouter) {
         this.catalog = catalog;
         this.tenants = tenants;
         this.tables = tables;
         this.router = router;
         this.batchRouter = batchRouter;
-        this.mutationDecoder = mutationDecoder;
     }
 
     @Override
@@ -145,31 +138,25 @@ public final class GroupWarehouse implements Warehouse {
     }
 
     @Override
-    public List<Integer> selectMutationShards(TableDefinition table, ByteString encodedMutation) {
-        return selectShards(
-                table,
-                mutationDecoder.apply(table, encodedMutation.toByteArray()).getScanRequest());
-    }
-
-    @Override
     public CompletableFuture<Void> checkShards(
-            TableDefinition table, List<Integer> shardIndexes, ByteString encodedMutation) {
-        return router.executeOperations(
-                        table, copyOperation(ShardOperation.newBuilder().setCheck(encodedMutation), shardIndexes), null)
-                .thenRun(() -> {});
+            TableDefinition table, Map<Integer, ByteString> mutationsByShard, @Nullable RequestId requestId) {
+        return router.collectResults(
+                        table, listOperations(mutationsByShard, ShardOperation.Builder::setCheck), requestId)
+                .thenAccept(results -> ShardOutcome.checkOutcomes(
+                        Collections2.transform(results.values(), ShardErrors::getOutcome), false));
     }
 
     @Override
     public CompletableFuture<Map<Integer, ShardOutcome>> mutateShards(
-            TableDefinition table,
-            List<Integer> shardIndexes,
-            ByteString encodedMutation,
-            boolean isChecked,
-            RequestId requestId) {
-        ShardOperation.Builder operation = isChecked
-                ? ShardOperation.newBuilder().setCheckedMutation(encodedMutation)
-                : ShardOperation.newBuilder().setMutation(encodedMutation);
-        return router.collectResults(table, copyOperation(operation, shardIndexes), requestId)
+            TableDefinition table, Map<Integer, ByteString> mutationsByShard, boolean isChecked, RequestId requestId) {
+        return router.collectResults(
+                        table,
+                        listOperations(
+                                mutationsByShard,
+                                isChecked
+                                        ? ShardOperation.Builder::setCheckedMutation
+                                        : ShardOperation.Builder::setMutation),
+                        requestId)
                 .thenApply(results -> Maps.transformValues(results, ShardErrors::getOutcome));
     }
 
@@ -191,15 +178,12 @@ public final class GroupWarehouse implements Warehouse {
                 .toList();
     }
 
-    /** Returns the shards that can hold a row of {@code request}. */
-    static List<Integer> selectShards(TableDefinition table, ScanRequest request) {
-        if (request.getKeysCount() == 0) {
-            return IntStream.range(0, table.shardCount()).boxed().toList();
-        }
-        KeyCodec keyCodec = new KeyCodec(table.schema());
-        return request.getKeysList().stream()
-                .map(key -> keyCodec.computeShardIndex(key.toByteArray(), table.shardCount()))
-                .distinct()
+    private static List<ShardOperation> listOperations(
+            Map<Integer, ByteString> mutationsByShard,
+            BiFunction<ShardOperation.Builder, ByteString, ShardOperation.Builder> setter) {
+        return mutationsByShard.entrySet().stream()
+                .map(entry -> setter.apply(ShardOperation.newBuilder().setShardIndex(entry.getKey()), entry.getValue())
+                        .build())
                 .toList();
     }
 }

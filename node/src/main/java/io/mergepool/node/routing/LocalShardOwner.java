@@ -48,7 +48,14 @@ public final class LocalShardOwner implements ShardOwner {
     @Override
     public CompletableFuture<ShardResults> executeOperations(ShardOperations request) {
         List<CompletableFuture<ShardResult>> results = new ArrayList<>(request.getOperationsCount());
-        for (ShardOperation operation : request.getOperationsList()) {
+        ShardOperation previous = ShardOperation.getDefaultInstance();
+        for (ShardOperation received : request.getOperationsList()) {
+            ShardOperation operation = received.getOperationCase() == ShardOperation.OperationCase.OPERATION_NOT_SET
+                    ? previous.toBuilder()
+                            .setShardIndex(received.getShardIndex())
+                            .build()
+                    : received;
+            previous = operation;
             results.add(Futures.startOperation(() -> executeOperation(request, operation))
                     .exceptionally(ShardErrors::createResult));
         }
@@ -73,9 +80,9 @@ public final class LocalShardOwner implements ShardOwner {
             case CHECKED_MUTATION -> applyMutation(shard, operation.getCheckedMutation(), true, requestId);
             case CHECK ->
                 (operation.getCheck().isEmpty()
-                                ? host.checkMutation(shard, null)
+                                ? host.checkMutation(shard, null, requestId)
                                 : decodeMutation(shard, operation.getCheck())
-                                        .thenCompose(mutation -> host.checkMutation(shard, mutation)))
+                                        .thenCompose(mutation -> host.checkMutation(shard, mutation, requestId)))
                         .thenApply(_ -> ShardResult.getDefaultInstance());
             case PRODUCER_ID ->
                 host.findLastBatchNumber(shard, operation.getProducerId())

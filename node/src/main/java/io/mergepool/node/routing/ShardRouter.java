@@ -95,8 +95,9 @@ public final class ShardRouter {
             TableDefinition table, ShardOperations template, List<ShardOperation> operations, Retry retry) {
         List<CompletableFuture<NavigableMap<Integer, ShardResult>>> calls = new ArrayList<>();
         groupByOwner(table, operations, ShardOperation::getShardIndex).forEach((owner, ownerOperations) -> {
-            ShardOperations request =
-                    template.toBuilder().addAllOperations(ownerOperations).build();
+            ShardOperations request = template.toBuilder()
+                    .addAllOperations(omitRepeatedContent(ownerOperations))
+                    .build();
             calls.add(owner.executeOperations(request).handle((response, error) -> {
                 NavigableMap<Integer, ShardResult> results = new TreeMap<>();
                 for (int index = 0; index < ownerOperations.size(); index++) {
@@ -129,6 +130,22 @@ public final class ShardRouter {
                         return results;
                     });
         });
+    }
+
+    /** A statement of several MiB for each of an owner's shards would exceed the size limit of a message. */
+    private static List<ShardOperation> omitRepeatedContent(List<ShardOperation> operations) {
+        List<ShardOperation> result = new ArrayList<>(operations);
+        for (int index = 1; index < operations.size(); index++) {
+            ShardOperation operation = operations.get(index);
+            if (!operation.hasRows()
+                    && operations.get(index - 1).toBuilder()
+                            .setShardIndex(operation.getShardIndex())
+                            .build()
+                            .equals(operation)) {
+                result.set(index, operation.toBuilder().clearOperation().build());
+            }
+        }
+        return result;
     }
 
     private <T> Map<ShardOwner, List<T>> groupByOwner(

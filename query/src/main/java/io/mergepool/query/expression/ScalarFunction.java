@@ -88,6 +88,8 @@ public enum ScalarFunction {
     ADD_MONTHS,
     ADD_DAYS,
     ADD_MICROSECONDS,
+    /** (TIMESTAMP, name of the time zone in which it is a local time, name of the result's zone). */
+    CONVERT_TIMEZONE,
     /** (start, end, constant name of a {@link TimeField}): the number of unit boundaries between two TIMESTAMPs. */
     DATE_DIFF,
     /** Like DATE_DIFF, but the number of whole units. */

@@ -123,6 +123,7 @@ public final class ScalarFunctions {
                         TimeFunctions.createFunction(function, source, second)
                                 .applyAsLong(Values.toLong(source, first)));
             }
+            case CONVERT_TIMEZONE -> TimeFunctions.convertTimeZone((Instant) first, (String) second, (String) last);
             case DATE_DIFF -> TimeField.valueOf((String) last).countBoundaries((Instant) first, (Instant) second);
             case TIMESTAMP_DIFF -> TimeField.valueOf((String) last).countWholeUnits((Instant) first, (Instant) second);
             case AND, OR, CASE, COALESCE, IS_NULL, IS_NOT_DISTINCT, GREATEST, LEAST, SINGLE_VALUE ->

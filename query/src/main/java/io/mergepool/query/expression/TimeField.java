@@ -46,11 +46,19 @@ public enum TimeField {
 
     /** Returns the field with the given name, in any case and in singular or plural, or null. */
     public static @Nullable TimeField findField(String name) {
-        String singular = CharMatcher.is('S').trimTrailingFrom(name.toUpperCase(Locale.ROOT));
+        // JDBC escapes name units as in SQL_TSI_DAY.
+        String upperName = name.toUpperCase(Locale.ROOT).replace("SQL_TSI_", "");
+        String singular = upperName.length() > 2 ? CharMatcher.is('S').trimTrailingFrom(upperName) : upperName;
         return switch (singular) {
+            case "Y", "YR" -> YEAR;
             case "MON" -> MONTH;
-            case "MIN" -> MINUTE;
-            case "SEC" -> SECOND;
+            case "W" -> WEEK;
+            case "D" -> DAY;
+            case "H", "HR" -> HOUR;
+            case "M", "MIN" -> MINUTE;
+            case "S", "SEC" -> SECOND;
+            case "MS", "MSEC" -> MILLISECOND;
+            case "US", "USEC" -> MICROSECOND;
             case "DAYOFMONTH" -> DAY;
             case "DAYOFYEAR" -> DOY;
             case "DAYOFWEEK" -> DOW;

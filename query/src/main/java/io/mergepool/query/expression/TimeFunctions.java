@@ -6,8 +6,13 @@ import io.mergepool.format.ColumnType;
 import io.mergepool.format.vector.Values;
 import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.value.Casts;
+import io.mergepool.query.value.SqlErrors;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.function.LongUnaryOperator;
 
 /** Functions of a DATE or TIMESTAMP in its physical form. */
@@ -37,6 +42,22 @@ final class TimeFunctions {
                         .formatted(function, Casts.formatValue(Values.fromLong(type, value)), operand, type));
             }
         };
+    }
+
+    static Object convertTimeZone(Instant time, String sourceZone, String targetZone) {
+        Instant instant = Casts.toInstant(LocalDateTime.ofInstant(time, ZoneOffset.UTC), requireZone(sourceZone));
+        return Casts.castValue(
+                LocalDateTime.ofInstant(instant, requireZone(targetZone)).toInstant(ZoneOffset.UTC),
+                ColumnType.TIMESTAMP);
+    }
+
+    private static ZoneId requireZone(String name) {
+        try {
+            return ZoneId.of(name);
+        } catch (DateTimeException error) {
+            throw createInvalidArgument(SqlErrors.quoteValue(name)
+                    + " is not a time zone; expected a name such as 'Europe/Berlin' or an offset such as '+02:00'");
+        }
     }
 
     private static LongUnaryOperator createDateOperation(ScalarFunction function, Object operand) {

@@ -12,7 +12,9 @@ import java.math.RoundingMode;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
@@ -37,8 +39,16 @@ public final class Casts {
             .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
             .optionalEnd()
             .optionalStart()
+            .appendLiteral(' ')
+            .optionalEnd()
+            .optionalStart()
             .parseLenient()
             .appendOffset("+HH", "Z")
+            .optionalEnd()
+            .optionalStart()
+            .parseStrict()
+            .parseCaseInsensitive()
+            .appendZoneRegionId()
             .toFormatter(Locale.ROOT)
             .withResolverStyle(ResolverStyle.STRICT);
 
@@ -234,8 +244,13 @@ public final class Casts {
         }
         TemporalAccessor fields = parseTimestampFields(value, type);
         LocalTime time = Objects.requireNonNullElse(fields.query(TemporalQueries.localTime()), LocalTime.MIDNIGHT);
-        ZoneOffset offset = Objects.requireNonNullElse(fields.query(TemporalQueries.offset()), ZoneOffset.UTC);
-        return LocalDate.from(fields).atTime(time).toInstant(offset).truncatedTo(ChronoUnit.MICROS);
+        ZoneId zone = Objects.requireNonNullElse(fields.query(TemporalQueries.zone()), ZoneOffset.UTC);
+        return toInstant(LocalDate.from(fields).atTime(time), zone).truncatedTo(ChronoUnit.MICROS);
+    }
+
+    /** A time that {@code zone} skips has the offset before the transition, and a repeated one the offset after it. */
+    public static Instant toInstant(LocalDateTime time, ZoneId zone) {
+        return time.atZone(zone).withLaterOffsetAtOverlap().toInstant();
     }
 
     private static LocalDate castToDate(Object value) {

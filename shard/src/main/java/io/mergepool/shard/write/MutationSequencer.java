@@ -141,11 +141,19 @@ public final class MutationSequencer {
     }
 
     /** See {@link io.mergepool.shard.ShardHost#checkMutation}. */
-    public CompletableFuture<Void> checkMutation(@Nullable RowMutation mutation, Supplier<ShardSnapshot> snapshots) {
-        CompletableFuture<Void> refusal = new CompletableFuture<>();
-        if (writer.refuseWrite(refusal)) {
-            return refusal;
-        }
+    public CompletableFuture<Void> checkMutation(
+            @Nullable RowMutation mutation, @Nullable ProducerState request, Supplier<ShardSnapshot> snapshots) {
+        CompletableFuture<RequestOutcome> result = new CompletableFuture<>();
+        findProgress(request == null ? null : new RequestLookup(request), result, _ -> {
+            if (!writer.refuseWrite(result)) {
+                HostContext.forwardOutcome(
+                        checkRows(mutation, snapshots).thenApply(_ -> new RequestOutcome(0, ByteString.EMPTY)), result);
+            }
+        });
+        return result.thenRun(() -> {});
+    }
+
+    private CompletableFuture<Void> checkRows(@Nullable RowMutation mutation, Supplier<ShardSnapshot> snapshots) {
         return mutation == null
                 ? CompletableFuture.completedFuture(null)
                 : context.mutationScanPermits.runTask(
@@ -210,10 +218,13 @@ public final class MutationSequencer {
         return false;
     }
 
-    private void admitWrite(ShardWriter.Write write) {
-        if (writer.admitWrite(write)) {
+    /** Returns false if {@code write} is refused or a duplicate. */
+    private boolean admitWrite(ShardWriter.Write write) {
+        boolean isAdmitted = writer.admitWrite(write);
+        if (isAdmitted) {
             activeStatements.forEach(statement -> statement.concurrentWrites.add(write));
         }
+        return isAdmitted;
     }
 
     /** A statement waits for a permit before it becomes active, so that it delays no write meanwhile. */
@@ -387,10 +398,7 @@ public final class MutationSequencer {
     private void filterVersionedWrites() {
         if (exclusiveRequest == null && versionedWrites.getWaitingCount() > 0) {
             exclusiveRequest = versionedWrites;
-            writer.runAfterWrites(() -> versionedWrites.filterWrites(writes -> {
-                writes.forEach(this::admitWrite);
-                endExclusion();
-            }));
+            writer.runAfterWrites(() -> versionedWrites.filterWrites(this::admitWrite, this::endExclusion));
         }
     }
 

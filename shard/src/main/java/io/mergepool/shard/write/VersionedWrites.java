@@ -1,5 +1,6 @@
 package io.mergepool.shard.write;
 
+import com.google.common.collect.Iterables;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
@@ -13,7 +14,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The writes to a table with a version column that wait to have their late rows removed. That happens before they are logged,
@@ -42,10 +43,10 @@ final class VersionedWrites {
     }
 
     /**
-     * Passes the oldest writes, without their late rows, to {@code consumer}, or fails them and passes none. Every admitted
-     * write must be visible, and none may be admitted meanwhile.
+     * Passes the oldest writes, without their late rows, to {@code tryAdmit}, or fails them, and then runs {@code
+     * continuation}. Every admitted write must be visible, and no other may be admitted meanwhile.
      */
-    void filterWrites(Consumer<List<ShardWriter.Write>> consumer) {
+    void filterWrites(Predicate<ShardWriter.Write> tryAdmit, Runnable continuation) {
         List<ShardWriter.Write> writes = new ArrayList<>();
         long sizeBytes = 0;
         for (Iterator<ShardWriter.Write> next = waitingWrites.iterator();
@@ -59,8 +60,11 @@ final class VersionedWrites {
                     return List.of();
                 }),
                 filteredWrites -> {
-                    writes.forEach(_ -> waitingWrites.removeFirst());
-                    consumer.accept(filteredWrites);
+                    // The writes after a refused one may have lost rows to it, so they wait to be filtered again.
+                    int refusedIndex = Iterables.indexOf(filteredWrites, write -> !tryAdmit.test(write));
+                    writes.subList(0, refusedIndex < 0 ? writes.size() : refusedIndex + 1)
+                            .forEach(_ -> waitingWrites.removeFirst());
+                    continuation.run();
                 });
     }
 

@@ -32,7 +32,7 @@ final class AggregateBinder {
 
     private static @Nullable Kind findKind(String name) {
         return switch (name) {
-            case "count", "count_if" -> Kind.COUNT;
+            case "count", "count_if", "approx_count_distinct" -> Kind.COUNT;
             case "sum" -> Kind.SUM;
             case "avg" -> Kind.AVG;
             case "min", "any_value", "bool_and", "every" -> Kind.MIN;
@@ -83,7 +83,8 @@ final class AggregateBinder {
             case AVG -> ColumnType.DOUBLE;
             default -> argument.type();
         };
-        boolean isDistinct = call.isDistinct() && kind != Kind.MIN && kind != Kind.MAX;
+        boolean isDistinct =
+                (call.isDistinct() || name.equals("approx_count_distinct")) && kind != Kind.MIN && kind != Kind.MAX;
         boolean countsRows =
                 kind == Kind.COUNT && !isDistinct && argument instanceof Constant constant && constant.value() != null;
         return new Aggregation.BoundAggregate(kind, countsRows ? null : argument, isDistinct, filter, fraction, type);
@@ -96,11 +97,30 @@ final class AggregateBinder {
             case "count_if" -> selectIf(coercions.coerceTo(operand, ColumnType.BOOLEAN, name), Expression.TRUE);
             default ->
                 switch (kind) {
-                    case COUNT, MIN, MAX, PERCENTILE_DISC -> coercions.resolveOperand(operand);
+                    case COUNT ->
+                        operand instanceof Operand.Row row ? encodeRow(row) : coercions.resolveOperand(operand);
+                    case MIN, MAX, PERCENTILE_DISC -> coercions.resolveOperand(operand);
                     case SUM, AVG -> coercions.requireNumber(operand, name);
                     default -> coercions.coerceTo(operand, ColumnType.DOUBLE, name);
                 };
         };
+    }
+
+    /** Returns a text that is never NULL, and equal for two rows exactly if they are not distinct. */
+    private Expression encodeRow(Operand.Row row) {
+        return Calls.createCall(
+                ScalarFunction.ROW_KEY,
+                ColumnType.VARCHAR,
+                row.elements().stream()
+                        .map(element -> Calls.createCall(
+                                ScalarFunction.COALESCE,
+                                ColumnType.VARCHAR,
+                                Calls.createCall(
+                                        ScalarFunction.ROW_KEY,
+                                        ColumnType.VARCHAR,
+                                        context.coercions.resolveOperand(element)),
+                                Calls.createText("")))
+                        .toList());
     }
 
     private double bindFraction(String name, Operand operand) {

@@ -142,8 +142,11 @@ final class Aggregation {
 
     void applyTo(RelationBuilder builder, BindContext context) {
         List<List<ColumnReference>> sets = new ArrayList<>();
+        boolean isPlain = groupingSets.size() <= 1 && groupingResults.isEmpty();
         for (List<Expression> keys : groupingSets.isEmpty() ? List.of(List.<Expression>of()) : groupingSets) {
+            // Dates are dense, so they are grouped faster than their timestamps.
             sets.add(keys.stream()
+                    .map(key -> isPlain ? Calls.removeDateCast(key) : key)
                     .map(key -> columnsByKey.computeIfAbsent(key, builder::toColumn))
                     .distinct()
                     .toList());
@@ -156,7 +159,7 @@ final class Aggregation {
                 columnsByKey.values().stream().distinct().toList(),
                 calls,
                 List.copyOf(resultsByAggregate.values()));
-        builder.setRelation(sets.size() == 1 && groupingResults.isEmpty() ? finest : uniteSets(finest, sets, context));
+        builder.setRelation(isPlain ? finest : uniteSets(finest, sets, context));
     }
 
     /** Computes each set from the groups of {@code finest} if its aggregates allow that, and else from its input. */

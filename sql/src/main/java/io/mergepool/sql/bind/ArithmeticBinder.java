@@ -56,7 +56,7 @@ final class ArithmeticBinder {
                             left, Objects.requireNonNullElse(right.findType(), ColumnType.TIMESTAMP), DESCRIPTION),
                     right);
         } else if (left instanceof Operand.Interval interval && isAdditive) {
-            return Intervals.combineIntervals(operation, interval, Intervals.requireInterval(right));
+            return context.countCopy(Intervals.combineIntervals(operation, interval, Intervals.requireInterval(right)));
         } else if (left instanceof Operand.Interval interval && operation != ScalarFunction.REMAINDER) {
             Operand factor = Operand.of(coercions.resolveOperand(right, ColumnType.BIGINT, Coercions.Usage.FACTOR));
             return context.countCopy(
@@ -103,7 +103,7 @@ final class ArithmeticBinder {
         return isExact ? TypeRules.createLiteral(reciprocal.stripTrailingZeros()) : null;
     }
 
-    private static Expression toDecimal(Expression number) {
+    static Expression toDecimal(Expression number) {
         return number.type().kind() == TypeKind.DECIMAL
                 ? number
                 : Calls.createCast(number, ColumnType.createDecimal(TypeRules.countIntegerDigits(number), 0));
@@ -115,16 +115,15 @@ final class ArithmeticBinder {
                 ? resolveBesideTime(untyped, time.type(), isSubtraction)
                 : operand;
         if (other instanceof Operand.Interval interval) {
-            return Operand.of(
-                    Intervals.addInterval(time, isSubtraction ? Intervals.negateInterval(interval) : interval));
+            return Operand.of(Calls.createCast(shiftTime(time, interval, isSubtraction), ColumnType.TIMESTAMP));
         }
         Expression value = coercions.resolveOperand(other);
         boolean isDate = time.type().kind() == TypeKind.DATE;
         if (isDate && TypeRules.isInteger(value.type())) {
-            return bindTimeArithmetic(
-                    operation,
+            return Operand.of(shiftTime(
                     time,
-                    Intervals.scaleInterval(ScalarFunction.MULTIPLY, Intervals.createUnit(TimeField.DAY), value));
+                    Intervals.scaleInterval(ScalarFunction.MULTIPLY, Intervals.createUnit(TimeField.DAY), value),
+                    isSubtraction));
         }
         if (!isSubtraction || !isTime(other)) {
             throw createInvalidArgument("Cannot combine %s and %s with %s; use an INTERVAL"
@@ -132,8 +131,11 @@ final class ArithmeticBinder {
         }
         return isDate && value.type().kind() == TypeKind.DATE
                 ? Operand.of(Intervals.createDifference(ScalarFunction.DATE_DIFF, TimeField.DAY, value, time))
-                : Intervals.fromMicros(
-                        Intervals.createDifference(ScalarFunction.TIMESTAMP_DIFF, TimeField.MICROSECOND, value, time));
+                : Intervals.subtractTimes(time, value);
+    }
+
+    private static Expression shiftTime(Expression time, Operand.Interval interval, boolean isSubtraction) {
+        return Intervals.addInterval(time, isSubtraction ? Intervals.negateInterval(interval) : interval);
     }
 
     /** An untyped operand beside a time is another time, an interval or a number of days, as its text suggests. */

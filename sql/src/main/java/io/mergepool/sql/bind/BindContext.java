@@ -7,6 +7,7 @@ import io.mergepool.format.ColumnType;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.Expression.ColumnReference;
 import io.mergepool.query.expression.Expression.Constant;
 import io.mergepool.query.expression.Expressions;
 import io.mergepool.query.plan.PlanNode;
@@ -18,6 +19,7 @@ import io.mergepool.sql.relation.Calls;
 import io.mergepool.sql.relation.ColumnAllocator;
 import io.mergepool.sql.relation.Relation;
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -36,6 +38,7 @@ final class BindContext {
     final Subqueries subqueries = new Subqueries(allocator);
 
     private final Map<String, TableDefinition> tablesByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    private final BitSet untypedNullIds = new BitSet();
     private final Instant startTime;
     private final boolean hasBoundParameters;
     private @Nullable Object[] parameters = {};
@@ -93,6 +96,17 @@ final class BindContext {
             throw createInvalidArgument(description + " must be a constant");
         }
         return Calls.evaluateConstant(expression);
+    }
+
+    /** Notes that {@code column} is a NULL literal in all rows, so that each use can give it a type. */
+    void recordUntypedNull(ColumnReference column) {
+        untypedNullIds.set(column.index());
+    }
+
+    Operand restoreUntypedNull(Operand operand) {
+        return operand instanceof Operand.Typed(ColumnReference column) && untypedNullIds.get(column.index())
+                ? Operand.NULL
+                : operand;
     }
 
     Constant readStartTime() {

@@ -3,6 +3,7 @@ package io.mergepool.sql.bind;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.ColumnReference;
 import io.mergepool.sql.relation.Relation;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,11 +17,30 @@ record BoundQuery(Relation relation, List<String> names, List<Operand> outputs) 
         return outputs.stream().map(context.coercions::resolveOperand).toList();
     }
 
+    /** Resolves each untyped output by the type of the one of {@code comparands} at its index. */
+    BoundQuery resolveBeside(List<Operand> comparands, BindContext context) {
+        List<Operand> resolved = new ArrayList<>(outputs);
+        for (int index = 0; index < Math.min(outputs.size(), comparands.size()); index++) {
+            if (comparands.get(index) instanceof Operand.Typed(Expression comparand)) {
+                resolved.set(
+                        index,
+                        Operand.of(context.coercions.resolveOperand(
+                                outputs.get(index), comparand.type(), Coercions.Usage.COMPARISON)));
+            }
+        }
+        return new BoundQuery(relation, names, resolved);
+    }
+
     BoundTable toTable(BindContext context) {
         RelationBuilder builder = new RelationBuilder(context, relation);
         Set<ColumnReference> columns = new LinkedHashSet<>();
-        for (Expression output : resolveOutputs(context)) {
-            if (!columns.add(builder.toColumn(output))) {
+        for (Operand operand : outputs) {
+            Expression output = context.coercions.resolveOperand(operand);
+            if (operand.equals(Operand.NULL)) {
+                ColumnReference column = builder.addColumn(output);
+                context.recordUntypedNull(column);
+                columns.add(column);
+            } else if (!columns.add(builder.toColumn(output))) {
                 columns.add(builder.addColumn(output));
             }
         }

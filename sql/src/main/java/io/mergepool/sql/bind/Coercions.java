@@ -7,7 +7,9 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.format.ColumnType;
 import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.Expression.Call;
 import io.mergepool.query.expression.Expression.Constant;
+import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.value.Casts;
 import io.mergepool.query.value.SqlErrors;
 import io.mergepool.query.value.SqlValues;
@@ -42,19 +44,22 @@ final class Coercions {
 
     private static ColumnType widenParameterType(ColumnType type, Usage usage) {
         boolean prefersDouble = switch (usage) {
-            case ASSIGNMENT -> false;
-            case COMPARISON -> type.kind() == TypeKind.INT;
+            case ASSIGNMENT, COMPARISON -> type.kind() == TypeKind.INT;
+
             case TERM -> type.precision() <= DOUBLE_DIGITS;
             case FACTOR -> true;
         };
-        return prefersDouble && Casts.isNumeric(type)
-                ? ColumnType.DOUBLE
-                : type.kind() == TypeKind.INT ? ColumnType.BIGINT : type;
+        return prefersDouble && Casts.isNumeric(type) ? ColumnType.DOUBLE : type;
     }
 
     /** Resolves an operand that nothing gives a type. */
     Expression resolveOperand(Operand operand) {
         return resolveOperand(operand, ColumnType.VARCHAR, Usage.ASSIGNMENT);
+    }
+
+    /** Like {@link #resolveOperand(Operand)}, but an interval becomes its length. */
+    Expression resolveSortKey(Operand operand) {
+        return operand instanceof Operand.Interval interval ? Intervals.toMicros(interval) : resolveOperand(operand);
     }
 
     /** Reads an untyped operand as a value comparable with {@code type}. A number keeps all its digits. */
@@ -177,7 +182,11 @@ final class Coercions {
                 && type.kind() != TypeKind.VARCHAR) {
             throw createInvalidArgument("Cannot convert %s to %s".formatted(source, type));
         }
-        return Calls.createCast(expression, type);
+        // A quotient is rounded once, to the scale of the cast, which may be larger than its own.
+        List<Expression> quotient = Calls.findArguments(expression, ScalarFunction.DIVIDE);
+        return !quotient.isEmpty() && source.kind() == TypeKind.DECIMAL && type.scale() > source.scale()
+                ? new Call(ScalarFunction.DIVIDE, quotient, type)
+                : Calls.createCast(expression, type);
     }
 
     /** Converts as CAST to DECIMAL without a precision does: an exact number or a constant keeps all its digits. */

@@ -68,7 +68,7 @@ final class ExpressionBinder {
             case ExpressionSyntax.ColumnName name
             when name.parts().size() == 1
                     && name.parts().getFirst().equalsIgnoreCase("DEFAULT")
-                    && scope.findField(name.parts()) == null -> new Operand.Untyped(null, Operand.NO_PARAMETER);
+                    && scope.findField(name.parts()) == null -> Operand.NULL;
             case ExpressionSyntax.Cast cast
             when cast.operand() instanceof ExpressionSyntax.UntypedLiteral ->
                 bindCast(bindNode(cast.operand()), cast.type());
@@ -90,7 +90,7 @@ final class ExpressionBinder {
             case ExpressionSyntax.Cast cast -> bindCast(bindOperand(cast.operand()), cast.type());
             case ExpressionSyntax.Interval interval -> bindInterval(bindOperand(interval.amount()), interval.unit());
             case ExpressionSyntax.FunctionCall call -> Operand.of(bindCall(call));
-            case ExpressionSyntax.ScalarSubquery subquery -> Operand.of(bindScalarSubquery(subquery.query()));
+            case ExpressionSyntax.ScalarSubquery subquery -> bindScalarSubquery(subquery.query());
             case ExpressionSyntax.Exists exists -> Operand.of(bindExists(exists.query()));
             case ExpressionSyntax.AnyComparison comparison -> Operand.of(bindAnyComparison(comparison));
         };
@@ -104,7 +104,7 @@ final class ExpressionBinder {
                             SqlErrors.quoteValue(String.join(".", name.parts())),
                             context.statement.describePosition(name.position())));
         }
-        return context.countCopy(operand);
+        return context.countCopy(context.restoreUntypedNull(operand));
     }
 
     private Operand bindCast(Operand operand, @Nullable ColumnType type) {
@@ -129,7 +129,10 @@ final class ExpressionBinder {
     private Operand bindOperation(ScalarFunction operator, List<Operand> operands) {
         return switch (operator) {
             case ADD, SUBTRACT, MULTIPLY, DIVIDE, REMAINDER ->
-                new ArithmeticBinder(context).bindArithmetic(operator, operands.getFirst(), operands.getLast());
+                operands.size() == 1
+                        ? operands.getFirst()
+                        : new ArithmeticBinder(context)
+                                .bindArithmetic(operator, operands.getFirst(), operands.getLast());
             case NEGATE -> new ArithmeticBinder(context).bindNegation(operands.getFirst());
             case AND, OR ->
                 Operand.of(Calls.createConnective(
@@ -211,8 +214,8 @@ final class ExpressionBinder {
         return new QueryBinder(context, scope, scope.namedQueries).bindQuery(query);
     }
 
-    private BoundTable bindSubquery(QuerySyntax query, int columnCount) {
-        BoundTable table = bindSubquery(query).toTable(context);
+    private BoundTable toTable(BoundQuery query, int columnCount) {
+        BoundTable table = query.toTable(context);
         if (table.columns().size() != columnCount) {
             throw createInvalidArgument("The subquery has %d columns; expected %d"
                     .formatted(table.columns().size(), columnCount));
@@ -220,10 +223,14 @@ final class ExpressionBinder {
         return table;
     }
 
-    private Expression bindScalarSubquery(QuerySyntax query) {
-        BoundTable table = bindSubquery(query, 1);
+    private Operand bindScalarSubquery(QuerySyntax query) {
+        BoundTable table = toTable(bindSubquery(query), 1);
         Relation relation = table.relation();
         ColumnReference value = table.columns().getFirst();
+        if (Relations.hasAtMostOneRow(relation)
+                && context.restoreUntypedNull(Operand.of(value)).equals(Operand.NULL)) {
+            return Operand.NULL;
+        }
         if (!Relations.hasAtMostOneRow(relation)) {
             List<AggregateCall> calls = List.of(
                     Aggregation.createCall(AggregateCall.Kind.COUNT, null),
@@ -234,7 +241,7 @@ final class ExpressionBinder {
             value = builder.addColumn(new Call(ScalarFunction.SINGLE_VALUE, List.copyOf(results), value.type()));
             relation = builder.getRelation();
         }
-        return context.subqueries.addSubquery(new Subqueries.Scalar(relation, value));
+        return Operand.of(context.subqueries.addSubquery(new Subqueries.Scalar(relation, value)));
     }
 
     private Expression bindExists(QuerySyntax query) {
@@ -252,7 +259,7 @@ final class ExpressionBinder {
     private Expression bindAnyComparison(ExpressionSyntax.AnyComparison syntax) {
         List<Operand> elements =
                 context.countCopy(bindOperand(syntax.operand())).getElements();
-        BoundTable table = bindSubquery(syntax.query(), elements.size());
+        BoundTable table = toTable(bindSubquery(syntax.query()).resolveBeside(elements, context), elements.size());
         List<Expression> operands = IntStream.range(0, elements.size())
                 .mapToObj(index -> coercions.resolveOperand(
                         elements.get(index), table.columns().get(index).type(), Coercions.Usage.COMPARISON))

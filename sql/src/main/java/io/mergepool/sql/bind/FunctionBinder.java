@@ -18,6 +18,7 @@ import io.mergepool.query.expression.TimeField;
 import io.mergepool.query.value.SqlErrors;
 import io.mergepool.sql.parse.ExpressionSyntax;
 import io.mergepool.sql.relation.Calls;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -110,12 +111,15 @@ final class FunctionBinder {
                     "second",
                     "epoch" -> bindExtraction(name, getOperands(1).getFirst());
             case "date_trunc" -> {
-                Expression time = coercions.requireTime(getOperands(2).getLast(), name);
-                yield Calls.createCall(
-                        ScalarFunction.DATE_TRUNC,
-                        time.type(),
-                        time,
-                        Calls.createText(bindUnit().name()));
+                Expression time = Calls.removeDateCast(
+                        coercions.requireTime(getOperands(2).getLast(), name));
+                yield Calls.createCast(
+                        Calls.createCall(
+                                ScalarFunction.DATE_TRUNC,
+                                time.type(),
+                                time,
+                                Calls.createText(bindUnit().name())),
+                        ColumnType.TIMESTAMP);
             }
             case "timestampadd", "dateadd" -> {
                 Expression time = coercions.requireTime(getOperands(3).getLast(), name);
@@ -126,6 +130,16 @@ final class FunctionBinder {
                                 Intervals.createUnit(bindUnit()),
                                 coercions.coerceTo(operands.get(1), BIGINT, name)));
             }
+            case "convert_tz" ->
+                bindSignature(
+                        ScalarFunction.CONVERT_TIMEZONE, ColumnType.TIMESTAMP, ColumnType.TIMESTAMP, VARCHAR, VARCHAR);
+            case "to_timestamp" ->
+                Intervals.addInterval(
+                        TypeRules.createLiteral(Instant.EPOCH),
+                        Intervals.scaleInterval(
+                                ScalarFunction.MULTIPLY,
+                                Intervals.createUnit(TimeField.SECOND),
+                                coercions.requireNumber(getOperands(1).getFirst(), name)));
             case "date_diff", "datediff" -> bindDifference(ScalarFunction.DATE_DIFF);
             case "timestampdiff" -> bindDifference(ScalarFunction.TIMESTAMP_DIFF);
             default ->
@@ -175,7 +189,11 @@ final class FunctionBinder {
 
     private Expression bindRounding(ScalarFunction function, int maxArgumentCount) {
         checkArgumentCount(name, operands, 1, maxArgumentCount);
-        Expression number = coercions.requireNumber(operands.getFirst(), name);
+        Expression argument = coercions.requireNumber(operands.getFirst(), name);
+        // PostgreSQL and DuckDB do not truncate floor(7) / 2.
+        Expression number = maxArgumentCount == 1 && TypeRules.isInteger(argument.type())
+                ? ArithmeticBinder.toDecimal(argument)
+                : argument;
         Expression digitCount =
                 operands.size() == 1 ? Calls.createBigint(0) : coercions.coerceTo(operands.getLast(), BIGINT, name);
         long scale = digitCount instanceof Constant constant && constant.value() instanceof Long value
@@ -224,11 +242,11 @@ final class FunctionBinder {
                     .formatted(SqlErrors.quoteValue(fieldName), List.of(TimeField.values())));
         }
         return source instanceof Operand.Interval interval
-                ? Intervals.extractField(field, interval)
+                ? Intervals.extractField(field, (Operand.Interval) context.countCopy(interval))
                 : Calls.createCall(
                         ScalarFunction.EXTRACT,
                         field == TimeField.EPOCH ? DOUBLE : BIGINT,
-                        coercions.requireTime(source, name),
+                        Calls.removeDateCast(coercions.requireTime(source, name)),
                         Calls.createText(field.name()));
     }
 

@@ -4,6 +4,7 @@ import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 import static io.mergepool.query.value.SqlErrors.createUnsupported;
 
 import io.mergepool.format.ColumnType;
+import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.Constant;
 import io.mergepool.query.expression.ScalarFunction;
@@ -24,6 +25,7 @@ final class Intervals {
     private static final Constant ZERO = Calls.createBigint(0);
     private static final Constant ONE = Calls.createBigint(1);
     private static final int DAYS_PER_MONTH = 30;
+    private static final long MICROS_PER_YEAR_BEYOND_MONTHS = (long) (5.25 * TimeField.MICROS_PER_DAY);
     private static final int MAX_TEXT_LENGTH = 200;
     private static final Pattern PART = Pattern.compile(
             "\\s*+(?<sign>[+-]?)(?:(?<hours>\\d++):(?<minutes>\\d\\d)(?::(?<seconds>\\d\\d(?:\\.\\d++)?))?"
@@ -39,8 +41,22 @@ final class Intervals {
                 Calls.createBigint(micros % TimeField.MICROS_PER_DAY));
     }
 
-    static Interval fromMicros(Expression micros) {
+    static Interval subtractTimes(Expression end, Expression start) {
+        return new Interval(
+                ZERO, ZERO, createDifference(ScalarFunction.TIMESTAMP_DIFF, TimeField.MICROSECOND, start, end), true);
+    }
+
+    private static Interval fromMicros(Expression micros) {
         return new Interval(ZERO, ZERO, micros);
+    }
+
+    private static Interval separateDays(Interval interval) {
+        return interval.isDifference()
+                ? new Interval(
+                        ZERO,
+                        divideBy(interval.micros(), TimeField.MICROS_PER_DAY),
+                        getRemainder(interval.micros(), TimeField.MICROS_PER_DAY))
+                : interval;
     }
 
     /** Parses text such as '1 month 2 days', '1.5 hours' or '1 day 02:30:00'. */
@@ -96,7 +112,9 @@ final class Intervals {
         };
     }
 
-    static Interval combineIntervals(ScalarFunction operation, Interval left, Interval right) {
+    static Interval combineIntervals(ScalarFunction operation, Interval first, Interval second) {
+        Interval left = separateDays(first);
+        Interval right = separateDays(second);
         return new Interval(
                 combineParts(operation, left.months(), right.months()),
                 combineParts(operation, left.days(), right.days()),
@@ -108,7 +126,8 @@ final class Intervals {
     }
 
     /** @param operation MULTIPLY or DIVIDE */
-    static Interval scaleInterval(ScalarFunction operation, Interval interval, Expression factor) {
+    static Interval scaleInterval(ScalarFunction operation, Interval unscaled, Expression factor) {
+        Interval interval = separateDays(unscaled);
         if (operation == ScalarFunction.MULTIPLY && isWholeNumber(factor)) {
             Expression count = Calls.createCast(factor, ColumnType.BIGINT);
             return new Interval(
@@ -124,8 +143,19 @@ final class Intervals {
             throw createUnsupported("An INTERVAL with a fraction of a month");
         }
         Expression micros = scalePart.apply(toMicros(new Interval(ZERO, interval.days(), interval.micros())));
+        Expression days = interval.days().equals(ZERO)
+                ? ZERO
+                : Calls.createCast(
+                        Calls.createCall(
+                                ScalarFunction.TRUNCATE, ColumnType.DOUBLE, scalePart.apply(interval.days()), ZERO),
+                        ColumnType.BIGINT);
         return new Interval(
-                Calls.createCast(months, ColumnType.BIGINT), ZERO, Calls.createCast(micros, ColumnType.BIGINT));
+                Calls.createCast(months, ColumnType.BIGINT),
+                days,
+                combineParts(
+                        ScalarFunction.SUBTRACT,
+                        Calls.createCast(micros, ColumnType.BIGINT),
+                        multiplyPart(days, Calls.createBigint(TimeField.MICROS_PER_DAY))));
     }
 
     /** Returns the length by which intervals are compared, with 30 days for a month. */
@@ -142,32 +172,50 @@ final class Intervals {
 
     /** A DATE stays one unless {@code interval} has a part below a day. */
     static Expression addInterval(Expression time, Interval interval) {
-        Expression result = interval.micros().equals(ZERO) ? time : Calls.createCast(time, ColumnType.TIMESTAMP);
-        result = addPart(ScalarFunction.ADD_MONTHS, result, interval.months());
-        result = addPart(ScalarFunction.ADD_DAYS, result, interval.days());
-        return addPart(ScalarFunction.ADD_MICROSECONDS, result, interval.micros());
+        Expression start = Calls.removeDateCast(time);
+        Expression date = addPart(
+                ScalarFunction.ADD_DAYS, addPart(ScalarFunction.ADD_MONTHS, start, interval.months()), interval.days());
+        boolean staysDate =
+                time.type().kind() == TypeKind.DATE && interval.micros().equals(ZERO);
+        return staysDate
+                ? date
+                : addPart(
+                        ScalarFunction.ADD_MICROSECONDS,
+                        Calls.createCast(date, ColumnType.TIMESTAMP),
+                        interval.micros());
     }
 
-    /** Extracts from an interval without months, such as the difference of two timestamps. */
-    static Expression extractField(TimeField field, Interval interval) {
-        if (!interval.months().equals(ZERO)) {
-            throw createUnsupported("EXTRACT from an INTERVAL with months");
-        }
-        Expression micros = toMicros(interval);
-        if (field == TimeField.EPOCH) {
-            return ArithmeticBinder.createArithmetic(ScalarFunction.DIVIDE, micros, TypeRules.createLiteral(1e6));
-        }
-        long modulus = switch (field) {
-            case DAY -> Long.MAX_VALUE;
-            case HOUR -> TimeField.DAY.getMicroCount();
-            case MINUTE -> TimeField.HOUR.getMicroCount();
-            case SECOND, MILLISECOND, MICROSECOND -> TimeField.MINUTE.getMicroCount();
+    /** Each field comes from one of the three parts, so 36 hours have no day. For EPOCH, a year has 365.25 days. */
+    static Expression extractField(TimeField field, Interval source) {
+        Interval interval = field == TimeField.EPOCH ? source : separateDays(source);
+        Expression years = divideBy(interval.months(), TimeField.YEAR.getMonthCount());
+        return switch (field) {
+            case YEAR -> years;
+            case MONTH -> getRemainder(interval.months(), TimeField.YEAR.getMonthCount());
+            case DAY -> interval.days();
+            case HOUR -> divideBy(interval.micros(), field.getMicroCount());
+            case MINUTE ->
+                divideBy(getRemainder(interval.micros(), TimeField.HOUR.getMicroCount()), field.getMicroCount());
+            case SECOND, MILLISECOND, MICROSECOND ->
+                divideBy(getRemainder(interval.micros(), TimeField.MINUTE.getMicroCount()), field.getMicroCount());
+            case EPOCH ->
+                ArithmeticBinder.createArithmetic(
+                        ScalarFunction.DIVIDE,
+                        combineParts(
+                                ScalarFunction.ADD,
+                                toMicros(interval),
+                                multiplyPart(years, Calls.createBigint(MICROS_PER_YEAR_BEYOND_MONTHS))),
+                        TypeRules.createLiteral(1e6));
             default -> throw createUnsupported("EXTRACT of " + field + " from an INTERVAL");
         };
-        Expression remainder =
-                ArithmeticBinder.createArithmetic(ScalarFunction.REMAINDER, micros, Calls.createBigint(modulus));
-        return ArithmeticBinder.createArithmetic(
-                ScalarFunction.DIVIDE, remainder, Calls.createBigint(field.getMicroCount()));
+    }
+
+    private static Expression divideBy(Expression part, long divisor) {
+        return ArithmeticBinder.createArithmetic(ScalarFunction.DIVIDE, part, Calls.createBigint(divisor));
+    }
+
+    private static Expression getRemainder(Expression part, long divisor) {
+        return ArithmeticBinder.createArithmetic(ScalarFunction.REMAINDER, part, Calls.createBigint(divisor));
     }
 
     /** @param function DATE_DIFF or TIMESTAMP_DIFF */

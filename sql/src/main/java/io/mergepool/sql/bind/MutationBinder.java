@@ -28,16 +28,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Plans an UPDATE or DELETE as a function of one row, into which the results of its subqueries go as constants. */
+/** Plans an UPDATE or DELETE as a function of one row, into which the results of uncorrelated subqueries go as constants. */
 final class MutationBinder {
     private final BindContext context;
     private final StatementSyntax.Mutation syntax;
     private final TableDefinition table;
     private final List<Integer> columnIndexes;
     private final BoundTable scan;
+    private final @Nullable Relation joinedTables;
     private final ExpressionBinder expressions;
     private boolean hasTimeInCondition;
 
@@ -57,33 +58,40 @@ final class MutationBinder {
         }
         // These are the statement's first columns, so their identifiers equal their indexes in the table.
         scan = BoundTable.createScan(table, context);
-        List<Scope.Field> fields = scan.createFields(Objects.requireNonNullElse(syntax.alias(), table.name()));
+        NamedQueries namedQueries = NamedQueries.NONE.addQueries(syntax.namedQueries(), null);
+        FromBinder.Source from = new FromBinder(context, null, namedQueries).bindFrom(syntax.from());
+        joinedTables = syntax.from() == null ? null : from.relation();
+        List<Scope.Field> fields = Relations.concatenateLists(
+                scan.createFields(Objects.requireNonNullElse(syntax.alias(), table.name())), from.fields());
         expressions = new ExpressionBinder(
                 context,
                 new Scope(
                         null,
-                        NamedQueries.NONE,
+                        namedQueries,
                         fields,
                         columnIndexes.isEmpty() ? Scope.Clause.WHERE : Scope.Clause.UPDATE));
     }
 
-    StatementPlan.Mutation planMutation(List<@Nullable Object[]> parameterRows) {
+    StatementPlan planMutation(List<@Nullable Object[]> parameterRows) {
         RowChange first = bindChange(parameterRows.getFirst());
-        List<ColumnReference> placeholders = Stream.concat(
-                        Stream.of(first.condition()), first.assignments().values().stream())
+        List<ColumnReference> placeholders = first.streamExpressions()
                 .flatMap(expression -> context.subqueries.listPlaceholders(expression).stream())
                 .distinct()
                 .toList();
-        if (!placeholders.isEmpty()) {
+        if (!placeholders.isEmpty() || joinedTables != null) {
             if (parameterRows.size() > 1) {
-                throw createUnsupported("A batch of parameter rows for an UPDATE or DELETE with a subquery");
+                throw createUnsupported("A batch of parameter rows for an UPDATE or DELETE that reads other rows");
             }
-            return new StatementPlan.Mutation(
-                    table,
-                    Volatility.KEYS,
-                    false,
-                    planSubqueries(placeholders),
-                    rows -> List.of(substituteResults(first, placeholders, rows)));
+            Supplier<StatementPlan.KeyedMutation> keyedPlanner =
+                    () -> new KeyedMutationPlanner(context, table, scan.relation())
+                            .planMutation(simplifyChange(first, Map.of()), joinedTables);
+            return joinedTables != null || placeholders.stream().anyMatch(this::isCorrelated)
+                    ? keyedPlanner.get()
+                    : new StatementPlan.SubqueryMutation(
+                            table,
+                            planSubqueries(placeholders),
+                            rows -> substituteResults(first, placeholders, rows),
+                            keyedPlanner);
         }
         RowChange simplified = simplifyChange(first, Map.of());
         boolean isConstant = parameterRows.size() == 1
@@ -96,7 +104,11 @@ final class MutationBinder {
                 parameterRows.subList(1, parameterRows.size()),
                 parameters -> simplifyChange(bindChange(parameters), Map.of()));
         return new StatementPlan.Mutation(
-                table, volatility, isConstant, null, _ -> Iterables.concat(List.of(simplified), laterChanges));
+                table, volatility, isConstant, Iterables.concat(List.of(simplified), laterChanges));
+    }
+
+    private boolean isCorrelated(ColumnReference placeholder) {
+        return !Relations.findOuterColumns(getSubquery(placeholder).relation()).isEmpty();
     }
 
     private RowChange bindChange(@Nullable Object[] parameters) {
@@ -138,9 +150,7 @@ final class MutationBinder {
         List<List<ColumnReference>> inputColumns = new ArrayList<>();
         for (ColumnReference placeholder : placeholders) {
             Relation relation = getSubquery(placeholder).relation();
-            if (!Relations.findOuterColumns(relation).isEmpty()) {
-                throw createUnsupported("A correlated subquery in UPDATE or DELETE");
-            }
+
             List<Expression> outputs = new ArrayList<>(List.of(Calls.createBigint(inputs.size())));
             for (ColumnReference other : placeholders) {
                 getColumns(other)

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** A bound expression, or one of the forms that must be converted before it is one. */
 sealed interface Operand {
     int NO_PARAMETER = -1;
+    Operand NULL = new Untyped(null, NO_PARAMETER);
 
     record Typed(Expression expression) implements Operand {}
 
@@ -18,8 +19,16 @@ sealed interface Operand {
      */
     record Untyped(@Nullable Object value, int parameterIndex) implements Operand {}
 
-    /** Three BIGINTs. No column can hold an interval. */
-    record Interval(Expression months, Expression days, Expression micros) implements Operand {}
+    /**
+     * Three BIGINTs. No column can hold an interval.
+     *
+     * @param isDifference whether the whole days in {@code micros} count as days, as in a difference of two timestamps
+     */
+    record Interval(Expression months, Expression days, Expression micros, boolean isDifference) implements Operand {
+        Interval(Expression months, Expression days, Expression micros) {
+            this(months, days, micros, false);
+        }
+    }
 
     record Row(List<Operand> elements) implements Operand {}
 

@@ -64,13 +64,24 @@ final class QueryBinder {
     private BoundQuery bindValues(QuerySyntax.ValueRows values) {
         ExpressionBinder expressions =
                 new ExpressionBinder(context, new Scope(outerScope, namedQueries, List.of(), Scope.Clause.VALUES));
-        List<List<Expression>> rows = unifyColumns(
-                values.rows().stream().map(expressions::bindOperands).toList(), "VALUES");
+        List<List<Operand>> sources =
+                values.rows().stream().map(expressions::bindOperands).toList();
+        List<List<Expression>> rows = unifyColumns(sources, "VALUES");
         List<ColumnReference> columns = context.allocator.createColumns(rows.getFirst());
         List<String> names = IntStream.rangeClosed(1, columns.size())
                 .mapToObj(position -> "column" + position)
                 .toList();
-        return new BoundQuery(createRows(rows, columns), names, Operand.ofAll(columns));
+        return new BoundQuery(createRows(rows, columns), names, listOutputs(columns, sources));
+    }
+
+    /** A column stays untyped if it is an untyped NULL in all of {@code sources}. */
+    private static List<Operand> listOutputs(List<ColumnReference> columns, List<List<Operand>> sources) {
+        return IntStream.range(0, columns.size())
+                .mapToObj(index ->
+                        sources.stream().allMatch(row -> row.get(index).equals(Operand.NULL))
+                                ? Operand.NULL
+                                : Operand.of(columns.get(index)))
+                .toList();
     }
 
     /** Returns a relation of {@code rows}, whose values read no table except through subqueries. */
@@ -114,13 +125,14 @@ final class QueryBinder {
         }
         operands.addFirst(first);
         List<BoundQuery> queries = operands.stream().map(this::bindQuery).toList();
-        List<List<Expression>> outputs = unifyColumns(Lists.transform(queries, BoundQuery::outputs), "UNION");
+        List<List<Operand>> sources = Lists.transform(queries, BoundQuery::outputs);
+        List<List<Expression>> outputs = unifyColumns(sources, "UNION");
         List<ColumnReference> columns = context.allocator.createColumns(outputs.getFirst());
         Relation union = createUnion(Lists.transform(queries, BoundQuery::relation), outputs, columns);
         return new BoundQuery(
                 operation.keepsDuplicates() ? union : Relations.createDistinct(union, columns),
                 queries.getFirst().names(),
-                Operand.ofAll(columns));
+                listOutputs(columns, sources));
     }
 
     private BoundQuery bindIntersectOrExcept(QuerySyntax.SetOperation operation) {

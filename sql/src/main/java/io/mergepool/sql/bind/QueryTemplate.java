@@ -68,6 +68,7 @@ public final class QueryTemplate {
                 .createFields(Objects.requireNonNullElse(from.alias(), table.name()));
         QuerySyntax unfiltered = new QuerySyntax.Select(
                 select.isDistinct(),
+                select.distinctKeys(),
                 select.items(),
                 from,
                 null,

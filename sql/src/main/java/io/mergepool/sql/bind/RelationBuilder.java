@@ -10,6 +10,7 @@ import io.mergepool.query.expression.Expressions;
 import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.plan.AggregateCall;
 import io.mergepool.query.plan.JoinKind;
+import io.mergepool.query.plan.SortKey;
 import io.mergepool.sql.optimize.Decorrelator;
 import io.mergepool.sql.optimize.Simplifier;
 import io.mergepool.sql.relation.Calls;
@@ -120,6 +121,14 @@ final class RelationBuilder {
             extendRelation(Relations.addFilter(getRelation(), Expressions.splitConjuncts(remainder)));
         }
         setRelation(getRelation());
+    }
+
+    /** Keeps the first row, in the order of {@code sortKeys}, of those with equal {@code partitionColumns}. */
+    void retainFirstRows(List<ColumnReference> partitionColumns, List<SortKey> sortKeys) {
+        ColumnReference rowNumber = context.allocator.createColumn(ColumnType.BIGINT);
+        extendRelation(new Relation.Filter(
+                Relations.addRowNumber(getRelation(), partitionColumns, sortKeys, rowNumber),
+                List.of(Calls.createPredicate(ScalarFunction.EQUAL, rowNumber, Calls.createBigint(1)))));
     }
 
     /** Returns what remains to be checked of {@code conjunct}. */

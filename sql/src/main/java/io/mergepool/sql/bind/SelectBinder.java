@@ -14,9 +14,11 @@ import io.mergepool.sql.relation.Relation;
 import io.mergepool.sql.relation.Relations;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,9 @@ final class SelectBinder {
     private final RelationBuilder builder;
     private final List<String> names = new ArrayList<>();
     private final List<Operand> outputs = new ArrayList<>();
+
+    /** Binding a subquery again would give another column, which a repeated expression could not be matched with. */
+    private final Map<ExpressionSyntax, Integer> outputIndexesBySyntax = new HashMap<>();
 
     SelectBinder(BindContext context, Scope scope, Relation input) {
         this.context = context;
@@ -45,6 +50,9 @@ final class SelectBinder {
         select.items().forEach(this::bindItem);
         scope.setOutputs(names, List.copyOf(outputs));
         scope.setClause(Scope.Clause.GROUP_BY);
+        if (select.groupingSets().size() > 1) {
+            select.groupingSets().stream().flatMap(List::stream).forEach(this::materializeConstantKey);
+        }
         List<List<Expression>> groupingSets = select.groupingSets().stream()
                 .map(set -> set.stream().map(this::bindGroupKey).toList())
                 .toList();
@@ -56,7 +64,9 @@ final class SelectBinder {
         scope.setClause(Scope.Clause.SELECT);
         Expression qualify = select.qualify() == null ? null : expressions.bindCondition(select.qualify(), "QUALIFY");
         List<Windows.OrderKey> order = bindOrderKeys(ordered);
-
+        List<Expression> distinctKeys = select.distinctKeys().stream()
+                .map(key -> context.coercions.resolveOperand(bindSortOperand(key)))
+                .toList();
         if (scope.aggregation.isPresent()) {
             scope.aggregation.applyTo(builder, context);
         }
@@ -66,6 +76,12 @@ final class SelectBinder {
         scope.windows.applyTo(builder, this::rewriteExpression, context.subqueries);
         if (qualify != null) {
             builder.addFilter(rewriteExpression(qualify));
+        }
+        if (!distinctKeys.isEmpty()) {
+            Function<Expression, ColumnReference> columnSource = key -> builder.toColumn(rewriteExpression(key));
+            builder.retainFirstRows(
+                    distinctKeys.stream().map(columnSource).distinct().toList(),
+                    order.stream().map(key -> key.toSortKey(columnSource)).toList());
         }
         UnaryOperator<Expression> rewriter = select.isDistinct() ? applyDistinct() : this::rewriteExpression;
         return applyOrder(ordered, order, rewriter);
@@ -88,10 +104,13 @@ final class SelectBinder {
             context.countNodes(fields.size());
             for (Scope.Field field : fields) {
                 names.add(field.name());
-                outputs.add(Operand.of(field.column()));
+                outputs.add(context.restoreUntypedNull(Operand.of(field.column())));
             }
         } else {
             outputs.add(expressions.bindOperand(item.expression()));
+            if (!context.subqueries.isEmpty()) {
+                outputIndexesBySyntax.putIfAbsent(item.expression(), outputs.size() - 1);
+            }
             names.add(
                     item.alias() != null
                             ? item.alias()
@@ -102,11 +121,24 @@ final class SelectBinder {
     }
 
     /** In GROUP BY, a bare name is an input column before it is an output column. */
-    private Expression bindGroupKey(ExpressionSyntax syntax) {
+    private int findGroupOutput(ExpressionSyntax syntax) {
         boolean isInputColumn =
                 syntax instanceof ExpressionSyntax.ColumnName name && scope.findField(name.parts()) != null;
-        Expression key = context.coercions.resolveOperand(
-                isInputColumn ? expressions.bindOperand(syntax) : bindOutputOrExpression(syntax, "GROUP BY"));
+        return isInputColumn ? -1 : findOutput(syntax, "GROUP BY");
+    }
+
+    /** A constant output that is a grouping key needs a column, because it is NULL in the sets that omit it. */
+    private void materializeConstantKey(ExpressionSyntax syntax) {
+        int outputIndex = findGroupOutput(syntax);
+        if (outputIndex >= 0
+                && context.coercions.resolveOperand(outputs.get(outputIndex)) instanceof Constant constant) {
+            outputs.set(outputIndex, Operand.of(builder.toColumn(constant)));
+            scope.setOutputs(names, List.copyOf(outputs));
+        }
+    }
+
+    private Expression bindGroupKey(ExpressionSyntax syntax) {
+        Expression key = context.coercions.resolveOperand(bindOutputOrExpression(syntax, findGroupOutput(syntax)));
         if (scope.aggregation.computesAny(context.subqueries.collectInputIds(List.of(key)))) {
             throw createInvalidArgument("An aggregate in GROUP BY is not allowed");
         }
@@ -125,29 +157,38 @@ final class SelectBinder {
     private List<Windows.OrderKey> bindOrderKeys(QuerySyntax.Ordered ordered) {
         List<Windows.OrderKey> keys = new ArrayList<>();
         for (QuerySyntax.OrderItem item : ordered.order()) {
-            for (Operand key :
-                    bindOutputOrExpression(item.expression(), "ORDER BY").getElements()) {
+            for (Operand key : bindSortOperand(item.expression()).getElements()) {
                 keys.add(new Windows.OrderKey(
-                        context.coercions.resolveOperand(key), item.isDescending(), item.isNullFirst()));
+                        context.coercions.resolveSortKey(key), item.isDescending(), item.isNullFirst()));
             }
         }
         return keys;
     }
 
-    /** Only a position or a bare name prefers an output column. Within an expression, input columns come first. */
-    private Operand bindOutputOrExpression(ExpressionSyntax syntax, String clauseName) {
-        int outputIndex = syntax instanceof ExpressionSyntax.ColumnName name
-                        && name.parts().size() == 1
-                ? scope.findOutput(name.parts().getFirst())
-                : -1;
+    private Operand bindSortOperand(ExpressionSyntax syntax) {
+        return bindOutputOrExpression(syntax, findOutput(syntax, "ORDER BY"));
+    }
+
+    private Operand bindOutputOrExpression(ExpressionSyntax syntax, int outputIndex) {
+        return outputIndex >= 0 ? context.countCopy(outputs.get(outputIndex)) : expressions.bindOperand(syntax);
+    }
+
+    /**
+     * Returns the index of the output column that {@code syntax} names, numbers or repeats, or -1. Within any other
+     * expression, input columns come first.
+     */
+    private int findOutput(ExpressionSyntax syntax, String clauseName) {
+        if (syntax instanceof ExpressionSyntax.ColumnName name && name.parts().size() == 1) {
+            return scope.findOutput(name.parts().getFirst());
+        }
         if (syntax instanceof ExpressionSyntax.Literal literal && literal.value() instanceof Long position) {
             if (position < 1 || position > outputs.size()) {
                 throw createInvalidArgument(
                         "%s position %d is not between 1 and %d".formatted(clauseName, position, outputs.size()));
             }
-            outputIndex = position.intValue() - 1;
+            return position.intValue() - 1;
         }
-        return outputIndex >= 0 ? context.countCopy(outputs.get(outputIndex)) : expressions.bindOperand(syntax);
+        return outputIndexesBySyntax.getOrDefault(syntax, -1);
     }
 
     private Expression rewriteExpression(Expression expression) {

@@ -22,6 +22,9 @@ final class TypeRules {
     /** The digits that a quotient has after those of its dividend, if there is room. */
     private static final int QUOTIENT_EXTRA_SCALE = 16;
 
+    /** A constant divisor may have this many digits before it adds to the scale of a quotient. */
+    private static final int QUOTIENT_SPARE_DIGITS = 3;
+
     /** A quotient keeps this many integer digits, which hold any BIGINT. */
     private static final int QUOTIENT_INTEGER_DIGITS = 20;
 
@@ -104,7 +107,8 @@ final class TypeRules {
                 yield createDecimal(leftDigits + rightDigits, Math.min(leftScale + rightScale, maxScale));
             }
             case DIVIDE -> {
-                int integerDigits = leftDigits + rightScale;
+                int leadingZeroCount = Math.max(0, getMagnitude(right) - 1);
+                int integerDigits = Math.max(1, leftDigits + (leadingZeroCount > 0 ? -leadingZeroCount : rightScale));
                 int knownDigits = countKnownQuotientDigits(left, right);
                 int reservedDigits = Math.max(Math.min(integerDigits, QUOTIENT_INTEGER_DIGITS), knownDigits);
                 yield createDecimal(
@@ -112,7 +116,13 @@ final class TypeRules {
                         Math.clamp(
                                 ColumnType.MAX_PRECISION - reservedDigits,
                                 leftScale,
-                                leftScale + QUOTIENT_EXTRA_SCALE + Math.max(0, -knownDigits)));
+                                leftScale
+                                        + QUOTIENT_EXTRA_SCALE
+                                        + Math.max(
+                                                0,
+                                                left instanceof Constant
+                                                        ? -knownDigits
+                                                        : leadingZeroCount - QUOTIENT_SPARE_DIGITS)));
             }
             case REMAINDER -> createDecimal(Math.min(leftDigits, rightDigits), largerScale);
             default -> createDecimal(Math.max(leftDigits, rightDigits) + 1, largerScale);
@@ -127,8 +137,9 @@ final class TypeRules {
         if (dividend instanceof Constant) {
             return getMagnitude(dividend) - getMagnitude(divisor) + 1;
         }
+        int divisorDigits = Math.max(0, getMagnitude(divisor) - 1);
         return dividend instanceof ColumnReference && dividend.type().precision() < ColumnType.MAX_PRECISION
-                ? countIntegerDigits(dividend)
+                ? countIntegerDigits(dividend) - divisorDigits
                 : 0;
     }
 

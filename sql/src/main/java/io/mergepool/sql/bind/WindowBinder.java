@@ -104,11 +104,7 @@ final class WindowBinder {
             case LAG, LEAD -> {
                 FunctionBinder.checkArgumentCount(call.name(), operands, 1, 3);
                 List<Expression> values = coercions.unifyOperands(
-                        List.of(
-                                operands.getFirst(),
-                                operands.size() == 3
-                                        ? operands.getLast()
-                                        : new Operand.Untyped(null, Operand.NO_PARAMETER)),
+                        List.of(operands.getFirst(), operands.size() == 3 ? operands.getLast() : Operand.NULL),
                         call.name());
                 yield List.of(
                         values.getFirst(),

@@ -37,6 +37,11 @@ final class ComparisonSimplifier {
         if (areColumnsReversed || (left instanceof Constant && !(right instanceof Constant))) {
             return simplifyComparison(comparison.commuteComparison(), right, left);
         }
+        if (left.type().kind() == TypeKind.TIMESTAMP
+                && Calls.removeDateCast(left).type().kind() == TypeKind.DATE
+                && Calls.removeDateCast(right).type().kind() == TypeKind.DATE) {
+            return simplifyComparison(comparison, Calls.removeDateCast(left), Calls.removeDateCast(right));
+        }
         Expression inverted = left instanceof Call call && right instanceof Constant constant
                 ? invertFunction(comparison, call, requireNonNull(constant.value()))
                 : null;

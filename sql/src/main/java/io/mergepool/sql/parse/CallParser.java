@@ -29,7 +29,7 @@ final class CallParser {
             case "cast" -> {
                 ExpressionSyntax operand = expressions.parseExpression();
                 tokens.expectText("AS");
-                yield new ExpressionSyntax.Cast(operand, TypeParser.parseType(tokens));
+                yield expressions.parseCastType(operand);
             }
             case "extract" -> createCall("date_part", parseField(), parseAfter("FROM"));
             case "position" -> {

@@ -1,13 +1,15 @@
 package io.mergepool.sql.parse;
 
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+import static io.mergepool.query.value.SqlErrors.createUnsupported;
 import static io.mergepool.sql.parse.ExpressionSyntax.createCall;
 import static io.mergepool.sql.parse.ExpressionSyntax.createOperation;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.mergepool.format.ColumnType;
 import io.mergepool.query.expression.ScalarFunction;
-import io.mergepool.query.expression.TimeField;
 import io.mergepool.query.value.Casts;
 import io.mergepool.query.value.SqlValues;
 import java.math.BigDecimal;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses expressions by precedence climbing, with PostgreSQL's precedences. */
 final class ExpressionParser {
+    private static final int MICROSECOND_DIGITS = 6;
     private static final ExpressionSyntax NULL = new ExpressionSyntax.UntypedLiteral(null);
 
     /** From the lowest to the highest. */
@@ -70,6 +73,10 @@ final class ExpressionParser {
     ExpressionSyntax parseAbove(Precedence limit) {
         return tokens.parseNested(() -> {
             ExpressionSyntax expression = parsePrefix();
+            if (tokens.isAt("AT", "TIME", "ZONE")) {
+                throw createInvalidArgument(
+                        "AT TIME ZONE is not supported, because one type stands for both TIMESTAMP and TIMESTAMPTZ; use convert_tz(time, 'UTC', 'Europe/Berlin')");
+            }
             for (Precedence next = peekPrecedence(); next.compareTo(limit) > 0; next = peekPrecedence()) {
                 expression = parseInfix(expression, next);
             }
@@ -107,7 +114,7 @@ final class ExpressionParser {
             case MEMBERSHIP -> negateIf(tokens.acceptText("NOT"), parseMembership(left));
             case CAST -> {
                 tokens.readToken();
-                yield new ExpressionSyntax.Cast(left, TypeParser.parseType(tokens));
+                yield parseCastType(left);
             }
             default -> createOperation(parseOperator(), left, parseAbove(precedence));
         };
@@ -220,7 +227,10 @@ final class ExpressionParser {
                     ? parseNumber("-" + tokens.readToken().text())
                     : createOperation(ScalarFunction.NEGATE, parseAbove(Precedence.SIGN));
         }
-        return tokens.acceptText("+") ? parseAbove(Precedence.SIGN) : parsePrimary();
+        // An operation, so that ORDER BY +1 is not a position.
+        return tokens.acceptText("+")
+                ? createOperation(ScalarFunction.ADD, parseAbove(Precedence.SIGN))
+                : parsePrimary();
     }
 
     private ExpressionSyntax parsePrimary() {
@@ -255,7 +265,8 @@ final class ExpressionParser {
                         || next.kind() == Token.Kind.NUMBER
                         || next.matches("?")
                         || next.matches("("))) {
-            return parseInterval();
+            tokens.readToken();
+            return IntervalParser.parseUnits(tokens, parsePrimary());
         }
         if (next.kind() == Token.Kind.STRING
                 || tokens.isAt("TIMESTAMP", "WITH")
@@ -323,19 +334,30 @@ final class ExpressionParser {
         return new ExpressionSyntax.Operation(ScalarFunction.CASE, operands);
     }
 
-    private ExpressionSyntax parseInterval() {
-        tokens.readToken();
-        boolean isText = tokens.peekToken().kind() != Token.Kind.NUMBER;
-        ExpressionSyntax amount = parsePrimary();
-        TimeField unit = TimeField.findField(tokens.peekToken().keyword());
-        if (unit != null && unit.isUnit()) {
-            tokens.readToken();
-            return new ExpressionSyntax.Interval(amount, unit);
+    /** Parses the type of a cast, and converts {@code operand} to it. */
+    ExpressionSyntax parseCastType(ExpressionSyntax operand) {
+        if (tokens.acceptText("INTERVAL")) {
+            return new ExpressionSyntax.Interval(operand, null);
         }
-        if (!isText) {
-            throw tokens.createSyntaxError("a unit of time");
-        }
-        return new ExpressionSyntax.Interval(amount, null);
+        Integer fractionDigits = tokens.isAt("TIMESTAMP", "(") || tokens.isAt("TIMESTAMPTZ", "(")
+                ? Ints.tryParse(tokens.peekToken(2).text())
+                : null;
+        ExpressionSyntax cast = new ExpressionSyntax.Cast(operand, TypeParser.parseType(tokens));
+        return fractionDigits == null || fractionDigits >= MICROSECOND_DIGITS
+                ? cast
+                : roundTimestamp(cast, fractionDigits);
+    }
+
+    private static ExpressionSyntax roundTimestamp(ExpressionSyntax time, int fractionDigits) {
+        String unit = switch (fractionDigits) {
+            case 0 -> "second";
+            case 3 -> "millisecond";
+            default -> throw createUnsupported("A cast to TIMESTAMP(%d)".formatted(fractionDigits));
+        };
+        return createCall(
+                "date_trunc",
+                new ExpressionSyntax.UntypedLiteral(unit),
+                createOperation(ScalarFunction.ADD, time, new ExpressionSyntax.UntypedLiteral("0.5 " + unit)));
     }
 
     /** The Flight SQL JDBC driver passes {d ...}, {ts ...} and {fn ...} on to the server. */

@@ -19,9 +19,19 @@ public sealed interface ExpressionSyntax {
     /**
      * A column's name, with its qualifiers.
      *
-     * @param position the index of the name in the SQL text
+     * @param position the index of the name in the SQL text; ignored by equals
      */
-    record ColumnName(List<String> parts, int position) implements ExpressionSyntax {}
+    record ColumnName(List<String> parts, int position) implements ExpressionSyntax {
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof ColumnName name && name.parts.equals(parts);
+        }
+
+        @Override
+        public int hashCode() {
+            return parts.hashCode();
+        }
+    }
 
     /** All columns of the table {@code qualifier}, or of all tables if that is empty. */
     record Wildcard(List<String> qualifier) implements ExpressionSyntax {}

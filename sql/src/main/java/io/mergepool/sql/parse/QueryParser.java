@@ -42,19 +42,28 @@ final class QueryParser {
     }
 
     QuerySyntax parseQuery() {
-        if (!tokens.acceptText("WITH")) {
-            return completeQuery(parsePrimary());
-        }
-        if (tokens.isAt("RECURSIVE")) {
+        return parseQuery(parseWithClause());
+    }
+
+    /** Parses the query that follows the WITH clause {@code namedQueries}, which may be empty. */
+    QuerySyntax parseQuery(List<QuerySyntax.NamedQuery> namedQueries) {
+        QuerySyntax query = completeQuery(parsePrimary());
+        return namedQueries.isEmpty() ? query : new QuerySyntax.With(namedQueries, query);
+    }
+
+    List<QuerySyntax.NamedQuery> parseWithClause() {
+        if (tokens.isAt("WITH", "RECURSIVE")) {
             throw createUnsupported("WITH RECURSIVE");
         }
-        return new QuerySyntax.With(tokens.parseList(this::parseNamedQuery), completeQuery(parsePrimary()));
+        return tokens.acceptText("WITH") ? tokens.parseList(this::parseNamedQuery) : List.of();
     }
 
     private QuerySyntax.NamedQuery parseNamedQuery() {
         String name = tokens.parseName();
         List<String> columnNames = tokens.parseColumnNames();
         tokens.expectText("AS");
+        tokens.acceptText("NOT", "MATERIALIZED");
+        tokens.acceptText("MATERIALIZED");
         return new QuerySyntax.NamedQuery(name, columnNames, tokens.parseEnclosed(this::parseQuery));
     }
 
@@ -64,7 +73,7 @@ final class QueryParser {
         while (tokens.isAt("UNION") || tokens.isAt("EXCEPT")) {
             SetOperator operator = SetOperator.valueOf(tokens.readToken().keyword());
             query = new QuerySyntax.SetOperation(
-                    operator, parseSetQuantifier(), query, completeIntersection(parsePrimary()));
+                    operator, parseQuantifier("ALL", "DISTINCT"), query, completeIntersection(parsePrimary()));
         }
         List<QuerySyntax.OrderItem> order = expressions.parseOrder();
         ExpressionSyntax limit = parseLimit();
@@ -81,13 +90,15 @@ final class QueryParser {
     private QuerySyntax completeIntersection(QuerySyntax first) {
         QuerySyntax query = first;
         while (tokens.acceptText("INTERSECT")) {
-            query = new QuerySyntax.SetOperation(SetOperator.INTERSECT, parseSetQuantifier(), query, parsePrimary());
+            query = new QuerySyntax.SetOperation(
+                    SetOperator.INTERSECT, parseQuantifier("ALL", "DISTINCT"), query, parsePrimary());
         }
         return query;
     }
 
-    private boolean parseSetQuantifier() {
-        return !tokens.acceptText("DISTINCT") && tokens.acceptText("ALL");
+    /** Reads either keyword if it comes next, and returns whether that was {@code keyword}. */
+    private boolean parseQuantifier(String keyword, String defaultKeyword) {
+        return !tokens.acceptText(defaultKeyword) && tokens.acceptText(keyword);
     }
 
     private @Nullable ExpressionSyntax parseLimit() {
@@ -113,13 +124,14 @@ final class QueryParser {
                     tokens.parseList(() -> tokens.parseEnclosedList(expressions::parseExpression)));
         }
         tokens.expectText("SELECT");
-        if (tokens.isAt("DISTINCT", "ON")) {
-            throw createInvalidArgument("DISTINCT ON is not supported; use QUALIFY row_number() OVER (...) = 1");
-        }
+        List<ExpressionSyntax> distinctKeys = tokens.acceptText("DISTINCT", "ON")
+                ? tokens.parseEnclosedList(expressions::parseExpression)
+                : List.of();
         return new QuerySyntax.Select(
-                !tokens.acceptText("ALL") && tokens.acceptText("DISTINCT"),
+                distinctKeys.isEmpty() && parseQuantifier("DISTINCT", "ALL"),
+                distinctKeys,
                 tokens.parseList(this::parseSelectItem),
-                tokens.acceptText("FROM") ? parseFrom() : null,
+                parseTables("FROM"),
                 expressions.parseClause("WHERE"),
                 tokens.acceptText("GROUP", "BY") ? parseGroupingSets() : List.of(),
                 expressions.parseClause("HAVING"),
@@ -196,8 +208,12 @@ final class QueryParser {
         return lists.stream().flatMap(List::stream).toList();
     }
 
-    /** A comma has a lower precedence than JOIN. */
-    private TableSyntax parseFrom() {
+    /** Returns the tables after {@code keyword}, or null if that does not come next. A comma has a lower precedence than JOIN. */
+    @Nullable
+    TableSyntax parseTables(String keyword) {
+        if (!tokens.acceptText(keyword)) {
+            return null;
+        }
         return tokens.parseList(() -> completeJoins(parseTable())).stream()
                 .reduce((left, right) -> new TableSyntax.Joined(JoinType.INNER, left, right, null, List.of(), false))
                 .orElseThrow();

@@ -9,10 +9,12 @@ public sealed interface QuerySyntax {
     /**
      * One SELECT block.
      *
+     * @param distinctKeys the expressions of DISTINCT ON
      * @param groupingSets one set for a plain GROUP BY, and none without that clause
      */
     record Select(
             boolean isDistinct,
+            List<ExpressionSyntax> distinctKeys,
             List<SelectItem> items,
             @Nullable TableSyntax from,
             @Nullable ExpressionSyntax where,

@@ -45,8 +45,23 @@ public final class SqlParser {
     }
 
     private StatementSyntax parseSyntax() {
-        if (QueryParser.startsQuery(tokens, 0) || tokens.isAt("(")) {
-            return new StatementSyntax.Query(queries.parseQuery());
+        List<QuerySyntax.NamedQuery> namedQueries = queries.parseWithClause();
+        if (tokens.acceptText("INSERT")) {
+            return parseInsert(namedQueries);
+        } else if (tokens.acceptText("UPDATE")) {
+            return parseUpdate(namedQueries);
+        } else if (tokens.acceptText("DELETE")) {
+            tokens.expectText("FROM");
+            return new StatementSyntax.Mutation(
+                    namedQueries,
+                    parseTableName(),
+                    tokens.parseAlias(),
+                    List.of(),
+                    List.of(),
+                    queries.parseTables("USING"),
+                    expressions.parseClause("WHERE"));
+        } else if (!namedQueries.isEmpty() || QueryParser.startsQuery(tokens, 0) || tokens.isAt("(")) {
+            return new StatementSyntax.Query(queries.parseQuery(namedQueries));
         } else if (tokens.acceptText("EXPLAIN")) {
             return new StatementSyntax.Explain(queries.parseQuery());
         } else if (tokens.acceptText("SHOW")) {
@@ -54,19 +69,6 @@ public final class SqlParser {
             return new StatementSyntax.ShowTables();
         } else if (tokens.acceptText("DESCRIBE")) {
             return new StatementSyntax.DescribeTable(parseTableName());
-        } else if (tokens.acceptText("INSERT")) {
-            tokens.expectText("INTO");
-            String tableName = parseTableName();
-            boolean isAtQuery = QueryParser.startsQuery(tokens, 1) || tokens.isAt("(", "(");
-            return new StatementSyntax.Insert(
-                    tableName, isAtQuery ? List.of() : tokens.parseColumnNames(), queries.parseQuery());
-        } else if (tokens.acceptText("UPDATE")) {
-            return parseUpdate();
-        } else if (tokens.acceptText("DELETE")) {
-            tokens.expectText("FROM");
-            return new StatementSyntax.Mutation(
-                    parseTableName(), tokens.parseAlias(), List.of(), List.of(), expressions.parseClause("WHERE"));
-
         } else if (tokens.acceptText("TRUNCATE")) {
             tokens.acceptText("TABLE");
             return new StatementSyntax.Truncate(parseTableName());
@@ -83,7 +85,17 @@ public final class SqlParser {
                 "SELECT, WITH, VALUES, INSERT, UPDATE, DELETE, TRUNCATE, CREATE TABLE, ALTER TABLE, DROP TABLE, EXPLAIN, SHOW TABLES or DESCRIBE");
     }
 
-    private StatementSyntax parseUpdate() {
+    private StatementSyntax parseInsert(List<QuerySyntax.NamedQuery> namedQueries) {
+        tokens.expectText("INTO");
+        String tableName = parseTableName();
+        boolean isAtQuery = QueryParser.startsQuery(tokens, 1) || tokens.isAt("(", "(");
+        return new StatementSyntax.Insert(
+                tableName,
+                isAtQuery ? List.of() : tokens.parseColumnNames(),
+                namedQueries.isEmpty() ? queries.parseQuery() : queries.parseQuery(namedQueries));
+    }
+
+    private StatementSyntax parseUpdate(List<QuerySyntax.NamedQuery> namedQueries) {
         String tableName = parseTableName();
         String alias = tokens.parseAlias();
         List<String> columnNames = new ArrayList<>();
@@ -93,7 +105,14 @@ public final class SqlParser {
             tokens.expectText("=");
             return expressions.parseExpression();
         });
-        return new StatementSyntax.Mutation(tableName, alias, columnNames, values, expressions.parseClause("WHERE"));
+        return new StatementSyntax.Mutation(
+                namedQueries,
+                tableName,
+                alias,
+                columnNames,
+                values,
+                queries.parseTables("FROM"),
+                expressions.parseClause("WHERE"));
     }
 
     private String parseTableName() {

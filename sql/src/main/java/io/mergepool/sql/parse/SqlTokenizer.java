@@ -29,6 +29,10 @@ final class SqlTokenizer {
         if (first == '\'' || first == '"') {
             return readQuoted(first);
         }
+        if (isAnyAt(index, "nN") && isAnyAt(index + 1, "'")) {
+            index++;
+            return readQuoted('\'');
+        }
         if (isDigitAt(index) || (first == '.' && isDigitAt(index + 1))) {
             return readNumber();
         }

@@ -22,12 +22,18 @@ public sealed interface StatementSyntax {
      */
     record Insert(String tableName, List<String> columnNames, QuerySyntax source) implements StatementSyntax {}
 
-    /** An UPDATE that assigns {@code values} to {@code columnNames}, or a DELETE if both are empty. */
+    /**
+     * An UPDATE that assigns {@code values} to {@code columnNames}, or a DELETE if both are empty.
+     *
+     * @param from the other tables, after FROM or USING
+     */
     record Mutation(
+            List<QuerySyntax.NamedQuery> namedQueries,
             String tableName,
             @Nullable String alias,
             List<String> columnNames,
             List<ExpressionSyntax> values,
+            @Nullable TableSyntax from,
             @Nullable ExpressionSyntax where)
             implements StatementSyntax {}
 

@@ -24,6 +24,7 @@ final class TypeParser {
             return ColumnType.BIGINT;
         } else if (tokens.acceptAny("DOUBLE", "FLOAT", "FLOAT4", "FLOAT8", "REAL")) {
             tokens.acceptText("PRECISION");
+            skipLength(tokens);
             return ColumnType.DOUBLE;
         } else if (tokens.acceptAny("DECIMAL", "NUMERIC", "DEC")) {
             return tokens.isAt("(")
@@ -46,7 +47,7 @@ final class TypeParser {
         throw tokens.createSyntaxError("a type (BOOLEAN, INT, BIGINT, DOUBLE, DECIMAL, VARCHAR, DATE or TIMESTAMP)");
     }
 
-    private static void skipLength(TokenStream tokens) {
+    static void skipLength(TokenStream tokens) {
         if (tokens.isAt("(")) {
             tokens.parseEnclosed(tokens::parseInteger);
         }

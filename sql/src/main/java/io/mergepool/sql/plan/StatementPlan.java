@@ -24,19 +24,34 @@ public sealed interface StatementPlan {
     record Insert(TableDefinition table, Volatility volatility, Iterable<PlanNode> sources) implements StatementPlan {}
 
     /**
-     * UPDATE or DELETE.
+     * An UPDATE or DELETE that reads only the row that it changes.
      *
      * @param isConstant whether it has one row of parameters, and assigns constants under a condition that cannot fail
-     * @param subqueryPlan computes all subqueries at once, so that they share their snapshots; null if there are none
-     * @param changeFactory takes the rows of {@code subqueryPlan}, and gives one change for each row of parameters
+     * @param changes one for each row of parameters
      */
-    record Mutation(
-            TableDefinition table,
-            Volatility volatility,
-            boolean isConstant,
-            @Nullable PlanNode subqueryPlan,
-            Function<List<@Nullable Object[]>, Iterable<RowChange>> changeFactory)
+    record Mutation(TableDefinition table, Volatility volatility, boolean isConstant, Iterable<RowChange> changes)
             implements StatementPlan {}
+
+    /**
+     * An UPDATE or DELETE whose subqueries are all uncorrelated.
+     *
+     * @param subqueryPlan computes all subqueries at once, so that they share their snapshots
+     * @param changeFactory takes the rows of {@code subqueryPlan}
+     * @param fallback plans the same statement for the case that those rows are too many
+     */
+    record SubqueryMutation(
+            TableDefinition table,
+            PlanNode subqueryPlan,
+            Function<List<@Nullable Object[]>, RowChange> changeFactory,
+            Supplier<KeyedMutation> fallback)
+            implements StatementPlan {}
+
+    /**
+     * An UPDATE or DELETE whose rows a query selects.
+     *
+     * @param rowPlan returns distinct keys, each followed by its arguments for {@code change}
+     */
+    record KeyedMutation(TableDefinition table, PlanNode rowPlan, RowChange change) implements StatementPlan {}
 
     /** CREATE, ALTER or DROP TABLE, whose syntax says everything. */
     record Definition(StatementSyntax syntax) implements StatementPlan {}

@@ -54,7 +54,18 @@ public final class Calls {
     }
 
     public static Expression createCast(Expression operand, ColumnType type) {
-        return operand.type().equals(type) ? operand : createCall(ScalarFunction.CAST, type, operand);
+        Expression source = type.kind() == TypeKind.DATE ? removeDateCast(operand) : operand;
+        return source.type().equals(type) ? source : createCall(ScalarFunction.CAST, type, source);
+    }
+
+    /** Returns the DATE that {@code expression} casts to TIMESTAMP, or else {@code expression}. */
+    public static Expression removeDateCast(Expression expression) {
+        List<Expression> arguments = findArguments(expression, ScalarFunction.CAST);
+        return expression.type().kind() == TypeKind.TIMESTAMP
+                        && !arguments.isEmpty()
+                        && arguments.getFirst().type().kind() == TypeKind.DATE
+                ? arguments.getFirst()
+                : expression;
     }
 
     public static Constant createBigint(long value) {

@@ -1,0 +1,50 @@
+package io.mergepool.frontend.statement;
+
+import com.google.protobuf.ByteString;
+import io.mergepool.protocol.StatementRecord;
+
+/** Writes the parts of one evaluation of a statement to the bucket. */
+final class PartStager {
+    private static final int MAX_INLINE_BYTES = 64 << 10;
+
+    private final StatementStore store;
+    private final StatementDecision decision;
+    private final StatementRecord.Changes.Builder changes;
+
+    /** Ends an evaluation that is needless, because an earlier attempt has committed another. */
+    static final class AlreadyCommittedException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
+    PartStager(StatementStore store, StatementDecision decision, String partPrefix) {
+        this.store = store;
+        this.decision = decision;
+        this.changes = StatementRecord.Changes.newBuilder().setPartPrefix(partPrefix);
+    }
+
+    boolean hasWrittenParts() {
+        return changes.getPartCount() > 0;
+    }
+
+    void writePart(ByteString part, long decodedBytes) {
+        if (decision.findCommitted() != null) {
+            throw new AlreadyCommittedException();
+        }
+        store.writePart(changes.getPartPrefix(), changes.getPartCount(), part);
+        changes.setPartCount(changes.getPartCount() + 1)
+                .setMaxPartBytes(Math.max(changes.getMaxPartBytes(), decodedBytes));
+    }
+
+    /** Returns the message from which any node can apply all parts. */
+    StatementRecord.Changes.Builder finishChanges(ByteString lastPart, long decodedBytes) {
+        if (hasWrittenParts() || (lastPart.size() > MAX_INLINE_BYTES && decision.isStored())) {
+            writePart(lastPart, decodedBytes);
+            return changes;
+        }
+        return changes.setInlinePart(lastPart).setMaxPartBytes(decodedBytes);
+    }
+
+    void deleteParts() {
+        store.deleteParts(changes);
+    }
+}
