@@ -48,6 +48,12 @@ public final class BlockCache implements FileCache, AutoCloseable {
     /** A merge output's columns may evict others if this fraction of them replaces blocks that were in use. */
     private static final double MIN_INHERITED_FRACTION = 0.5;
 
+    /** A cache that has space for a smaller fraction of the columns admits few of their misses. */
+    private static final double MIN_CACHED_COLUMN_FRACTION = 0.125;
+
+    /** So does a cache that lacks a larger fraction of the key indexes, whose downloads need the network. */
+    private static final double MAX_MISSING_INDEX_FRACTION = 0.125;
+
     private static final int READ_THREAD_COUNT = 32;
 
     /** Each read has a waiting query, whose number is limited elsewhere. */
@@ -143,12 +149,12 @@ public final class BlockCache implements FileCache, AutoCloseable {
                 .register(registry);
         Gauge.builder(
                         "mergepool.cache.index.demand.bytes",
-                        () -> openFiles.values().stream()
-                                .mapToLong(
-                                        file -> BlockFile.getOffset(file.table.getBlockCount() - file.firstIndexBlock))
-                                .sum())
+                        () -> countIndexBlocks() * BlockFile.BLOCK_BYTES)
                 .register(registry);
         FunctionCounter.builder("mergepool.cache.failed.reads", fetcher.failedReadCount, AtomicLong::doubleValue)
+                .register(registry);
+        FunctionCounter.builder("mergepool.cache.downloaded.bytes", fetcher.uncachedRanges.downloadedBytes, AtomicLong::doubleValue)
+                .tag("purpose", "uncached_read")
                 .register(registry);
         for (SlotAllocator.Rank rank : SlotAllocator.Rank.values()) {
             Gauge.builder("mergepool.cache.bytes", () -> BlockFile.getOffset(writer.slots.getSlotCount(rank)))
@@ -161,6 +167,10 @@ public final class BlockCache implements FileCache, AutoCloseable {
                     .tag("purpose", purpose.name().toLowerCase(Locale.ROOT))
                     .register(registry);
         }
+    }
+
+    private long countIndexBlocks() {
+        return openFiles.values().stream().mapToLong(file -> file.table.getBlockCount() - file.firstIndexBlock).sum();
     }
 
     /** Charges the download buffers and the block tables to {@code memory}, once a second. */
@@ -181,6 +191,7 @@ public final class BlockCache implements FileCache, AutoCloseable {
                     Math.min(openBlockCount, writer.slots.getSlotLimit()) * BlockFile.BLOCK_BYTES,
                     BlockFile.getOffset(writer.slots.getSlotCount(SlotAllocator.Rank.INDEX)),
                     pageCacheBytes.getAsLong());
+            fetcher.uncachedRanges.isEnabled = shouldLimitColumnAdmission();
             closedFiles.values().stream()
                     .filter(file -> file.expiryTickCount <= tickCount)
                     .toList()
@@ -192,6 +203,12 @@ public final class BlockCache implements FileCache, AutoCloseable {
             }
         }
         warmUp.requestMissingBlocks(List.copyOf(openFiles.values()));
+    }
+
+    private boolean shouldLimitColumnAdmission() {
+        long indexBlockCount = countIndexBlocks();
+        return writer.slots.getSlotLimit() - indexBlockCount < MIN_CACHED_COLUMN_FRACTION * (double) (openBlockCount - indexBlockCount)
+                || writer.slots.getSlotCount(SlotAllocator.Rank.INDEX) < (1 - MAX_MISSING_INDEX_FRACTION) * (double) indexBlockCount;
     }
 
     @Override
@@ -253,7 +270,7 @@ public final class BlockCache implements FileCache, AutoCloseable {
         if (openFile.table.getMissingBlockCount() > 0
                 && fetcher.getQueuedRequestCount(openFile.getPrefetchPurpose(offset, length))
                         < MAX_QUEUED_PREFETCH_COUNT) {
-            var _ = openFile.fetchRange(offset, length);
+            openFile.prefetchFromStore(offset, length);
         }
     }
 

@@ -68,6 +68,11 @@ final class BlockCacheFile implements CachedFile {
     }
 
     @Override
+    public boolean mayReadIndexFromDisk() {
+        return writer.pageCachePolicy.prefetchesIndexes() && isIndexLocal();
+    }
+
+    @Override
     public CompletableFuture<Void> fetchRange(long offset, int length) {
         Objects.checkFromIndexSize(offset, length, getSize());
         int firstBlock = (int) (offset >> BLOCK_SHIFT);
@@ -79,6 +84,16 @@ final class BlockCacheFile implements CachedFile {
                 ? CompletableFuture.completedFuture(null)
                 : fetcher.fetchBlocks(getPrefetchPurpose(offset, length), this, firstBlock, endBlock)
                         .thenAccept(_ -> {});
+    }
+
+    /** Starts to download what is missing of a range that is about to be read. */
+    void prefetchFromStore(long offset, int length) {
+        int firstBlock = (int) (offset >> BLOCK_SHIFT);
+        int endBlock = BlockFile.countBlocks(offset + length);
+        if (IntStream.range(firstBlock, endBlock).anyMatch(blockIndex -> table.getEntry(blockIndex) == 0)
+                && (endBlock > firstIndexBlock || !fetcher.uncachedRanges.tryFetchRange(this, offset, length))) {
+            var _ = fetchRange(offset, length);
+        }
     }
 
     /** Starts the disk reads of a scan, which then reads the mapping. */
@@ -193,7 +208,8 @@ final class BlockCacheFile implements CachedFile {
             long start = position + copiedLength;
             int partLength = Math.min(length - copiedLength, BLOCK_BYTES - ((int) start & (BLOCK_BYTES - 1)));
             if (tryReadBlock(start, target, offset + copiedLength, partLength)
-                    || tryReadDownloads(fetched, start, target, offset + copiedLength, partLength)) {
+                    || tryReadDownloads(fetched, start, target, offset + copiedLength, partLength)
+                    || fetcher.uncachedRanges.tryRead(this, start, target, offset + copiedLength, partLength)) {
                 copiedLength += partLength;
             } else {
                 fetched = BlockFetcher.awaitResult(

@@ -71,6 +71,8 @@ final class BlockFetcher {
     /** Reads that found a file missing, or whose bytes failed validation. */
     final AtomicLong failedReadCount = new AtomicLong();
 
+    final UncachedRanges uncachedRanges;
+
     private final ObjectStore store;
     private final BlockWriter writer;
     private final Queue<byte[]> idleBuffers = new ArrayBlockingQueue<>(MAX_IDLE_BUFFER_COUNT);
@@ -86,6 +88,7 @@ final class BlockFetcher {
 
     BlockFetcher(ObjectStore store, BlockWriter writer) {
         this.store = store;
+        this.uncachedRanges = new UncachedRanges(store);
         this.writer = writer;
     }
 
@@ -105,6 +108,7 @@ final class BlockFetcher {
     synchronized long getBufferBytes() {
         return queues.values().stream().mapToLong(queue -> queue.usedBytes).sum()
                 + retainedBytes
+ + uncachedRanges.getUsedBytes()
                 + (long) idleBuffers.size() * MAX_DOWNLOAD_BYTES;
     }
 
@@ -259,6 +263,7 @@ final class BlockFetcher {
     /** Keeps the responses to earlier requests for {@code file} from the disk and from later requests. */
     synchronized void discardDownloads(BlockCacheFile file) {
         file.downloads.clear();
+        uncachedRanges.discardRanges(file);
     }
 
     /** Waits for {@code future}, and throws its MergepoolException with the caller's stack. */

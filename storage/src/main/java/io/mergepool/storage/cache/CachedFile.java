@@ -13,6 +13,11 @@ public interface CachedFile extends RandomAccessSource {
         return true;
     }
 
+    /** Returns whether the key index is local, but may not be in memory. */
+    default boolean mayReadIndexFromDisk() {
+        return false;
+    }
+
     /** Completes, on any thread, when a read of the range would not wait for the object store. Does not block. */
     default CompletableFuture<Void> fetchRange(long offset, int length) {
         return CompletableFuture.completedFuture(null);

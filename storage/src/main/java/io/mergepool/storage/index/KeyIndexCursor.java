@@ -1,5 +1,6 @@
 package io.mergepool.storage.index;
 
+import java.util.List;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.RandomAccessSource;
@@ -49,6 +50,23 @@ public final class KeyIndexCursor {
             }
             return 0;
         });
+    }
+
+    /** Overlaps the disk reads of {@link #findLowerBound} in several files: first their headers, and then their blocks. */
+    public static void prefetchLowerBounds(List<BaseFile> files, byte[] bound) {
+        List<BaseFile> diskFiles = files.stream().filter(file -> file.source.mayReadIndexFromDisk() && file.hasKeyIndex()).toList();
+        if (diskFiles.isEmpty()) {
+            return;
+        }
+        MemoryPrefetch prefetch = new MemoryPrefetch();
+        for (BaseFile file : diskFiles) {
+            KeyIndexPage page = file.reader.getKeyIndexPage(Math.max(0, file.reader.findPageOfKey(bound)));
+            file.source.addToPrefetch(page.getHeaderOffset(), page.headerLength(), prefetch);
+        }
+        KeyIndexCursor cursor = new KeyIndexCursor();
+        for (BaseFile file : diskFiles) {
+            cursor.prefetchBlock(file, Math.max(0, file.reader.findPageOfKey(bound)), bound, 0, bound.length, prefetch);
+        }
     }
 
     /** Returns the row of a page that has the whole key {@code data[start, end)}, visible or not, or -1. */

@@ -206,15 +206,22 @@ final class OrderedResult extends ResultIterator {
 
     private CursorHeap<RowCursor> createHeap(KeyBounds bounds) {
         List<RowCursor> cursors = new ArrayList<>();
+        List<BaseFile> firstFiles = new ArrayList<>();
         long rowCount = snapshots.stream()
                 .mapToLong(snapshot -> snapshot.fileSet.rowCount)
                 .sum();
         for (ShardSnapshot snapshot : snapshots) {
             cursors.add(new ChunkCursor(snapshot, bounds));
             snapshot.memoryRows.clusteredRuns.forEach(run -> cursors.add(new ClusteredCursor(snapshot, run, bounds)));
-            snapshot.fileSet.runs.forEach(
-                    run -> cursors.add(new RunCursor(snapshot, run, bounds, estimateTakenRowCount(run, rowCount))));
+            for (SortedRun run : snapshot.fileSet.runs) {
+                List<BaseFile> files = run.findFiles(bounds);
+                if (!files.isEmpty()) {
+                    firstFiles.add(files.getFirst());
+                    cursors.add(new RunCursor(snapshot, files, bounds, estimateTakenRowCount(run, rowCount)));
+                }
+            }
         }
+        KeyIndexCursor.prefetchLowerBounds(firstFiles, bounds.start());
         return new CursorHeap<>(cursors);
     }
 
@@ -360,13 +367,12 @@ final class OrderedResult extends ResultIterator {
         /** Grows with each window, so that a small limit evaluates few rows. */
         private int windowRowCount;
 
-        RunCursor(ShardSnapshot snapshot, SortedRun run, KeyBounds bounds, int firstWindowRowCount) {
+        RunCursor(ShardSnapshot snapshot, List<BaseFile> files, KeyBounds bounds, int firstWindowRowCount) {
             this.windowRowCount = firstWindowRowCount;
             this.snapshot = snapshot;
             this.bounds = bounds;
-            List<BaseFile> files = run.findFiles(bounds);
             this.remainingFiles = files.iterator();
-            if (!files.isEmpty() && !files.getFirst().prefetcher.isLocal()) {
+            if (!files.getFirst().prefetcher.isLocal()) {
                 BaseFile file = files.getFirst();
                 file.prefetchKeyPage(Math.max(0, file.reader.findPageOfKey(bounds.start())));
             }

@@ -159,6 +159,46 @@ final class BlockCacheTest {
                 .containsExactlyInAnyOrder(BLOCK_BYTES, 3 * BLOCK_BYTES, 64 * BLOCK_BYTES, 2 * BLOCK_BYTES - 5);
     }
 
+    private CachedFile openFileInACacheWithoutSpaceForColumns(FileMetadata file) {
+        restartCache(4);
+        CachedFile source = loadFile(file);
+        runTicks(2);
+        requestLengths.clear();
+        return source;
+    }
+
+    @Test
+    void fetchesSinglePagesAndRarelyBlocksWhenFewColumnsFit() {
+        FileMetadata file = storeFile("file", 100, 2);
+        CachedFile source = openFileInACacheWithoutSpaceForColumns(file);
+        for (int index = 0; index < UncachedRanges.ADMISSION_INTERVAL; index++) {
+            int position = (10 + 2 * index) * BLOCK_BYTES - 40;
+            cache.prefetchRange(file, position, 100);
+            awaitWriter();
+            cache.prefetchRange(file, position, 100);
+            awaitWriter();
+            awaitWriter();
+            verifyRange(file, source, position, 100);
+        }
+        assertThat(requestLengths.subList(0, UncachedRanges.ADMISSION_INTERVAL - 1)).containsOnly(100);
+        assertThat(requestLengths).hasSize(UncachedRanges.ADMISSION_INTERVAL).endsWith(2 * BLOCK_BYTES);
+    }
+
+    @Test
+    void fetchesTheBlocksOfAPageWhoseDownloadFailedOrWasDamaged() {
+        FileMetadata file = storeFile("file", 100, 2);
+        CachedFile source = openFileInACacheWithoutSpaceForColumns(file);
+        deleteObject(file);
+        cache.prefetchRange(file, 10L * BLOCK_BYTES, 100);
+        bucket.put("file", ByteBuffer.allocate((int) file.getSizeBytes())).join();
+        cache.prefetchRange(file, 20L * BLOCK_BYTES, 100);
+        storeFile("file", 100, 2);
+
+        verifyRange(file, source, 10 * BLOCK_BYTES, 100);
+        cache.invalidateFile(file);
+        verifyRange(file, source, 20 * BLOCK_BYTES, 100);
+    }
+
     @Test
     void doesNotCacheAFailedRequest() {
         FileMetadata file = storeFile("file", 2, 0);
