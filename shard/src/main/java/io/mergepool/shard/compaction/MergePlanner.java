@@ -24,8 +24,12 @@ public final class MergePlanner {
     private static final int MAX_RUN_JOB_COUNT = 2;
     /** On a node without backlog, deltas are merged at this fraction of their shard's equal share of the bound. */
     private static final double DELTA_SHARE_FRACTION = 0.4;
-    /** The threshold falls linearly to zero at this fraction of the bound. */
+    /** The threshold falls linearly, and would reach zero at this fraction of the bound. */
     private static final double EAGER_BACKLOG_FRACTION = 0.7;
+    /** A job takes a slot for several round trips however small it is, so the threshold stays at this fraction of the share. */
+    private static final double MIN_DELTA_SHARE_FRACTION = 0.2;
+    /** That minimum shrinks once the tenant may add less than this fraction of the bound, and is zero when it is refused. */
+    private static final double LOW_HEADROOM_FRACTION = 0.05;
     /** From this fraction of the file bound on, runs are merged whatever that costs. */
     private static final double EAGER_FILE_FRACTION = 0.5;
 
@@ -222,10 +226,15 @@ public final class MergePlanner {
                 isTargetFlushed ? fullTargetSequence : 0);
     }
 
+    /** Returns the size at which deltas are merged, as a fraction of their shard's equal share of the bound. */
+    static double computeDeltaThreshold(double backlogFraction, double tenantHeadroomFraction) {
+        return Math.max(DELTA_SHARE_FRACTION * (1 - backlogFraction / EAGER_BACKLOG_FRACTION),
+                MIN_DELTA_SHARE_FRACTION * Math.min(1, tenantHeadroomFraction / LOW_HEADROOM_FRACTION));
+    }
+
     private boolean reachesDeltaThreshold(List<FileMetadata> deltas) {
         long bytes = DeltaFile.sumExpandedBytes(deltas);
-        double threshold =
-                DELTA_SHARE_FRACTION / shard.getHostShardCount() * (1 - backlog.getFraction() / EAGER_BACKLOG_FRACTION);
+        double threshold = computeDeltaThreshold(backlog.getFraction(), backlog.getHeadroomFraction(shard.getTenantName())) / shard.getHostShardCount();
         return !shard.isLoaded()
                 || bytes >= ShardFlusher.TARGET_DELTA_BYTES
                 || shard.getBacklog().computeFraction(KeyRanges.sumRows(deltas), bytes) >= threshold;
