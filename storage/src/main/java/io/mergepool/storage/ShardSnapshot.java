@@ -44,7 +44,7 @@ public final class ShardSnapshot implements AutoCloseable {
     private static final int PROBED_ROWS_PER_WRITE = 2;
 
     /** A range scan may probe this many rows in any case: a search can wait for the disk, or for another thread's search. */
-    private static final int MIN_PROBED_ROW_COUNT = 256;
+    private static final int MIN_PROBED_ROW_COUNT = 1024;
 
     private static final int COMPARED_KEYS_PER_PROBED_ROW = 16;
 

@@ -228,13 +228,16 @@ public final class MergePlanner {
 
     /** Returns the size at which deltas are merged, as a fraction of their shard's equal share of the bound. */
     static double computeDeltaThreshold(double backlogFraction, double tenantHeadroomFraction) {
-        return Math.max(DELTA_SHARE_FRACTION * (1 - backlogFraction / EAGER_BACKLOG_FRACTION),
+        return Math.max(
+                DELTA_SHARE_FRACTION * (1 - backlogFraction / EAGER_BACKLOG_FRACTION),
                 MIN_DELTA_SHARE_FRACTION * Math.min(1, tenantHeadroomFraction / LOW_HEADROOM_FRACTION));
     }
 
     private boolean reachesDeltaThreshold(List<FileMetadata> deltas) {
         long bytes = DeltaFile.sumExpandedBytes(deltas);
-        double threshold = computeDeltaThreshold(backlog.getFraction(), backlog.getHeadroomFraction(shard.getTenantName())) / shard.getHostShardCount();
+        double threshold =
+                computeDeltaThreshold(backlog.getFraction(), backlog.getHeadroomFraction(shard.getTenantName()))
+                        / shard.getHostShardCount();
         return !shard.isLoaded()
                 || bytes >= ShardFlusher.TARGET_DELTA_BYTES
                 || shard.getBacklog().computeFraction(KeyRanges.sumRows(deltas), bytes) >= threshold;

@@ -147,13 +147,14 @@ public final class BlockCache implements FileCache, AutoCloseable {
     public void registerMetrics(MeterRegistry registry) {
         Gauge.builder("mergepool.cache.capacity.bytes", () -> BlockFile.getOffset(writer.slots.getSlotLimit()))
                 .register(registry);
-        Gauge.builder(
-                        "mergepool.cache.index.demand.bytes",
-                        () -> countIndexBlocks() * BlockFile.BLOCK_BYTES)
+        Gauge.builder("mergepool.cache.index.demand.bytes", () -> countIndexBlocks() * BlockFile.BLOCK_BYTES)
                 .register(registry);
         FunctionCounter.builder("mergepool.cache.failed.reads", fetcher.failedReadCount, AtomicLong::doubleValue)
                 .register(registry);
-        FunctionCounter.builder("mergepool.cache.downloaded.bytes", fetcher.uncachedRanges.downloadedBytes, AtomicLong::doubleValue)
+        FunctionCounter.builder(
+                        "mergepool.cache.downloaded.bytes",
+                        fetcher.uncachedRanges.downloadedBytes,
+                        AtomicLong::doubleValue)
                 .tag("purpose", "uncached_read")
                 .register(registry);
         for (SlotAllocator.Rank rank : SlotAllocator.Rank.values()) {
@@ -170,7 +171,9 @@ public final class BlockCache implements FileCache, AutoCloseable {
     }
 
     private long countIndexBlocks() {
-        return openFiles.values().stream().mapToLong(file -> file.table.getBlockCount() - file.firstIndexBlock).sum();
+        return openFiles.values().stream()
+                .mapToLong(file -> file.table.getBlockCount() - file.firstIndexBlock)
+                .sum();
     }
 
     /** Charges the download buffers and the block tables to {@code memory}, once a second. */
@@ -207,8 +210,10 @@ public final class BlockCache implements FileCache, AutoCloseable {
 
     private boolean shouldLimitColumnAdmission() {
         long indexBlockCount = countIndexBlocks();
-        return writer.slots.getSlotLimit() - indexBlockCount < MIN_CACHED_COLUMN_FRACTION * (double) (openBlockCount - indexBlockCount)
-                || writer.slots.getSlotCount(SlotAllocator.Rank.INDEX) < (1 - MAX_MISSING_INDEX_FRACTION) * (double) indexBlockCount;
+        return writer.slots.getSlotLimit() - indexBlockCount
+                        < MIN_CACHED_COLUMN_FRACTION * (double) (openBlockCount - indexBlockCount)
+                || writer.slots.getSlotCount(SlotAllocator.Rank.INDEX)
+                        < (1 - MAX_MISSING_INDEX_FRACTION) * (double) indexBlockCount;
     }
 
     @Override

@@ -108,7 +108,7 @@ final class BlockFetcher {
     synchronized long getBufferBytes() {
         return queues.values().stream().mapToLong(queue -> queue.usedBytes).sum()
                 + retainedBytes
- + uncachedRanges.getUsedBytes()
+                + uncachedRanges.getUsedBytes()
                 + (long) idleBuffers.size() * MAX_DOWNLOAD_BYTES;
     }
 

@@ -1,6 +1,5 @@
 package io.mergepool.storage.index;
 
-import java.util.List;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.RandomAccessSource;
@@ -12,6 +11,7 @@ import io.mergepool.format.index.KeyIndexPage;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.storage.cache.MemoryPrefetch;
 import io.mergepool.storage.file.BaseFile;
+import java.util.List;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +54,9 @@ public final class KeyIndexCursor {
 
     /** Overlaps the disk reads of {@link #findLowerBound} in several files: first their headers, and then their blocks. */
     public static void prefetchLowerBounds(List<BaseFile> files, byte[] bound) {
-        List<BaseFile> diskFiles = files.stream().filter(file -> file.source.mayReadIndexFromDisk() && file.hasKeyIndex()).toList();
+        List<BaseFile> diskFiles = files.stream()
+                .filter(file -> file.source.mayReadIndexFromDisk() && file.hasKeyIndex())
+                .toList();
         if (diskFiles.isEmpty()) {
             return;
         }

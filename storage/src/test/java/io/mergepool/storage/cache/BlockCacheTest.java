@@ -180,7 +180,8 @@ final class BlockCacheTest {
             awaitWriter();
             verifyRange(file, source, position, 100);
         }
-        assertThat(requestLengths.subList(0, UncachedRanges.ADMISSION_INTERVAL - 1)).containsOnly(100);
+        assertThat(requestLengths.subList(0, UncachedRanges.ADMISSION_INTERVAL - 1))
+                .containsOnly(100);
         assertThat(requestLengths).hasSize(UncachedRanges.ADMISSION_INTERVAL).endsWith(2 * BLOCK_BYTES);
     }
 
