@@ -3,6 +3,7 @@ package io.mergepool.blobserver;
 import static io.mergepool.blobserver.ObjectStoreContract.encodeText;
 import static io.mergepool.blobserver.raft.LeaderFailover.shouldStartElection;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.protocol.blob.RaftStatus;
 import io.mergepool.store.ObjectStore;
@@ -62,6 +63,22 @@ final class LeaderFailoverTest {
 
             assertThat(cluster.waitForLeader()).isNotZero();
             assertThat(ObjectStoreContract.readText(store, "key")).isEqualTo("old");
+        }
+    }
+
+    @Test
+    @Timeout(120)
+    void refusesRequestsWithoutWaitingForALeaderIfNoMajorityResponds(@TempDir Path directory) throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 3)) {
+            cluster.startServer(0);
+            cluster.timing = TestCluster.TIMING.withElectionTimeout(Duration.ofHours(1));
+            cluster.startAll();
+
+            cluster.stopServer(1);
+            cluster.stopServer(0);
+
+            assertThatThrownBy(cluster.createClient(Duration.ZERO, 2).getAttributes("key")::join)
+                    .hasStackTraceContaining("503");
         }
     }
 }
