@@ -78,12 +78,12 @@ class DamagedInputTest {
     private static void readKeyIndex(RandomAccessSource source, KeyIndexPage page) {
         KeyIndexDecoder decoder = new KeyIndexDecoder();
         decoder.openPage(source, page);
-        byte[] filterBlock = new byte[KeyBloomFilter.BLOCK_BYTES];
+        ByteOutput filter = new ByteOutput(0);
         for (int rowIndex = 0; rowIndex < page.rowCount(); rowIndex++) {
             decoder.readKey(rowIndex, new ByteOutput(0));
             // Evenly spaced hashes reach every block.
             long hash = Long.divideUnsigned(-1, page.rowCount()) * rowIndex;
-            var _ = KeyBloomFilter.mightContain(source, page, hash, filterBlock);
+            var _ = KeyBloomFilter.testHashes(source, page, new long[] {hash}, 0, 1, filter);
         }
     }
 

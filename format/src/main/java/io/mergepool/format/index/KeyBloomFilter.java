@@ -16,6 +16,9 @@ public final class KeyBloomFilter {
     /** 8 bits a key, for about 3% false positives. */
     private static final int KEYS_PER_BLOCK = 28;
 
+    /** Copying this many adjacent blocks costs about as much as reading one by itself. */
+    private static final int BLOCKS_PER_SINGLE_READ = 16;
+
     /** The low bits of a hash select the bits of the words, and the others select the block. */
     private static final int BIT_SELECTOR_BITS = 7 * 5;
 
@@ -63,27 +66,48 @@ public final class KeyBloomFilter {
         return blockCount;
     }
 
-    /** Returns the position of the block that {@link #mightContain} reads, if the page has a filter. */
+    /** Returns whether {@link #testHashes} reads one block for each of {@code hashCount} hashes, and not the whole filter. */
+    public static boolean readsSingleBlocks(KeyIndexPage page, int hashCount) {
+        return hashCount * BLOCKS_PER_SINGLE_READ < page.filterBlockCount();
+    }
+
+    /** Returns the position of the block for {@code hash}, if the page has a filter. */
     public static long locateBlock(KeyIndexPage page, long hash) {
         return page.offset() + getBlockOffset(hash, page.filterBlockCount());
     }
 
     /**
-     * Returns false only if the page has no key with {@code hash}. Overwrites {@code block}.
+     * Returns a bit for each of {@code hashes[start, end)}, at its index, which is below 64. It is clear only if the page
+     * has no key with that hash. Overwrites {@code buffer}.
      *
-     * @throws io.mergepool.common.MergepoolException CORRUPT_DATA if the block is damaged
+     * @throws io.mergepool.common.MergepoolException CORRUPT_DATA if a block is damaged
      */
-    public static boolean mightContain(RandomAccessSource source, KeyIndexPage page, long hash, byte[] block) {
+    public static long testHashes(
+            RandomAccessSource source, KeyIndexPage page, long[] hashes, int start, int end, ByteOutput buffer) {
         if (page.filterBlockCount() == 0) {
-            return true;
+            return (-1L << start) & (-1L >>> -end);
         }
-        source.read(locateBlock(page, hash), block, 0, BLOCK_BYTES);
-        ChecksummedSection.verifyChecksum(block, 0, BLOCK_BYTES, page);
-        long missingBits = (getWordPairBits(hash) & ~Bytes.getLong(block, 0))
-                | (getWordPairBits(hash >>> 10) & ~Bytes.getLong(block, 8))
-                | (getWordPairBits(hash >>> 20) & ~Bytes.getLong(block, 16))
-                | ((1 << (int) (hash >>> 30)) & ~Bytes.getInt(block, 24));
-        return missingBits == 0;
+        boolean readsSingleBlocks = readsSingleBlocks(page, end - start);
+        int readLength = readsSingleBlocks ? BLOCK_BYTES : page.filterBlockCount() * BLOCK_BYTES;
+        byte[] data = buffer.reserve(readLength);
+        if (!readsSingleBlocks) {
+            source.read(page.offset(), data, 0, readLength);
+        }
+        long passedBits = 0;
+        for (int index = start; index < end; index++) {
+            long hash = hashes[index];
+            if (readsSingleBlocks) {
+                source.read(locateBlock(page, hash), data, 0, BLOCK_BYTES);
+            }
+            int offset = readsSingleBlocks ? 0 : getBlockOffset(hash, page.filterBlockCount());
+            ChecksummedSection.verifyChecksum(data, offset, BLOCK_BYTES, page);
+            long missingBits = (getWordPairBits(hash) & ~Bytes.getLong(data, offset))
+                    | (getWordPairBits(hash >>> 10) & ~Bytes.getLong(data, offset + 8))
+                    | (getWordPairBits(hash >>> 20) & ~Bytes.getLong(data, offset + 16))
+                    | ((1 << (int) (hash >>> 30)) & ~Bytes.getInt(data, offset + 24));
+            passedBits |= (missingBits == 0 ? 1L : 0L) << index;
+        }
+        return passedBits;
     }
 
     private static int getBlockOffset(long hash, int blockCount) {

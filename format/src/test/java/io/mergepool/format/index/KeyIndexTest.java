@@ -52,9 +52,16 @@ final class KeyIndexTest {
 
     private boolean passesFilter(byte[] key) {
         long hash = KeyBloomFilter.hashKey(key, 0, key.length);
-        byte[] block = new byte[KeyBloomFilter.BLOCK_BYTES];
-        return KeyBloomFilter.mightContain(
-                RandomAccessSource.wrap(encoder.getPageBytes().getData()), page, hash, block);
+        RandomAccessSource source =
+                RandomAccessSource.wrap(encoder.getPageBytes().getData());
+        long[] hashes = new long[Long.SIZE];
+        Arrays.fill(hashes, hash);
+        // One hash reads its own block, and many read the whole filter.
+        long singleBit = KeyBloomFilter.testHashes(source, page, hashes, 1, 2, new ByteOutput(0));
+        long allBits = KeyBloomFilter.testHashes(source, page, hashes, 1, Long.SIZE, new ByteOutput(0));
+        assertThat(singleBit).isIn(0L, 2L);
+        assertThat(allBits).isEqualTo(singleBit == 0 ? 0 : ~1L);
+        return singleBit != 0;
     }
 
     private void verifySearch(List<byte[]> keys, byte[] key) {

@@ -14,7 +14,7 @@ public final class KeySearchSchedule {
     private static final Logger LOGGER = LoggerFactory.getLogger(KeySearchSchedule.class);
 
     /** Fewer writes wait for MAX_DELAY, because the keys of a larger search share more index pages. */
-    private static final int MIN_WRITE_COUNT = 8192;
+    private static final int MIN_WRITE_COUNT = 16_384;
 
     private static final Duration MAX_DELAY = Duration.ofSeconds(1);
 

@@ -100,8 +100,8 @@ public final class SortedRun {
     }
 
     /** Sets runPages to the results of {@link #findPage} for the first {@code count} of keyIndexes. */
-    public void findPages(BytesVector keys, int[] keyIndexes, int count, int[] runPages) {
-        pageDirectory.countKeysUpTo(keys.data(), keys.offsets(), keyIndexes, count, runPages);
+    public void findPages(BytesVector keys, int[] keyIndexes, int count, boolean isAscending, int[] runPages) {
+        pageDirectory.countKeysUpTo(keys.data(), keys.offsets(), keyIndexes, count, isAscending, runPages);
         for (int index = 0; index < count; index++) {
             runPages[index] = toRunPage(runPages[index]);
         }

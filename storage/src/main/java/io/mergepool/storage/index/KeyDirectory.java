@@ -40,25 +40,45 @@ public final class KeyDirectory {
     /** Returns how many keys are less than or equal to {@code key[start, end)}. */
     public int countKeysUpTo(byte[] key, int start, int end) {
         int[] counts = new int[1];
-        countKeysUpTo(key, new int[] {start, end}, new int[1], 1, counts);
+        countKeysUpTo(key, new int[] {start, end}, new int[1], 1, 0, keys.length, counts);
         return counts[0];
     }
 
     /**
      * Sets {@code counts[i]} to the number of keys up to the one of {@code data} and {@code offsets} that has the index
-     * {@code keyIndexes[i]}. The binary searches advance together, so that their cache misses overlap.
+     * {@code keyIndexes[i]}.
+     *
+     * @param isAscending whether the searched keys ascend, so that the first and the last bound the other searches
      */
-    public void countKeysUpTo(byte[] data, int[] offsets, int[] keyIndexes, int searchCount, int[] counts) {
+    public void countKeysUpTo(
+            byte[] data, int[] offsets, int[] keyIndexes, int searchCount, boolean isAscending, int[] counts) {
+        int minCount = 0;
+        int maxCount = keys.length;
+        if (isAscending && searchCount > 2) {
+            int lastIndex = keyIndexes[searchCount - 1];
+            minCount = countKeysUpTo(data, offsets[keyIndexes[0]], offsets[keyIndexes[0] + 1]);
+            maxCount = countKeysUpTo(data, offsets[lastIndex], offsets[lastIndex + 1]);
+        }
+        if (minCount == maxCount) {
+            Arrays.fill(counts, 0, searchCount, minCount);
+        } else {
+            countKeysUpTo(data, offsets, keyIndexes, searchCount, minCount, maxCount, counts);
+        }
+    }
+
+    /** Every result must be in [minCount, maxCount]. The searches advance together, so that their cache misses overlap. */
+    private void countKeysUpTo(
+            byte[] data, int[] offsets, int[] keyIndexes, int searchCount, int minCount, int maxCount, int[] counts) {
         long[] searchWords = new long[2 * searchCount];
         for (int index = 0; index < searchCount; index++) {
             int start = offsets[keyIndexes[index]] + prefix.length;
             int end = offsets[keyIndexes[index] + 1];
             searchWords[2 * index] = readWord(data, start, end);
             searchWords[2 * index + 1] = readWord(data, start + WORD_BYTES, end);
-            counts[index] = 0;
+            counts[index] = minCount;
         }
         // The number of keys whose words are not above those of a search is in [count, count + length).
-        for (int length = keys.length + 1; length > 1; length -= length / 2) {
+        for (int length = maxCount - minCount + 1; length > 1; length -= length / 2) {
             int step = length / 2;
             for (int index = 0; index < searchCount; index++) {
                 int position = 2 * (counts[index] + step - 1);
@@ -68,11 +88,15 @@ public final class KeyDirectory {
                 counts[index] += step & ~(int) (difference >> 63);
             }
         }
+        // Whatever lies between two of the keys has their prefix.
+        boolean hasPrefix = prefix.length == 0 || (minCount > 0 && maxCount < keys.length);
         for (int index = 0; index < searchCount; index++) {
             int start = offsets[keyIndexes[index]];
             int end = offsets[keyIndexes[index] + 1];
             int count = counts[index];
-            int prefixOrder = Keys.compare(data, start, Math.min(end, start + prefix.length), prefix, 0, prefix.length);
+            int prefixOrder = hasPrefix
+                    ? 0
+                    : Keys.compare(data, start, Math.min(end, start + prefix.length), prefix, 0, prefix.length);
             if (prefixOrder != 0) {
                 counts[index] = prefixOrder < 0 ? 0 : keys.length;
             } else if (count > 0

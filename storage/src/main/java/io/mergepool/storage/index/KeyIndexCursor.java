@@ -12,7 +12,7 @@ import io.mergepool.format.vector.BytesVector;
 import io.mergepool.storage.cache.MemoryPrefetch;
 import io.mergepool.storage.file.BaseFile;
 import java.util.List;
-import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,19 +22,24 @@ import org.jspecify.annotations.Nullable;
 public final class KeyIndexCursor {
     private final KeyIndexDecoder decoder = new KeyIndexDecoder();
     private final ByteOutput key = new ByteOutput(0);
-    private final byte[] filterBlock = new byte[KeyBloomFilter.BLOCK_BYTES];
+    private final ByteOutput filter = new ByteOutput(0);
 
     private @Nullable BaseFile openFile;
     private int openPageIndex;
 
     /** Returns false only if the page has no key whose {@link KeyBloomFilter#hashKey} is {@code hash}. */
     public boolean mightContain(BaseFile file, int pageIndex, long hash) {
-        IntSupplier countRejections = () -> file.hasKeyIndex()
-                        && !KeyBloomFilter.mightContain(
-                                file.source, file.reader.getKeyIndexPage(pageIndex), hash, filterBlock)
-                ? 1
-                : 0;
-        return readIndex(file, countRejections) == 0;
+        return testHashes(file, pageIndex, new long[] {hash}, 0, 1) != 0;
+    }
+
+    /** See {@link KeyBloomFilter#testHashes}. */
+    long testHashes(BaseFile file, int pageIndex, long[] hashes, int start, int end) {
+        return readIndex(
+                file,
+                () -> file.hasKeyIndex()
+                        ? KeyBloomFilter.testHashes(
+                                file.source, file.reader.getKeyIndexPage(pageIndex), hashes, start, end, filter)
+                        : (-1L << start) & (-1L >>> -end));
     }
 
     /** Adds the block that {@link #findRow} will read, given the same arguments, to {@code prefetch}. */
@@ -73,7 +78,7 @@ public final class KeyIndexCursor {
 
     /** Returns the row of a page that has the whole key {@code data[start, end)}, visible or not, or -1. */
     public int findRow(BaseFile file, int pageIndex, byte[] data, int start, int end) {
-        int rowInPage = readIndex(file, () -> openPage(file, pageIndex).findRow(data, start, end));
+        int rowInPage = (int) readIndex(file, () -> openPage(file, pageIndex).findRow(data, start, end));
         return rowInPage < 0 ? -1 : file.reader.getPageStartRow(pageIndex) + rowInPage;
     }
 
@@ -90,7 +95,7 @@ public final class KeyIndexCursor {
     public int findLowerBound(BaseFile file, byte[] bound) {
         int pageIndex = Math.max(0, file.reader.findPageOfKey(bound));
         return file.reader.getPageStartRow(pageIndex)
-                + readIndex(file, () -> openPage(file, pageIndex).findLowerBound(bound, key));
+                + (int) readIndex(file, () -> openPage(file, pageIndex).findLowerBound(bound, key));
     }
 
     /** Returns the normalized key of a row of a page, in a buffer that the next call may overwrite. */
@@ -102,10 +107,10 @@ public final class KeyIndexCursor {
         return key;
     }
 
-    private int readIndex(BaseFile file, IntSupplier read) {
+    private long readIndex(BaseFile file, LongSupplier read) {
         boolean hadKeyIndex = file.hasKeyIndex();
         try {
-            return read.getAsInt();
+            return read.getAsLong();
         } catch (MergepoolException error) {
             if (error.getCode() != ErrorCode.CORRUPT_DATA || !hadKeyIndex) {
                 throw error;
@@ -115,9 +120,9 @@ public final class KeyIndexCursor {
     }
 
     /** Tries the stored object, and then the key columns. */
-    private int readDamagedIndex(BaseFile file, IntSupplier read) {
+    private long readDamagedIndex(BaseFile file, LongSupplier read) {
         try {
-            return file.readWithRetry(read::getAsInt);
+            return file.readWithRetry(read::getAsLong);
         } catch (MergepoolException error) {
             if (error.getCode() != ErrorCode.CORRUPT_DATA) {
                 throw error;
@@ -125,7 +130,7 @@ public final class KeyIndexCursor {
             file.discardKeyIndex(error);
         }
         openFile = null;
-        return read.getAsInt();
+        return read.getAsLong();
     }
 
     private KeyIndexDecoder openPage(BaseFile file, int pageIndex) {

@@ -2,6 +2,7 @@ package io.mergepool.storage.index;
 
 import io.mergepool.format.index.KeyBloomFilter;
 import io.mergepool.format.index.KeyIndexPage;
+import io.mergepool.format.key.Keys;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.storage.cache.MemoryPrefetch;
 import io.mergepool.storage.file.BaseFile;
@@ -14,10 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the visible base file rows of a batch of keys, from the newest run to the oldest. The cost is cache misses, so
- * each step runs over a group of keys in a short loop, in which the processor overlaps them.
+ * each step runs over a group of keys in a short loop, in which the processor overlaps them. Keys in ascending order
+ * cost less, because those of one page share its directory search and its filter.
  */
 public final class KeyResolver {
-    private static final int GROUP_SIZE = 64;
+    private static final int GROUP_SIZE = Long.SIZE;
 
     /** A page that may have the key with the index keyIndex, and that was not searched. */
     public record SkippedSearch(int keyIndex, BaseFile file, int pageIndex) {}
@@ -33,6 +35,7 @@ public final class KeyResolver {
 
     private final BytesVector keys;
     private final boolean mayBlock;
+    private final boolean isAscending;
     private final Result result;
     private final KeyIndexCursor cursor = new KeyIndexCursor();
     private final MemoryPrefetch prefetch = new MemoryPrefetch();
@@ -44,6 +47,7 @@ public final class KeyResolver {
 
     // By position in the group of keys that is being searched.
     private final int[] keyIndexes = new int[GROUP_SIZE];
+    private final long[] groupHashes = new long[GROUP_SIZE];
     private final int[] runPages = new int[GROUP_SIZE];
     private final int[] rowIndexes = new int[GROUP_SIZE];
 
@@ -53,13 +57,27 @@ public final class KeyResolver {
         this.result = new Result(new RowReference[keyCount], new ArrayList<>());
         this.hashes = new long[keyCount];
         this.remainingKeys = new int[keyCount];
+        boolean hasDescent = false;
         for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
             if (isSelected.test(keyIndex)) {
+                hasDescent = hasDescent
+                        || (remainingCount > 0 && compareKeys(remainingKeys[remainingCount - 1], keyIndex) > 0);
                 hashes[keyIndex] =
                         KeyBloomFilter.hashKey(keys.data(), getKeyStart(keyIndex), getKeyStart(keyIndex + 1));
                 remainingKeys[remainingCount++] = keyIndex;
             }
         }
+        this.isAscending = !hasDescent;
+    }
+
+    private int compareKeys(int leftIndex, int rightIndex) {
+        return Keys.compare(
+                keys.data(),
+                getKeyStart(leftIndex),
+                getKeyStart(leftIndex + 1),
+                keys.data(),
+                getKeyStart(rightIndex),
+                getKeyStart(rightIndex + 1));
     }
 
     /**
@@ -100,48 +118,71 @@ public final class KeyResolver {
     /** Makes those of {@code remainingKeys[start, end)} that have a page to search the group, and returns its size. */
     private int findPages(SortedRun run, int start, int end) {
         System.arraycopy(remainingKeys, start, keyIndexes, 0, end - start);
-        run.findPages(keys, keyIndexes, end - start, runPages);
+        run.findPages(keys, keyIndexes, end - start, isAscending, runPages);
         int count = 0;
-        for (int position = 0; position < end - start; position++) {
-            int keyIndex = keyIndexes[position];
+        for (int position = 0, endPosition; position < end - start; position = endPosition) {
+            endPosition = findPageEnd(position, end - start);
             int runPage = runPages[position];
-            if (runPage < 0) {
-                continue;
-            }
-            BaseFile file = run.getFile(runPage);
-            int pageIndex = run.getPageIndex(runPage);
-            if (mayBlock) {
-                file.prefetchKeyPage(pageIndex);
-            } else if (!file.isKeyIndexLocal() || file.unresolvedPages.containsPage(pageIndex)) {
-                if (!file.isKeyIndexLocal() || cursor.mightContain(file, pageIndex, hashes[keyIndex])) {
-                    result.skippedSearches.add(new SkippedSearch(keyIndex, file, pageIndex));
+            if (runPage >= 0 && preparePage(run.getFile(runPage), run.getPageIndex(runPage), position, endPosition)) {
+                for (int source = position; source < endPosition; source++) {
+                    keyIndexes[count] = keyIndexes[source];
+                    groupHashes[count] = hashes[keyIndexes[source]];
+                    runPages[count++] = runPage;
                 }
-                continue;
             }
-            keyIndexes[count] = keyIndex;
-            runPages[count++] = runPage;
         }
         return count;
     }
 
+    /** Returns the end of the positions from {@code position} on that have the same page. */
+    private int findPageEnd(int position, int count) {
+        int endPosition = position + 1;
+        while (endPosition < count && runPages[endPosition] == runPages[position]) {
+            endPosition++;
+        }
+        return endPosition;
+    }
+
+    /** Returns false if the page is skipped for the keys at [position, endPosition). */
+    private boolean preparePage(BaseFile file, int pageIndex, int position, int endPosition) {
+        if (mayBlock) {
+            file.prefetchKeyPage(pageIndex);
+        } else if (!file.isKeyIndexLocal() || file.unresolvedPages.containsPage(pageIndex)) {
+            for (int skipped = position; skipped < endPosition; skipped++) {
+                if (!file.isKeyIndexLocal() || cursor.mightContain(file, pageIndex, hashes[keyIndexes[skipped]])) {
+                    result.skippedSearches.add(new SkippedSearch(keyIndexes[skipped], file, pageIndex));
+                }
+            }
+            return false;
+        }
+        return true;
+    }
+
     /** Removes the keys that their page's filter rejects from the group, and returns its new size. */
     private int applyFilters(SortedRun run, int count) {
-        for (int position = 0; position < count; position++) {
+        for (int position = 0, endPosition; position < count; position = endPosition) {
+            endPosition = findPageEnd(position, count);
             KeyIndexPage page = run.getKeyIndexPage(runPages[position]);
-            if (page != null && page.filterBlockCount() > 0) {
-                long offset = KeyBloomFilter.locateBlock(page, hashes[keyIndexes[position]]);
-                run.getFile(runPages[position]).source.addToPrefetch(offset, KeyBloomFilter.BLOCK_BYTES, prefetch);
+            if (page != null && KeyBloomFilter.readsSingleBlocks(page, endPosition - position)) {
+                for (int next = position; next < endPosition; next++) {
+                    long offset = KeyBloomFilter.locateBlock(page, groupHashes[next]);
+                    run.getFile(runPages[next]).source.addToPrefetch(offset, KeyBloomFilter.BLOCK_BYTES, prefetch);
+                }
             }
         }
         prefetch.loadRanges();
-        int passedCount = 0;
-        for (int position = 0; position < count; position++) {
-            int keyIndex = keyIndexes[position];
+        long passedBits = 0;
+        for (int position = 0, endPosition; position < count; position = endPosition) {
+            endPosition = findPageEnd(position, count);
             int runPage = runPages[position];
-            keyIndexes[passedCount] = keyIndex;
-            runPages[passedCount] = runPage;
-            passedCount +=
-                    cursor.mightContain(run.getFile(runPage), run.getPageIndex(runPage), hashes[keyIndex]) ? 1 : 0;
+            passedBits |= cursor.testHashes(
+                    run.getFile(runPage), run.getPageIndex(runPage), groupHashes, position, endPosition);
+        }
+        int passedCount = 0;
+        for (; passedBits != 0; passedBits &= passedBits - 1) {
+            int position = Long.numberOfTrailingZeros(passedBits);
+            keyIndexes[passedCount] = keyIndexes[position];
+            runPages[passedCount++] = runPages[position];
         }
         return passedCount;
     }
