@@ -23,7 +23,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * Runs the leader's metadata requests, one batch at a time. Each batch is one log entry, which holds its writes and may
@@ -41,23 +40,15 @@ final class RequestBatcher implements AutoCloseable {
     private static final int MIN_ENTRIES_PER_UPLOAD_TIMEOUT = 20;
 
     /**
-     * An entry costs milliseconds of CPU time, however many requests it holds, and delays the next entry. Storage nodes
-     * append to their WALs at the same instants, so a creation of a key waits this long for the others of its burst.
+     * An entry takes milliseconds, however many requests it holds, and delays the next entry. While keys are created at
+     * most this far apart, as log slots are in a sale, other requests wait for the next creation and share its entry.
      */
-    private static final long CREATE_DELAY_NANOS = 1_000_000;
-    /** Any other request waits at most this long for the next burst. */
-    private static final long OTHER_DELAY_NANOS = 8_000_000;
-    /** No request waits unless an entry within this time held several creations. */
-    private static final long BURST_TIMEOUT_NANOS = 50_000_000;
+    private static final long MAX_CREATION_INTERVAL_NANOS = 10_000_000;
 
     private record PendingRequest(
             MetadataRequest request, CompletableFuture<MetadataResponse> response, long arrivalNanos) {
         boolean isCreation() {
             return request.getPut().hasIfAbsent();
-        }
-
-        long getDeadlineNanos() {
-            return arrivalNanos + (isCreation() ? CREATE_DELAY_NANOS : OTHER_DELAY_NANOS);
         }
     }
 
@@ -68,7 +59,9 @@ final class RequestBatcher implements AutoCloseable {
     private final BlockingQueue<PendingRequest> queue = new LinkedBlockingQueue<>(MAX_QUEUED_REQUEST_COUNT);
     private final ExecutorService executor = Executors.newSingleThreadExecutor(Threads.createFactory("blob-batch"));
     private long lastEntryNanos = System.nanoTime();
-    private long lastBurstNanos = lastEntryNanos - BURST_TIMEOUT_NANOS;
+    private long lastCreationNanos = lastEntryNanos - MAX_CREATION_INTERVAL_NANOS;
+    /** Until this time, a batch without a creation waits for one. */
+    private long deadlineNanos = lastEntryNanos;
 
     RequestBatcher(RaftMember raft, ObjectIndex index, Duration uploadTimeout, MeterRegistry registry) {
         this.raft = raft;
@@ -102,31 +95,28 @@ final class RequestBatcher implements AutoCloseable {
     }
 
     private List<PendingRequest> takeBatch() throws InterruptedException {
-        PendingRequest next = queue.take();
-        long deadlineNanos = next.arrivalNanos() - lastBurstNanos < BURST_TIMEOUT_NANOS
-                ? next.getDeadlineNanos()
-                : next.arrivalNanos();
         List<PendingRequest> batch = new ArrayList<>();
         int batchBytes = 0;
-        int creationCount = 0;
+        boolean hasCreation = false;
+        PendingRequest next = queue.take();
         while (next != null) {
             batch.add(next);
             batchBytes += next.request().getSerializedSize();
-            if (next.isCreation() && creationCount++ == 0) {
-                // No later request has an earlier deadline, so none needs to wake this thread.
-                deadlineNanos += Math.min(0, next.getDeadlineNanos() - deadlineNanos);
-                while (deadlineNanos - System.nanoTime() > 0) {
-                    LockSupport.parkNanos(deadlineNanos - System.nanoTime());
-                }
+            if (next.isCreation()) {
+                hasCreation = true;
+                recordCreation(next.arrivalNanos());
             }
             next = batchBytes < MAX_BATCH_BYTES
-                    ? queue.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+                    ? queue.poll(hasCreation ? 0 : deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
                     : null;
         }
-        if (creationCount > 1) {
-            lastBurstNanos = System.nanoTime();
-        }
         return batch;
+    }
+
+    private void recordCreation(long arrivalNanos) {
+        boolean isFrequent = arrivalNanos - lastCreationNanos < MAX_CREATION_INTERVAL_NANOS;
+        deadlineNanos = arrivalNanos + (isFrequent ? MAX_CREATION_INTERVAL_NANOS : 0);
+        lastCreationNanos = arrivalNanos;
     }
 
     private void runBatch(List<PendingRequest> batch) throws InterruptedException {
