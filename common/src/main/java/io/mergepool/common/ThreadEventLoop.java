@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The production event loop: one platform thread and the system clocks. */
 public final class ThreadEventLoop implements EventLoop, AutoCloseable {
@@ -21,6 +22,10 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     private final Consumer<Throwable> errorHandler;
     private final ReentrantLock taskLock = new ReentrantLock();
     private final Queue<Runnable> urgentTasks = new ConcurrentLinkedQueue<>();
+
+    // A task that runs on its caller's thread may add one unordered task for that thread. Guarded by taskLock.
+    private boolean acceptsNextTask;
+    private @Nullable Runnable nextTask;
 
     /** @param errorHandler receives whatever a task throws */
     public ThreadEventLoop(String threadName, Consumer<Throwable> errorHandler) {
@@ -59,13 +64,24 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
 
     @Override
     public void executeUnordered(Runnable task) {
+        if (taskLock.isHeldByCurrentThread() && acceptsNextTask) {
+            acceptsNextTask = false;
+            nextTask = task;
+            return;
+        }
         if (taskLock.isHeldByCurrentThread() || executor.isShutdown() || !taskLock.tryLock()) {
             execute(task);
             return;
         }
         try {
+            acceptsNextTask = true;
             runTask(task);
+            acceptsNextTask = false;
+            if (nextTask != null) {
+                runTask(nextTask);
+            }
         } finally {
+            nextTask = null;
             taskLock.unlock();
         }
     }

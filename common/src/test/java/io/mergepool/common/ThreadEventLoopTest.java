@@ -15,8 +15,10 @@ class ThreadEventLoopTest {
             CompletableFuture<Void> end = new CompletableFuture<>();
 
             loop.executeUnordered(() -> {
-                loop.executeUnordered(
-                        () -> events.add("nested on " + Thread.currentThread().getName()));
+                for (String name : List.of("next", "nested")) {
+                    loop.executeUnordered(() ->
+                            events.add(name + " on " + Thread.currentThread().getName()));
+                }
                 CompletableFuture.runAsync(() -> loop.executeUnordered(() -> {
                             events.add("concurrent on " + Thread.currentThread().getName());
                             end.complete(null);
@@ -28,7 +30,10 @@ class ThreadEventLoopTest {
 
             assertThat(events)
                     .containsExactly(
-                            "first on " + Thread.currentThread().getName(), "nested on loop", "concurrent on loop");
+                            "first on " + Thread.currentThread().getName(),
+                            "next on " + Thread.currentThread().getName(),
+                            "nested on loop",
+                            "concurrent on loop");
         }
     }
 }

@@ -10,6 +10,7 @@ import io.mergepool.store.RetryingStore;
 import io.mergepool.store.StoredMessages;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -76,7 +77,16 @@ final class LeaderTerm {
 
     /** Calls {@code handler} on the loop unless the term has ended. A failure ends the term. */
     <T> void handleResult(CompletableFuture<T> future, Consumer<T> handler) {
-        var _ = future.whenComplete((value, error) -> loop.execute(() -> runIfActive(() -> {
+        handleResult(future, loop, handler);
+    }
+
+    /** Like {@link #handleResult}, with {@link EventLoop#executeUnordered}. */
+    <T> void handleResultUnordered(CompletableFuture<T> future, Consumer<T> handler) {
+        handleResult(future, loop::executeUnordered, handler);
+    }
+
+    private <T> void handleResult(CompletableFuture<T> future, Executor executor, Consumer<T> handler) {
+        var _ = future.whenComplete((value, error) -> executor.execute(() -> runIfActive(() -> {
             if (error == null) {
                 handler.accept(value);
             } else {

@@ -206,21 +206,23 @@ final class SlotPipeline {
         sentSlots.add(slot);
         double load = SlotBudget.computeLoad(body.length, slot.rowCount, slot.commitHandlers.size());
         slot.sendNanos = term.loop.getNanoTime();
-        term.handleResult(uploader.uploadSlot(term.getStream().getSlotKey(slot.number), body, load), isStored -> {
-            if (!isStored) {
-                LOGGER.info("Found a fence in slot {} of log stream {}", slot.number, term.streamIndex);
-                term.endTerm();
-                return;
-            }
-            term.host.metrics.logBytes.increment(body.length);
-            term.host.metrics.logAppendDuration.record(term.loop.getNanoTime() - slot.sendNanos, TimeUnit.NANOSECONDS);
-            storedBytes += body.length;
-            slot.isStored = true;
-            while (!sentSlots.isEmpty() && sentSlots.getFirst().isStored) {
-                commitSlot(sentSlots.removeFirst());
-            }
-            advanceSlots();
-        });
+        term.handleResultUnordered(
+                uploader.uploadSlot(term.getStream().getSlotKey(slot.number), body, load), isStored -> {
+                    if (!isStored) {
+                        LOGGER.info("Found a fence in slot {} of log stream {}", slot.number, term.streamIndex);
+                        term.endTerm();
+                        return;
+                    }
+                    term.host.metrics.logBytes.increment(body.length);
+                    term.host.metrics.logAppendDuration.record(
+                            term.loop.getNanoTime() - slot.sendNanos, TimeUnit.NANOSECONDS);
+                    storedBytes += body.length;
+                    slot.isStored = true;
+                    while (!sentSlots.isEmpty() && sentSlots.getFirst().isStored) {
+                        commitSlot(sentSlots.removeFirst());
+                    }
+                    advanceSlots();
+                });
     }
 
     private void commitSlot(Slot slot) {

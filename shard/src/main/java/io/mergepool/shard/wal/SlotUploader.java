@@ -118,7 +118,7 @@ final class SlotUploader {
             long startNanos = loop.getNanoTime();
             inFlightCount++;
             var _ = store.putIfAbsent(key, ByteBuffer.wrap(body))
-                    .whenComplete((etag, error) -> loop.execute(() -> {
+                    .whenComplete((etag, error) -> loop.executeUnordered(() -> {
                         inFlightCount--;
                         recordPutLatency(loop.getNanoTime() - startNanos);
                         if (error == null && etag.isPresent()) {
