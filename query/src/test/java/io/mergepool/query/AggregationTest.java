@@ -72,6 +72,7 @@ class AggregationTest {
     void summariesOfSeveralBlocksFollowWrites() {
         writeRows(LongStream.range(0, 150_000), false);
         shard.mergeDeltaFiles();
+        group.runPlan(createAggregate(table));
         // The largest write overruns the log of hidden rows.
         for (int changeCount : List.of(1, 50, 5000, HiddenRowLog.MIN_CAPACITY + 1, 50)) {
             writeRows(random.longs(changeCount, 0, 160_000), changeCount == 50);
@@ -84,6 +85,8 @@ class AggregationTest {
         PlanNode categories =
                 new PlanNode.Aggregate(new PlanNode.Scan(table, List.of(1), Expression.TRUE), List.of(0), List.of());
         writeRows(LongStream.range(0, 1000).map(id -> id == 0 ? 1 : 7 * id), false);
+        // The second run stores the summaries.
+        group.runPlan(categories);
         assertThat(group.runPlan(categories)).hasSize(2);
         writeRows(LongStream.of(1), true);
         assertThat(group.runPlan(categories)).hasSize(1);
@@ -96,6 +99,7 @@ class AggregationTest {
         writeRows(LongStream.range(1, 10), false);
         writeRows(LongStream.range(10, 2 * MemoryChunk.ROW_CAPACITY), false);
         writeRows(LongStream.range(10_000, 10_010), false);
+        group.runPlan(createAggregate(table));
         reference.checkPlan(createAggregate(table));
         shard.mergeDeltaRange(deltaIndex, deltaIndex + 1);
         writeRows(LongStream.of(20_000), false);

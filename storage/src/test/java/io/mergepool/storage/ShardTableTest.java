@@ -183,8 +183,10 @@ final class ShardTableTest {
 
             try (ShardSnapshot snapshot = shard.table.acquireSnapshot()) {
                 BaseFile output = snapshot.fileSet.files.getFirst();
-                assertThat(cache.containsPage(output, scannedColumn, 0)).isTrue();
-                assertThat(cache.containsPage(output, scannedColumn + 1, 0)).isFalse();
+                assertThat(output.cachedPages.get().containsPage(scannedColumn, 0))
+                        .isTrue();
+                assertThat(output.cachedPages.get().containsPage(scannedColumn + 1, 0))
+                        .isFalse();
             }
         }
     }

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,10 +108,16 @@ public final class SummarizedScan {
                 .filter(split -> !(split instanceof RowBlock block) || cache.findSummary(createId(block)) == null)
                 .mapToLong(ScanSplit::getRowCount)
                 .sum();
-        tasks.runTasks(tasks.computeWorkerCount(unsummarizedRowCount + rowCount / 1024), rowCount, worker -> {
+        Function<Worker, Task> factory = worker -> {
             WindowReader reader = scan.createReader(worker);
             return new BlockTask(remainingSplits, reader, addOperators.apply(reader, worker), worker);
-        });
+        };
+        int workerCount = tasks.computeWorkerCount(unsummarizedRowCount + rowCount / 1024);
+        if (workerCount == 1) {
+            tasks.runShortTask(factory);
+        } else {
+            tasks.runTasks(workerCount, rowCount, factory);
+        }
     }
 
     private SummaryCache.SummaryId createId(RowBlock block) {

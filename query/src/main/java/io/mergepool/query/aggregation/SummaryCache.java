@@ -17,6 +17,7 @@ public final class SummaryCache {
     private static final double MAX_CAPACITY_FRACTION = 0.05;
     private static final int ENTRY_OVERHEAD_BYTES = 256;
     private static final int COLUMN_OVERHEAD_BYTES = 64;
+    private static final int MAX_SIGNATURE_COUNT = 1 << 16;
 
     /** @param signature identifies the aggregation and its filter, without the key ranges */
     record SummaryId(Object blockId, HashCode signature) {}
@@ -42,6 +43,11 @@ public final class SummaryCache {
 
     final AggregationQueue queue = new AggregationQueue(Duration.ofSeconds(10));
 
+    private final Cache<HashCode, Boolean> recentSignatures = Caffeine.newBuilder()
+            .maximumSize(MAX_SIGNATURE_COUNT)
+            .executor(Runnable::run)
+            .build();
+
     public SummaryCache(MemoryManager memory) {
         var eviction = summaries.policy().eviction().orElseThrow();
         memory.registerCache(
@@ -49,6 +55,11 @@ public final class SummaryCache {
                 MAX_CAPACITY_FRACTION,
                 () -> eviction.weightedSize().orElse(0),
                 eviction::setMaximum);
+    }
+
+    /** Records an aggregation, and returns whether it has run recently. Summaries of one that never repeats are waste. */
+    public boolean recordSignature(HashCode signature) {
+        return recentSignatures.asMap().putIfAbsent(signature, true) != null;
     }
 
     @Nullable

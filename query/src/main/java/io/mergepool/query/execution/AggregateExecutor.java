@@ -11,6 +11,7 @@ import io.mergepool.query.aggregation.AggregationInput;
 import io.mergepool.query.aggregation.AggregationSpec;
 import io.mergepool.query.aggregation.HashAggregation;
 import io.mergepool.query.aggregation.SummarizedScan;
+import io.mergepool.query.aggregation.SummaryCache;
 import io.mergepool.query.exchange.Exchanges;
 import io.mergepool.query.expression.ExpressionCodec;
 import io.mergepool.query.expression.Expressions;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -103,8 +105,16 @@ final class AggregateExecutor {
         PlanNode.Scan scan = PlanExecutor.findScan(node.input());
         if (scan != null && filters.isEmpty() && distinctCalls.isEmpty() && !hasLargeStates) {
             TableScan tableScan = executor.createScan(scan, List.of(), true);
-            new SummarizedScan(total, plainInput, executor.fragment.caches.summaries(), computeSignature(tableScan))
-                    .aggregateRows(tableScan, (source, worker) -> addRowOperators(node.input(), source, worker), tasks);
+            SummaryCache summaries = executor.fragment.caches.summaries();
+            HashCode signature = computeSignature(tableScan);
+            BiFunction<Operator, Worker, Operator> addOperators =
+                    (source, worker) -> addRowOperators(node.input(), source, worker);
+            if (summaries.recordSignature(signature)) {
+                new SummarizedScan(total, plainInput, summaries, signature)
+                        .aggregateRows(tableScan, addOperators, tasks);
+            } else {
+                total.addRows(tableScan.createPipeline().addOperator(spec.inputTypes(), addOperators), plainInput);
+            }
             return combineGroups(total, spec, describeDistribution(node.input(), tableScan), node.groupIndexes());
         }
         Relation input = executor.executeConsumedNode(node.input(), filters);

@@ -30,6 +30,7 @@ public final class TaskGroup {
     /** Work on at most this many rows is done by the calling thread, ahead of the scheduler's queue. */
     public static final int MAX_INLINE_ROW_COUNT = 8192;
 
+    private static final long MAX_SHORT_TASK_NANOS = 4 * TaskScheduler.SLICE_NANOS;
     private static final int MIN_ROWS_PER_WORKER = 2 * MAX_INLINE_ROW_COUNT;
 
     @SuppressWarnings("StaticAssignmentOfThrowable") // Every query ends, and only its leftover tasks see this error.
@@ -244,6 +245,16 @@ public final class TaskGroup {
         } else {
             awaitFuture(startTasks(taskCount, rowCount, factory));
         }
+    }
+
+    /** Starts a task that is probably short on the calling thread, and moves it to the queue if it is not. Blocks. */
+    public void runShortTask(Function<Worker, Task> factory) {
+        CompletableFuture<Void> completion = new CompletableFuture<>();
+        ScheduledTask task = new ScheduledTask(factory, () -> completion.complete(null));
+        if (task.runSteps(MAX_SHORT_TASK_NANOS)) {
+            scheduler.scheduleTask(queue, task);
+        }
+        awaitFuture(completion);
     }
 
     /** Like {@link #runTasks}, but never waits for other tasks. The future completes only if they all succeed. */

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * compares all the lanes of a word.
  */
 public final class PackedColumn implements ColumnPage {
+    /** From this many candidates among 64 rows on, testing all of them is faster than finding the candidates. */
+    private static final int MIN_DENSE_ROW_COUNT = 24;
+
     /** The least and the greatest value or code of the rows that are not NULL; 0 if there is none. */
     public final long min;
 
@@ -215,7 +218,10 @@ public final class PackedColumn implements ColumnPage {
                 long matches = switch (laneBytes) {
                     case 1 -> matchByteLanes(firstRow, lowLane, highLane);
                     case 2 -> matchShortLanes(firstRow, lowLane, highLane);
-                    default -> matchWideLanes(firstRow, word, lowLane, highLane);
+                    default ->
+                        laneBytes < Long.BYTES && Long.bitCount(word) >= MIN_DENSE_ROW_COUNT
+                                ? matchEveryLane(firstRow, lowLane, highLane)
+                                : matchWideLanes(firstRow, word, lowLane, highLane);
                 };
                 rowBits[wordIndex] = word & (matches ^ negation);
             }
@@ -245,6 +251,18 @@ public final class PackedColumn implements ColumnPage {
             matches |= (((word + lowBias) & (highBias - word) & topBits) * 0x0000_2000_4000_8001L) >>> 60 << offset;
         }
         return matches;
+    }
+
+    private long matchEveryLane(int firstRow, long lowLane, long highLane) {
+        byte[] data = lanes;
+        int width = laneBytes;
+        long mask = laneMask;
+        long mismatches = 0;
+        for (int offset = 0; offset < Long.SIZE; offset++) {
+            long lane = Bytes.getLong(data, (firstRow + offset) * width) & mask;
+            mismatches = mismatches >>> 1 | (((lane - lowLane) | (highLane - lane)) & Long.MIN_VALUE);
+        }
+        return ~mismatches;
     }
 
     /** Tests only the rows of {@code candidates}. */

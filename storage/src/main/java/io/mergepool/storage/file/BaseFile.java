@@ -22,6 +22,7 @@ import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,8 +46,8 @@ public final class BaseFile extends Segment {
     public final byte[] maxKey;
     public final List<byte[]> pageFirstKeys = new ArrayList<>();
 
-    /** The cache that has taken a page of this file, if one has. */
-    public volatile @Nullable ColumnPageCache pageCache;
+    /** Set once a cache has taken a page of this file. */
+    public final AtomicReference<ColumnPageCache.@Nullable FilePages> cachedPages = new AtomicReference<>();
 
     private final FileCache cache;
     private volatile boolean hasKeyIndex;
@@ -243,9 +244,9 @@ public final class BaseFile extends Segment {
 
     /** Frees the file's cached data. No read may follow. */
     public void close() {
-        ColumnPageCache pages = pageCache;
+        ColumnPageCache.FilePages pages = cachedPages.get();
         if (pages != null) {
-            pages.removePages(this);
+            pages.removePages();
         }
         cache.removeFile(metadata);
     }

@@ -1,10 +1,14 @@
 package io.mergepool.storage.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.storage.column.ColumnPage;
 import io.mergepool.storage.file.BaseFile;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,27 +19,56 @@ public final class ColumnPageCache {
     private static final double MAX_CAPACITY_FRACTION = 0.4;
     private static final int ENTRY_OVERHEAD_BYTES = 192;
 
-    private record PageId(Object fileIdentity, int columnIndex, int pageIndex) {
-        // The generated methods go through method handles, which the compiler does not inline at this depth.
-        @Override
-        public boolean equals(@Nullable Object other) {
-            return other instanceof PageId id
-                    && fileIdentity.equals(id.fileIdentity)
-                    && columnIndex == id.columnIndex
-                    && pageIndex == id.pageIndex;
+    /** One in this many reads is reported to the eviction policy, which costs several cache misses. */
+    private static final int READS_PER_RECORDED_READ = 16;
+
+    /** The cached pages of one file. Readers use its arrays, and the eviction policy only clears their elements. */
+    public final class FilePages {
+        /** By column, then by page. */
+        private final AtomicReferenceArray<@Nullable AtomicReferenceArray<@Nullable ColumnPage>> columns;
+
+        private FilePages(int columnCount) {
+            columns = new AtomicReferenceArray<>(columnCount);
         }
 
-        @Override
-        public int hashCode() {
-            return fileIdentity.hashCode() + (columnIndex << 16) + pageIndex;
+        ColumnPageCache getCache() {
+            return ColumnPageCache.this;
+        }
+
+        /** Does not count as a use of the page. */
+        public boolean containsPage(int columnIndex, int pageIndex) {
+            var column = columns.get(columnIndex);
+            return column != null && column.get(pageIndex) != null;
+        }
+
+        @Nullable
+        ColumnPage findPage(int columnIndex, int pageIndex) {
+            var column = columns.get(columnIndex);
+            if (column != null && ThreadLocalRandom.current().nextInt(READS_PER_RECORDED_READ) == 0) {
+                var _ = pages.getIfPresent(new PageId(column, pageIndex));
+            }
+            return column == null ? null : column.get(pageIndex);
+        }
+
+        public void removePages() {
+            for (int columnIndex = 0; columnIndex < columns.length(); columnIndex++) {
+                var column = columns.get(columnIndex);
+                for (int pageIndex = 0; column != null && pageIndex < column.length(); pageIndex++) {
+                    pages.invalidate(new PageId(column, pageIndex));
+                }
+            }
         }
     }
+
+    private record PageId(AtomicReferenceArray<@Nullable ColumnPage> column, int pageIndex) {}
 
     private record CachedPage(ColumnPage page, int memoryBytes) {}
 
     private final Cache<PageId, CachedPage> pages = Caffeine.newBuilder()
             .maximumWeight(0)
             .<PageId, CachedPage>weigher((_, cached) -> cached.memoryBytes)
+            .removalListener((id, cached, _) ->
+                    requireNonNull(id).column.compareAndSet(id.pageIndex, requireNonNull(cached).page, null))
             .executor(Runnable::run)
             .build();
 
@@ -49,29 +82,15 @@ public final class ColumnPageCache {
                 eviction::setMaximum);
     }
 
-    @Nullable
-    ColumnPage findPage(BaseFile file, int columnIndex, int pageIndex) {
-        CachedPage cached = pages.getIfPresent(new PageId(file.cacheIdentity, columnIndex, pageIndex));
-        return cached == null ? null : cached.page;
-    }
-
-    /** Does not count as a use of the page. */
-    public boolean containsPage(BaseFile file, int columnIndex, int pageIndex) {
-        return pages.asMap().containsKey(new PageId(file.cacheIdentity, columnIndex, pageIndex));
-    }
-
     void addPage(BaseFile file, int columnIndex, int pageIndex, ColumnPage page, int memoryBytes) {
-        file.pageCache = this;
-        pages.put(
-                new PageId(file.cacheIdentity, columnIndex, pageIndex),
-                new CachedPage(page, ENTRY_OVERHEAD_BYTES + memoryBytes));
-    }
-
-    public void removePages(BaseFile file) {
-        for (int columnIndex = 0; columnIndex < file.schema.columns().size(); columnIndex++) {
-            for (int pageIndex = 0; pageIndex < file.reader.getPageCount(); pageIndex++) {
-                pages.invalidate(new PageId(file.cacheIdentity, columnIndex, pageIndex));
-            }
-        }
+        FilePages filePages = requireNonNull(file.cachedPages.updateAndGet(existing -> existing != null
+                ? existing
+                : new FilePages(file.schema.columns().size())));
+        var column = requireNonNull(filePages.columns.updateAndGet(
+                columnIndex,
+                existing -> existing != null ? existing : new AtomicReferenceArray<>(file.reader.getPageCount())));
+        // The element comes first, so that even an immediate eviction clears it.
+        column.set(pageIndex, page);
+        pages.put(new PageId(column, pageIndex), new CachedPage(page, ENTRY_OVERHEAD_BYTES + memoryBytes));
     }
 }

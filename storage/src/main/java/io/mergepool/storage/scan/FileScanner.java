@@ -180,7 +180,7 @@ final class FileScanner implements RowSource {
 
     /** Returns a new vector with the first {@code count} of {@code ascendingRowIndexes}. */
     ColumnVector readRows(int columnIndex, int[] ascendingRowIndexes, int count) {
-        int pageIndex = count == 0 || file.pageCache == null ? -1 : findPageOfRow(ascendingRowIndexes[0]);
+        int pageIndex = count == 0 || file.cachedPages.get() == null ? -1 : findPageOfRow(ascendingRowIndexes[0]);
         ColumnPage cachedPage = pageIndex >= 0 && ascendingRowIndexes[count - 1] < getPageStartRow(pageIndex + 1)
                 ? loader.findCachedPage(columnIndex, pageIndex)
                 : null;

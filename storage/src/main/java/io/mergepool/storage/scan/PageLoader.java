@@ -36,15 +36,15 @@ public final class PageLoader {
         for (BaseFile output : outputFiles) {
             PageLoader loader = new PageLoader(output, _ -> decodeBuffers);
             for (BaseFile input : inputFiles) {
-                ColumnPageCache cache = input.pageCache;
-                if (cache != null && input.overlapsFile(output)) {
-                    loader.preloadPages(input, cache);
+                ColumnPageCache.FilePages inputPages = input.cachedPages.get();
+                if (inputPages != null && input.overlapsFile(output)) {
+                    loader.preloadPages(input, inputPages);
                 }
             }
         }
     }
 
-    private void preloadPages(BaseFile input, ColumnPageCache cache) {
+    private void preloadPages(BaseFile input, ColumnPageCache.FilePages inputPages) {
         for (int pageIndex = 0; pageIndex < file.reader.getPageCount(); pageIndex++) {
             byte[] firstKey = file.pageFirstKeys.get(pageIndex);
             if (Arrays.compareUnsigned(firstKey, input.maxKey) > 0) {
@@ -52,8 +52,8 @@ public final class PageLoader {
             }
             int inputPageIndex = input.reader.findPageOfKey(firstKey);
             for (int columnIndex = 0; columnIndex < cursors.length && inputPageIndex >= 0; columnIndex++) {
-                if (cache.containsPage(input, columnIndex, inputPageIndex)) {
-                    getPage(columnIndex, pageIndex, cache);
+                if (inputPages.containsPage(columnIndex, inputPageIndex)) {
+                    getPage(columnIndex, pageIndex, inputPages.getCache());
                 }
             }
         }
@@ -61,8 +61,8 @@ public final class PageLoader {
 
     @Nullable
     ColumnPage findCachedPage(int columnIndex, int pageIndex) {
-        ColumnPageCache cache = file.pageCache;
-        return cache != null ? cache.findPage(file, columnIndex, pageIndex) : null;
+        ColumnPageCache.FilePages pages = file.cachedPages.get();
+        return pages != null ? pages.findPage(columnIndex, pageIndex) : null;
     }
 
     /** Returns a page. Without a {@code cache} to add it to, it may be valid only until the next use of the decode buffers. */
