@@ -31,7 +31,9 @@ final class JoinExecutor {
     /** A side of this size is sent to every node, whatever the estimate of the other. */
     private static final int ALWAYS_BROADCAST_ROW_COUNT = 20_000;
 
-    /** A larger build side gets key filters only if something has removed rows from it. */
+    private static final int MAX_EARLY_BYTES = 512 << 10;
+
+/** A larger build side gets key filters only if something has removed rows from it. */
     private static final int ALWAYS_FILTERED_ROW_COUNT = 50_000;
 
     /** A key filter with more words stays on its node, if the probe side can use it there. */
@@ -48,7 +50,7 @@ final class JoinExecutor {
     private final List<Integer> probeKeyIndexes;
 
     /** The build side of all nodes. */
-    private record BuildSize(long rowCount, long sizeBytes, Map<Integer, KeyFilter.KeyRange> rangesByKeyIndex) {}
+    private record BuildSize(long rowCount, long sizeBytes, boolean isSentEarly, Map<Integer, KeyFilter.KeyRange> rangesByKeyIndex) {}
 
     JoinExecutor(PlanExecutor executor, PlanNode.Join node) {
         this.executor = executor;
@@ -78,13 +80,23 @@ final class JoinExecutor {
         Relation build = executor.executeConsumedNode(buildNode, buildFilters);
         MaterializedRows rows = MaterializedRows.collectRows(build.rows(), tasks);
         Distribution buildDistribution = build.distribution();
-        BuildSize size = measureBuildSide(rows);
+        // A side that is probably small travels together with its size, which saves a hop.
+boolean isSentEarly = exchanges.canSendToAll() && canBroadcast();
+boolean isSmall = rows.countRows() <= 2L * ALWAYS_BROADCAST_ROW_COUNT / exchanges.getNodeCount() && rows.memory().getUsedBytes() <= MAX_EARLY_BYTES;
+Pipeline earlyRows = isSentEarly ? exchanges.broadcastRows(Pipeline.fromBatches(rows.types(), isSmall ? List.copyOf(rows.batches()) : List.of(), 1), 0) : Pipeline.createEmpty(rows.types());
+BuildSize size = measureBuildSide(rows, isSentEarly && isSmall);
         Distribution target = Distribution.UNKNOWN;
         Distribution predicted = Distribution.UNKNOWN;
         if (exchanges.getNodeCount() > 1) {
             predicted = executor.predictDistribution(probeNode).mapColumns(probeKeyIndexes::indexOf);
             target = selectDistribution(size, buildDistribution.mapColumns(buildKeyIndexes::indexOf), predicted);
-            rows = moveBuildSide(build, rows, size, target.mapColumns(buildKeyIndexes::get));
+            if (size.isSentEarly && !target.isKnown()) {
+rows.releaseRows();
+rows = MaterializedRows.collectRows(earlyRows.withWorkRowCount(size.rowCount), tasks);
+} else {
+earlyRows.closeAction().run();
+rows = moveBuildSide(build, rows, size, target.mapColumns(buildKeyIndexes::get));
+}
         }
 
         MemoryReservation memory = tasks.getMemory().createChild();
@@ -161,10 +173,10 @@ final class JoinExecutor {
                 tasks);
     }
 
-    private BuildSize measureBuildSide(MaterializedRows rows) {
+    private BuildSize measureBuildSide(MaterializedRows rows, boolean isSentEarly) {
         List<Long> values =
-                new ArrayList<>(List.of(rows.countRows(), rows.memory().getUsedBytes()));
-        List<LongBinaryOperator> combiners = new ArrayList<>(List.of(Long::sum, Long::sum));
+                new ArrayList<>(List.of(rows.countRows(), rows.memory().getUsedBytes(), isSentEarly ? 1L : 0L));
+        List<LongBinaryOperator> combiners = new ArrayList<>(List.of(Long::sum, Long::sum, Long::min));
         List<Integer> integerKeys = new ArrayList<>();
         for (int keyIndex = 0; keyIndex < buildKeyIndexes.size(); keyIndex++) {
             ColumnType type = rows.types().get(buildKeyIndexes.get(keyIndex));
@@ -181,9 +193,9 @@ final class JoinExecutor {
         long[] totals = exchanges.combineValues(Longs.toArray(values), combiners);
         Map<Integer, KeyFilter.KeyRange> ranges = new TreeMap<>();
         for (int index = 0; index < integerKeys.size(); index++) {
-            ranges.put(integerKeys.get(index), new KeyFilter.KeyRange(totals[2 * index + 2], totals[2 * index + 3]));
+            ranges.put(integerKeys.get(index), new KeyFilter.KeyRange(totals[2 * index + 3], totals[2 * index + 4]));
         }
-        return new BuildSize(totals[0], totals[1], ranges);
+        return new BuildSize(totals[0], totals[1], totals[2] == 1, ranges);
     }
 
     /**
@@ -191,11 +203,9 @@ final class JoinExecutor {
      * the arguments and of the result are indexes of the join's keys.
      */
     private Distribution selectDistribution(BuildSize size, Distribution build, Distribution probe) {
-        // To be returned without a match, a build row must meet all its candidates on one node.
-        boolean canBroadcast = !buildsLeft && node.kind() != JoinKind.FULL;
+        
         boolean exceedsMemoryShare = size.sizeBytes > executor.fragment.message.getMemoryLimitBytes() / 8;
-        if (canBroadcast
-                && (node.keys().isEmpty() || (size.rowCount <= ALWAYS_BROADCAST_ROW_COUNT && !exceedsMemoryShare))) {
+        if (canBroadcast() && (node.keys().isEmpty() || (size.rowCount <= ALWAYS_BROADCAST_ROW_COUNT && !exceedsMemoryShare))) {
             return Distribution.UNKNOWN;
         }
         if (probe.isKnown()) {
@@ -206,8 +216,7 @@ final class JoinExecutor {
                             .orElse(probe.columnLists().getFirst()),
                     probe.shardOwners());
         }
-        if (canBroadcast
-                && !exceedsMemoryShare
+        if (canBroadcast() && !exceedsMemoryShare
                 && 2.0 * (double) size.rowCount * (exchanges.getNodeCount() - 1) <= node.leftRowCount()) {
             return Distribution.UNKNOWN;
         }
@@ -219,7 +228,10 @@ final class JoinExecutor {
                         IntStream.range(0, node.keys().size()).boxed().toList(), List.of());
     }
 
-    private static boolean removesRows(PlanNode input) {
+    /** To be returned without a match, a build row must meet all its candidates on one node. */
+private boolean canBroadcast() { return !buildsLeft && node.kind() != JoinKind.FULL; }
+
+private static boolean removesRows(PlanNode input) {
         return input instanceof PlanNode.Project project
                 ? removesRows(project.input())
                 : !(input instanceof PlanNode.Scan scan && scan.filter().equals(Expression.TRUE));
