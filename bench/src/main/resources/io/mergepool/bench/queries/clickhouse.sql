@@ -10,6 +10,11 @@ SELECT * EXCEPT (_deleted) FROM orders WHERE o_totalprice > {1000..9000} ORDER B
 SELECT l_shipmode, quantileExactInclusive(0.5)(CAST(l_extendedprice AS DOUBLE)), quantileExactInclusive(0.95)(CAST(l_quantity AS DOUBLE))
 FROM lineitem WHERE l_extendedprice > {1000..2000} GROUP BY l_shipmode ORDER BY l_shipmode;
 
+-- name: q06
+SELECT sum(l_extendedprice * l_discount) FROM lineitem
+WHERE l_shipdate >= DATE '{1993..1997}-01-01' AND l_shipdate < DATE '{1993..1997}-01-01' + INTERVAL '1' YEAR
+  AND l_discount BETWEEN toDecimal64('0.0{2..9}', 2) - toDecimal64('0.01', 2) AND toDecimal64('0.0{2..9}', 2) + toDecimal64('0.01', 2) AND l_quantity < {23..25};
+
 -- name: q08
 SELECT order_year, sum(CASE WHEN nation = 'NATION {10..34}' THEN volume ELSE 0 END) / CAST(sum(volume) AS DOUBLE)
 FROM (SELECT extract(year FROM o_orderdate) AS order_year, l_extendedprice * (1 - l_discount) AS volume, n2.n_name AS nation

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class Exchanges {
     private static final int MAX_DIRECT_NODE_COUNT = 16;
 
-private final Mailboxes mailboxes;
+    private final Mailboxes mailboxes;
     private final TaskGroup tasks;
     private final List<CompletableFuture<Void>> senders = new ArrayList<>();
     private final List<Inbox> gatherInboxes = new CopyOnWriteArrayList<>();
@@ -61,9 +61,11 @@ private final Mailboxes mailboxes;
     }
 
     /** Returns whether a broadcast can begin without a round trip. */
-public boolean canSendToAll() { return haveAllStarted; }
+    public boolean canSendToAll() {
+        return haveAllStarted;
+    }
 
-/** Returns a random number that all nodes share. */
+    /** Returns a random number that all nodes share. */
     public long getSeed() {
         return mailboxes.queryId;
     }
@@ -86,31 +88,35 @@ public boolean canSendToAll() { return haveAllStarted; }
             return values;
         }
         int exchangeId = nextExchangeId++;
-Outbox outbox = mailboxes.getOutbox(exchangeId);
-// Sending to every node saves a hop, and takes a square number of messages.
-boolean isDirect = haveAllStarted && getNodeCount() <= MAX_DIRECT_NODE_COUNT;
-outbox.openOutbox(isDirect || isCoordinator() ? getNodeCount() : 1, 1);
-haveAllStarted = true; if (isDirect) { hasSentToOtherNodes = true; sendValues(outbox, values);
-return receiveValues(exchangeId, awaitValues(exchangeId, Mailboxes.COORDINATOR).clone(), combiners);
-}
-sendValues(outbox, isCoordinator() ? receiveValues(exchangeId, values.clone(), combiners) : values);
-return awaitValues(exchangeId, Mailboxes.COORDINATOR);
-}
+        Outbox outbox = mailboxes.getOutbox(exchangeId);
+        // Sending to every node saves a hop, and takes a square number of messages.
+        boolean isDirect = haveAllStarted && getNodeCount() <= MAX_DIRECT_NODE_COUNT;
+        outbox.openOutbox(isDirect || isCoordinator() ? getNodeCount() : 1, 1);
+        haveAllStarted = true;
+        if (isDirect) {
+            hasSentToOtherNodes = true;
+            sendValues(outbox, values);
+            return receiveValues(
+                    exchangeId, awaitValues(exchangeId, Mailboxes.COORDINATOR).clone(), combiners);
+        }
+        sendValues(outbox, isCoordinator() ? receiveValues(exchangeId, values.clone(), combiners) : values);
+        return awaitValues(exchangeId, Mailboxes.COORDINATOR);
+    }
 
-private static void sendValues(Outbox outbox, long[] values) {
-outbox.sendToAll(new RowBatch(values.length, List.of(new LongVector(values, null)), null), true);
-}
+    private static void sendValues(Outbox outbox, long[] values) {
+        outbox.sendToAll(new RowBatch(values.length, List.of(new LongVector(values, null)), null), true);
+    }
 
-/** Combines the values of the other nodes into {@code totals}, which has those of the coordinator, and returns it. */
-private long[] receiveValues(int exchangeId, long[] totals, List<LongBinaryOperator> combiners) {
-for (int sender = 1; sender < getNodeCount(); sender++) {
-long[] received = awaitValues(exchangeId, sender);
-Arrays.setAll(totals, index -> combiners.get(index).applyAsLong(totals[index], received[index]));
-}
-return totals;
-}
+    /** Combines the values of the other nodes into {@code totals}, which has those of the coordinator, and returns it. */
+    private long[] receiveValues(int exchangeId, long[] totals, List<LongBinaryOperator> combiners) {
+        for (int sender = 1; sender < getNodeCount(); sender++) {
+            long[] received = awaitValues(exchangeId, sender);
+            Arrays.setAll(totals, index -> combiners.get(index).applyAsLong(totals[index], received[index]));
+        }
+        return totals;
+    }
 
-private long[] awaitValues(int exchangeId, int senderIndex) {
+    private long[] awaitValues(int exchangeId, int senderIndex) {
         return ((LongVector) requireNonNull(awaitRows(mailboxes.getInbox(exchangeId), senderIndex))
                         .columns()
                         .getFirst())

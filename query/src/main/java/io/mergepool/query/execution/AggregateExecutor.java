@@ -1,12 +1,11 @@
 package io.mergepool.query.execution;
 
-import io.mergepool.format.batch.RowBatch;
-import io.mergepool.query.pipeline.MaterializedRows;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.mergepool.format.ColumnType;
+import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.PlanMessage;
 import io.mergepool.query.aggregation.Accumulator;
 import io.mergepool.query.aggregation.AggregationInput;
@@ -17,6 +16,7 @@ import io.mergepool.query.aggregation.SummaryCache;
 import io.mergepool.query.exchange.Exchanges;
 import io.mergepool.query.expression.ExpressionCodec;
 import io.mergepool.query.expression.Expressions;
+import io.mergepool.query.pipeline.MaterializedRows;
 import io.mergepool.query.pipeline.Operator;
 import io.mergepool.query.pipeline.Pipeline;
 import io.mergepool.query.pipeline.Sink;
@@ -159,32 +159,36 @@ final class AggregateExecutor {
             return input.mapColumns(readResults(partial, input.isOnCoordinator()), keyIndexes::indexOf);
         }
         Pipeline states = partial.finishGroups(true);
-Relation moved = keyIndexes.isEmpty() ? Relation.createOnCoordinator(exchanges.gatherRows(states, 1)) : moveStates(states, partial.countGroups(), listPositions(keyIndexes));
-HashAggregation combined = new HashAggregation(partialSpec, tasks);
+        Relation moved = keyIndexes.isEmpty()
+                ? Relation.createOnCoordinator(exchanges.gatherRows(states, 1))
+                : moveStates(states, partial.countGroups(), listPositions(keyIndexes));
+        HashAggregation combined = new HashAggregation(partialSpec, tasks);
         combined.addRows(moved.rows(), combined.getStateInput());
         return moved.withRows(readResults(combined, moved.isOnCoordinator()));
     }
 
     /** Few groups go to the coordinator together with their count, so that it need not wait for the other nodes to learn the total. */
-private Relation moveStates(Pipeline states, long groupCount, List<Integer> keyColumns) {
-long maxGatheredCount = MAX_GATHERED_GROUP_COUNT / exchanges.getNodeCount();
-Pipeline localStates = states;
-Pipeline earlyStates = Pipeline.createEmpty(states.types());
-if (groupCount <= maxGatheredCount) {
-List<RowBatch> batches = MaterializedRows.collectRows(states, tasks).batches();
-localStates = Pipeline.fromBatches(states.types(), batches, 1);
-earlyStates = Pipeline.fromBatches(states.types(), batches, 1);
-}
-Pipeline gathered = exchanges.gatherRows(earlyStates, maxGatheredCount);
-long maxGroupCount = exchanges.combineValues(new long[] {groupCount}, List.of(Long::max))[0];
-if (maxGroupCount <= maxGatheredCount) {
-return Relation.createOnCoordinator(gathered.withWorkRowCount(exchanges.isCoordinator() ? maxGroupCount * exchanges.getNodeCount() : 0));
-}
-gathered.closeAction().run();
-return new Relation(localStates, false, Distribution.UNKNOWN, maxGroupCount).colocateRows(keyColumns, exchanges);
-}
+    private Relation moveStates(Pipeline states, long groupCount, List<Integer> keyColumns) {
+        long maxGatheredCount = MAX_GATHERED_GROUP_COUNT / exchanges.getNodeCount();
+        Pipeline localStates = states;
+        Pipeline earlyStates = Pipeline.createEmpty(states.types());
+        if (groupCount <= maxGatheredCount) {
+            List<RowBatch> batches = MaterializedRows.collectRows(states, tasks).batches();
+            localStates = Pipeline.fromBatches(states.types(), batches, 1);
+            earlyStates = Pipeline.fromBatches(states.types(), batches, 1);
+        }
+        Pipeline gathered = exchanges.gatherRows(earlyStates, maxGatheredCount);
+        long maxGroupCount = exchanges.combineValues(new long[] {groupCount}, List.of(Long::max))[0];
+        if (maxGroupCount <= maxGatheredCount) {
+            return Relation.createOnCoordinator(gathered.withWorkRowCount(
+                    exchanges.isCoordinator() ? maxGroupCount * exchanges.getNodeCount() : 0));
+        }
+        gathered.closeAction().run();
+        return new Relation(localStates, false, Distribution.UNKNOWN, maxGroupCount)
+                .colocateRows(keyColumns, exchanges);
+    }
 
-/** An aggregation without keys has its one row on every node, and only the coordinator's counts. */
+    /** An aggregation without keys has its one row on every node, and only the coordinator's counts. */
     private Pipeline readResults(HashAggregation aggregation, boolean isOnCoordinator) {
         Pipeline results = aggregation.finishGroups(false);
         return isOnCoordinator && !exchanges.isCoordinator() ? Pipeline.createEmpty(results.types()) : results;

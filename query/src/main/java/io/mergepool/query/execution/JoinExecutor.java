@@ -33,7 +33,7 @@ final class JoinExecutor {
 
     private static final int MAX_EARLY_BYTES = 512 << 10;
 
-/** A larger build side gets key filters only if something has removed rows from it. */
+    /** A larger build side gets key filters only if something has removed rows from it. */
     private static final int ALWAYS_FILTERED_ROW_COUNT = 50_000;
 
     /** A key filter with more words stays on its node, if the probe side can use it there. */
@@ -50,7 +50,8 @@ final class JoinExecutor {
     private final List<Integer> probeKeyIndexes;
 
     /** The build side of all nodes. */
-    private record BuildSize(long rowCount, long sizeBytes, boolean isSentEarly, Map<Integer, KeyFilter.KeyRange> rangesByKeyIndex) {}
+    private record BuildSize(
+            long rowCount, long sizeBytes, boolean isSentEarly, Map<Integer, KeyFilter.KeyRange> rangesByKeyIndex) {}
 
     JoinExecutor(PlanExecutor executor, PlanNode.Join node) {
         this.executor = executor;
@@ -81,22 +82,26 @@ final class JoinExecutor {
         MaterializedRows rows = MaterializedRows.collectRows(build.rows(), tasks);
         Distribution buildDistribution = build.distribution();
         // A side that is probably small travels together with its size, which saves a hop.
-boolean isSentEarly = exchanges.canSendToAll() && canBroadcast();
-boolean isSmall = rows.countRows() <= 2L * ALWAYS_BROADCAST_ROW_COUNT / exchanges.getNodeCount() && rows.memory().getUsedBytes() <= MAX_EARLY_BYTES;
-Pipeline earlyRows = isSentEarly ? exchanges.broadcastRows(Pipeline.fromBatches(rows.types(), isSmall ? List.copyOf(rows.batches()) : List.of(), 1), 0) : Pipeline.createEmpty(rows.types());
-BuildSize size = measureBuildSide(rows, isSentEarly && isSmall);
+        boolean isSentEarly = exchanges.canSendToAll() && canBroadcast();
+        boolean isSmall = rows.countRows() <= 2L * ALWAYS_BROADCAST_ROW_COUNT / exchanges.getNodeCount()
+                && rows.memory().getUsedBytes() <= MAX_EARLY_BYTES;
+        Pipeline earlyRows = isSentEarly
+                ? exchanges.broadcastRows(
+                        Pipeline.fromBatches(rows.types(), isSmall ? List.copyOf(rows.batches()) : List.of(), 1), 0)
+                : Pipeline.createEmpty(rows.types());
+        BuildSize size = measureBuildSide(rows, isSentEarly && isSmall);
         Distribution target = Distribution.UNKNOWN;
         Distribution predicted = Distribution.UNKNOWN;
         if (exchanges.getNodeCount() > 1) {
             predicted = executor.predictDistribution(probeNode).mapColumns(probeKeyIndexes::indexOf);
             target = selectDistribution(size, buildDistribution.mapColumns(buildKeyIndexes::indexOf), predicted);
             if (size.isSentEarly && !target.isKnown()) {
-rows.releaseRows();
-rows = MaterializedRows.collectRows(earlyRows.withWorkRowCount(size.rowCount), tasks);
-} else {
-earlyRows.closeAction().run();
-rows = moveBuildSide(build, rows, size, target.mapColumns(buildKeyIndexes::get));
-}
+                rows.releaseRows();
+                rows = MaterializedRows.collectRows(earlyRows.withWorkRowCount(size.rowCount), tasks);
+            } else {
+                earlyRows.closeAction().run();
+                rows = moveBuildSide(build, rows, size, target.mapColumns(buildKeyIndexes::get));
+            }
         }
 
         MemoryReservation memory = tasks.getMemory().createChild();
@@ -203,9 +208,10 @@ rows = moveBuildSide(build, rows, size, target.mapColumns(buildKeyIndexes::get))
      * the arguments and of the result are indexes of the join's keys.
      */
     private Distribution selectDistribution(BuildSize size, Distribution build, Distribution probe) {
-        
+
         boolean exceedsMemoryShare = size.sizeBytes > executor.fragment.message.getMemoryLimitBytes() / 8;
-        if (canBroadcast() && (node.keys().isEmpty() || (size.rowCount <= ALWAYS_BROADCAST_ROW_COUNT && !exceedsMemoryShare))) {
+        if (canBroadcast()
+                && (node.keys().isEmpty() || (size.rowCount <= ALWAYS_BROADCAST_ROW_COUNT && !exceedsMemoryShare))) {
             return Distribution.UNKNOWN;
         }
         if (probe.isKnown()) {
@@ -216,7 +222,8 @@ rows = moveBuildSide(build, rows, size, target.mapColumns(buildKeyIndexes::get))
                             .orElse(probe.columnLists().getFirst()),
                     probe.shardOwners());
         }
-        if (canBroadcast() && !exceedsMemoryShare
+        if (canBroadcast()
+                && !exceedsMemoryShare
                 && 2.0 * (double) size.rowCount * (exchanges.getNodeCount() - 1) <= node.leftRowCount()) {
             return Distribution.UNKNOWN;
         }
@@ -229,9 +236,11 @@ rows = moveBuildSide(build, rows, size, target.mapColumns(buildKeyIndexes::get))
     }
 
     /** To be returned without a match, a build row must meet all its candidates on one node. */
-private boolean canBroadcast() { return !buildsLeft && node.kind() != JoinKind.FULL; }
+    private boolean canBroadcast() {
+        return !buildsLeft && node.kind() != JoinKind.FULL;
+    }
 
-private static boolean removesRows(PlanNode input) {
+    private static boolean removesRows(PlanNode input) {
         return input instanceof PlanNode.Project project
                 ? removesRows(project.input())
                 : !(input instanceof PlanNode.Scan scan && scan.filter().equals(Expression.TRUE));

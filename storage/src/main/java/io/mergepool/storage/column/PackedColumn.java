@@ -55,29 +55,31 @@ public final class PackedColumn implements ColumnPage {
     }
 
     /** Copies {@code rows} of {@code source}. It keeps the bounds, which its values may no longer reach. */
-public PackedColumn(PackedColumn source, int[] rows) {
-dictionary = source.dictionary;
-min = source.min;
-max = source.max;
-laneBytes = source.laneBytes;
-laneMask = source.laneMask;
-nullBits = source.nullBits == null ? null : packFlags(gatherBits(source.nullBits, rows, rows.length, new boolean[rows.length]), rows.length);
-lanes = allocateLanes(rows.length, laneBytes);
-copyLanes(source.lanes, rows, laneBytes, lanes);
-}
+    public PackedColumn(PackedColumn source, int[] rows) {
+        dictionary = source.dictionary;
+        min = source.min;
+        max = source.max;
+        laneBytes = source.laneBytes;
+        laneMask = source.laneMask;
+        nullBits = source.nullBits == null
+                ? null
+                : packFlags(gatherBits(source.nullBits, rows, rows.length, new boolean[rows.length]), rows.length);
+        lanes = allocateLanes(rows.length, laneBytes);
+        copyLanes(source.lanes, rows, laneBytes, lanes);
+    }
 
-/** Filters read whole groups of 64 lanes, and every access is 8 bytes wide. */
-private static byte[] allocateLanes(int rowCount, int laneBytes) {
-return new byte[Math.ceilDiv(rowCount, Long.SIZE) * Long.SIZE * laneBytes + Long.BYTES];
-}
+    /** Filters read whole groups of 64 lanes, and every access is 8 bytes wide. */
+    private static byte[] allocateLanes(int rowCount, int laneBytes) {
+        return new byte[Math.ceilDiv(rowCount, Long.SIZE) * Long.SIZE * laneBytes + Long.BYTES];
+    }
 
-private static void copyLanes(byte[] source, int[] rows, int laneBytes, byte[] target) {
-for (int index = 0; index < rows.length; index++) {
-Bytes.setLong(target, index * laneBytes, Bytes.getLong(source, rows[index] * laneBytes));
-}
-}
+    private static void copyLanes(byte[] source, int[] rows, int laneBytes, byte[] target) {
+        for (int index = 0; index < rows.length; index++) {
+            Bytes.setLong(target, index * laneBytes, Bytes.getLong(source, rows[index] * laneBytes));
+        }
+    }
 
-/** Packs the first {@code rowCount} rows. A vector of byte strings must have codes, and keeps its entries. */
+    /** Packs the first {@code rowCount} rows. A vector of byte strings must have codes, and keeps its entries. */
     public static PackedColumn packVector(ColumnVector vector, int rowCount) {
         if (vector instanceof LongVector longs) {
             return new PackedColumn(longs.values(), longs.nulls(), rowCount, null);

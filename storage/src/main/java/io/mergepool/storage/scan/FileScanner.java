@@ -118,7 +118,7 @@ final class FileScanner implements RowSource {
 
     private RowWindow selectRows(int pageIndex, long[] rowBits, boolean isSparse, boolean isOrdered) {
         int visibleRowCount = RowWindow.countBits(rowBits);
-if (visibleRowCount == 0
+        if (visibleRowCount == 0
                 || !context.filter.startPage(
                         columnIndex -> file.readWithRetry(() -> file.reader.getPageStatistics(columnIndex, pageIndex)),
                         file.getPageRowCount(pageIndex))) {
@@ -128,33 +128,41 @@ if (visibleRowCount == 0
             file.prefetcher.prefetchPage(context.windowColumnIndexes, pageIndex);
         }
         DensePage densePage = isSparse || isOrdered ? null : findDensePage(pageIndex, visibleRowCount);
-long[] denseBits = densePage == null ? null : densePage.translateBits(rowBits);
-ColumnPage[] pages = new ColumnPage[file.schema.columns().size()];
+        long[] denseBits = densePage == null ? null : densePage.translateBits(rowBits);
+        ColumnPage[] pages = new ColumnPage[file.schema.columns().size()];
         IntFunction<ColumnPage> columns = columnIndex -> {
             if (pages[columnIndex] == null) {
-                pages[columnIndex] = new LazyPage(columnIndex, pageIndex, isSparse, denseBits == null ? null : densePage);
+                pages[columnIndex] =
+                        new LazyPage(columnIndex, pageIndex, isSparse, denseBits == null ? null : densePage);
             }
             return pages[columnIndex];
         };
-        return RowWindow.selectRows(columns, denseBits == null ? rowBits : denseBits, context.filter, isOrdered || isSparse, buffers);
+        return RowWindow.selectRows(
+                columns, denseBits == null ? rowBits : denseBits, context.filter, isOrdered || isSparse, buffers);
     }
 
     private @Nullable DensePage findDensePage(int pageIndex, int visibleRowCount) {
-ColumnPageCache.FilePages cachedPages = file.cachedPages.get();
-return cachedPages == null || !context.cachesProjection ? null : cachedPages.recordScan(pageIndex, file.getPageRowCount(pageIndex), visibleRowCount,
-() -> readVisibleBits(pageIndex, getPageStartRow(pageIndex), getPageStartRow(pageIndex + 1)));
-}
+        ColumnPageCache.FilePages cachedPages = file.cachedPages.get();
+        return cachedPages == null || !context.cachesProjection
+                ? null
+                : cachedPages.recordScan(
+                        pageIndex,
+                        file.getPageRowCount(pageIndex),
+                        visibleRowCount,
+                        () -> readVisibleBits(pageIndex, getPageStartRow(pageIndex), getPageStartRow(pageIndex + 1)));
+    }
 
-/** A page that is decoded on first use. Unless it is to be cached, a few ascending rows are decoded by themselves. */
+    /** A page that is decoded on first use. Unless it is to be cached, a few ascending rows are decoded by themselves. */
     private final class LazyPage implements ColumnPage {
         private final int columnIndex;
         private final int pageIndex;
         private final boolean shouldCache;
         private final @Nullable DensePage densePage;
-private @Nullable ColumnPage wholePage;
+        private @Nullable ColumnPage wholePage;
 
-/** @param densePage unless null, rows have its numbers */
-LazyPage(int columnIndex, int pageIndex, boolean isSparse, @Nullable DensePage densePage) { this.densePage = densePage;
+        /** @param densePage unless null, rows have its numbers */
+        LazyPage(int columnIndex, int pageIndex, boolean isSparse, @Nullable DensePage densePage) {
+            this.densePage = densePage;
             this.columnIndex = columnIndex;
             this.pageIndex = pageIndex;
             this.shouldCache = !isSparse && context.shouldCacheColumn(columnIndex);
@@ -163,7 +171,9 @@ LazyPage(int columnIndex, int pageIndex, boolean isSparse, @Nullable DensePage d
         private ColumnPage getWholePage() {
             if (wholePage == null) {
                 context.reservePageBytes(file.reader.getPageLogicalBytes(pageIndex));
-                wholePage = densePage != null ? loader.getDenseColumn(densePage, columnIndex, pageIndex) : loader.getPage(columnIndex, pageIndex, shouldCache ? context.pageCache : null);
+                wholePage = densePage != null
+                        ? loader.getDenseColumn(densePage, columnIndex, pageIndex)
+                        : loader.getPage(columnIndex, pageIndex, shouldCache ? context.pageCache : null);
             }
             return wholePage;
         }

@@ -1,6 +1,7 @@
 package io.mergepool.storage.scan;
 
 import static java.util.Objects.requireNonNull;
+
 import io.mergepool.format.parquet.ColumnCursor;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.LongVector;
@@ -83,17 +84,20 @@ public final class PageLoader {
     }
 
     /** Returns a column of {@code densePage}, which is the dense form of the page {@code pageIndex}. */
-ColumnPage getDenseColumn(DensePage densePage, int columnIndex, int pageIndex) { ColumnPageCache cache = requireNonNull(file.cachedPages.get()).getCache(); ColumnPage column = cache.findElement(densePage.columns, columnIndex);
-if (column == null) {
-ColumnPage source = getPage(columnIndex, pageIndex, cache);
-column = source instanceof PackedColumn packed ? new PackedColumn(packed, densePage.listRows())
-: new VectorColumn(source.gatherRows(densePage.listRows(), densePage.rowCount, new ScanBuffers()));
-cache.addElement(densePage.columns, columnIndex, column, estimateMemoryBytes(column, pageIndex));
-}
-return column;
-}
+    ColumnPage getDenseColumn(DensePage densePage, int columnIndex, int pageIndex) {
+        ColumnPageCache cache = requireNonNull(file.cachedPages.get()).getCache();
+        ColumnPage column = cache.findElement(densePage.columns, columnIndex);
+        if (column == null) {
+            ColumnPage source = getPage(columnIndex, pageIndex, cache);
+            column = source instanceof PackedColumn packed
+                    ? new PackedColumn(packed, densePage.listRows())
+                    : new VectorColumn(source.gatherRows(densePage.listRows(), densePage.rowCount, new ScanBuffers()));
+            cache.addElement(densePage.columns, columnIndex, column, estimateMemoryBytes(column, pageIndex));
+        }
+        return column;
+    }
 
-/** Includes the page's share of its row group's dictionary. */
+    /** Includes the page's share of its row group's dictionary. */
     private int estimateMemoryBytes(ColumnPage page, int pageIndex) {
         if (!(page instanceof PackedColumn packed)) {
             return countBytes((BytesVector) ((VectorColumn) page).vector());
