@@ -2,7 +2,6 @@ package io.mergepool.node.query;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.Expiry;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Context;
 import io.mergepool.common.Backoff;
@@ -41,14 +40,17 @@ public final class GroupQueryRunner implements QueryRunner {
     private static final int ROWS_PER_CACHED_MILLISECOND = 200;
 
     private static final int MAX_CACHED_MILLIS = 60_000;
+    private static final Duration MAX_STATISTICS_AGE = Duration.ofMinutes(10);
 
     private final QueryEngine engine;
     private final Catalog catalog;
 
-    private final Cache<Long, TableStatistics> statisticsByTableId = Caffeine.newBuilder()
+    /** @param localRowCount the rows of this node's shards at the time */
+    private record CachedStatistics(TableStatistics statistics, long localRowCount, long expiryNanos) {}
+
+    private final Cache<Long, CachedStatistics> statisticsByTableId = Caffeine.newBuilder()
             .maximumSize(MAX_CACHED_TABLE_COUNT)
-            .expireAfter(Expiry.<Long, TableStatistics>writing((_, statistics) -> Duration.ofMillis(
-                    Math.clamp(statistics.rowCount() / ROWS_PER_CACHED_MILLISECOND, 2000, MAX_CACHED_MILLIS))))
+            .expireAfterWrite(MAX_STATISTICS_AGE)
             .executor(Runnable::run)
             .build();
 
@@ -64,11 +66,21 @@ public final class GroupQueryRunner implements QueryRunner {
 
     @Override
     public TableStatistics getStatistics(TableDefinition table) {
-        TableStatistics statistics = statisticsByTableId.getIfPresent(table.tableId());
-        if (statistics == null) {
-            statistics = runOnOwners(() -> engine.readStatistics(table, Futures.REQUEST_TIMEOUT));
-            statisticsByTableId.put(table.tableId(), statistics);
+        CachedStatistics cached = statisticsByTableId.getIfPresent(table.tableId());
+        if (cached != null && System.nanoTime() - cached.expiryNanos < 0) {
+            return cached.statistics;
         }
+        // The local shards are a sample that shows without a round trip that the size has changed by less than a tenth.
+        long localRowCount = engine.countLocalRows(table);
+        if (cached != null && 10 * Math.abs(localRowCount - cached.localRowCount) < cached.localRowCount) {
+            return cached.statistics;
+        }
+        TableStatistics statistics = runOnOwners(() -> engine.readStatistics(table, Futures.REQUEST_TIMEOUT));
+        Duration lifetime = Duration.ofMillis(
+                Math.clamp(statistics.rowCount() / ROWS_PER_CACHED_MILLISECOND, 2000, MAX_CACHED_MILLIS));
+        statisticsByTableId.put(
+                table.tableId(),
+                new CachedStatistics(statistics, localRowCount, System.nanoTime() + lifetime.toNanos()));
         return statistics;
     }
 

@@ -37,7 +37,7 @@ final class JoinExecutor {
     private static final int ALWAYS_FILTERED_ROW_COUNT = 50_000;
 
     /** A key filter with more words stays on its node, if the probe side can use it there. */
-    private static final int ALWAYS_EXCHANGED_WORD_COUNT = 1 << 16;
+    private static final int ALWAYS_EXCHANGED_WORD_COUNT = 4096;
 
     private final PlanExecutor executor;
     private final Exchanges exchanges;

@@ -26,6 +26,7 @@ import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.plan.TableStatistics;
 import io.mergepool.query.task.TaskGroup;
 import io.mergepool.query.task.TaskScheduler;
+import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.scan.ColumnPageCache;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -107,6 +108,26 @@ public final class QueryEngine implements AutoCloseable {
                 throw error;
             }
             return coordinateQuery(plan, options, PlanFragment.newBuilder());
+        }
+    }
+
+    /** Returns about the number of rows in this node's shards of {@code table}, or 0 if one of them is not open. */
+    public long countLocalRows(TableDefinition table) {
+        IntFunction<QueryNode> owners = cluster.getOwners(table);
+        List<ShardSnapshot> snapshots = List.of();
+        try {
+            snapshots = cluster.acquireSnapshots(IntStream.range(0, table.shardCount())
+                    .filter(shardIndex -> owners.apply(shardIndex).equals(cluster.getLocalNode()))
+                    .mapToObj(shardIndex -> ShardId.newBuilder()
+                            .setTableId(table.tableId())
+                            .setShardIndex(shardIndex)
+                            .build())
+                    .toList());
+            return snapshots.stream().mapToLong(ShardSnapshot::getLiveRowCount).sum();
+        } catch (MergepoolException _) {
+            return 0;
+        } finally {
+            snapshots.forEach(ShardSnapshot::close);
         }
     }
 
