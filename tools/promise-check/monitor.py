@@ -43,8 +43,14 @@ class Monitor:
         self.batch_numbers = itertools.count(1)
         self.recorded_object_keys: set[str] = set()
 
-    def record_response(self, request_class: str) -> None:
-        self.recorder.record_event({"kind": "response", "request_class": request_class, "time": time.time()})
+    def record_request(self, request_class: str, request: Event, is_response: bool) -> None:
+        """Records a failed request too, so that the record explains each gap."""
+        details = {"address": request["address"], "duration_seconds": round(request["end"] - request["start"], 3)}
+        self.recorder.record_event(
+            {"kind": "response" if is_response else "request_failure", "request_class": request_class}
+            | details
+            | {"time": time.time(), "message": request.get("message")}
+        )
 
     def run_command(self, *arguments: str) -> str | None:
         """Returns the standard output of a mergepool command, or None if it fails or times out."""
@@ -62,17 +68,16 @@ class Monitor:
             connection, lambda node: node.ingest_rows("heartbeats", HEARTBEAT_ROWS, WRITE_TIMEOUT_SECONDS, request_id)
         )
         # A refusal is the documented response at the backlog bound.
-        if request["outcome"] in ("ok", "refused"):
-            self.record_response("write")
+        self.record_request("write", request, request["outcome"] in ("ok", "refused"))
 
     def probe_query(self, connection: Connection) -> None:
         sql = "SELECT sum(id) FROM heartbeats"
-        if run_request(connection, lambda node: node.run_statement(sql, WRITE_TIMEOUT_SECONDS))["outcome"] == "ok":
-            self.record_response("query")
+        request = run_request(connection, lambda node: node.run_statement(sql, WRITE_TIMEOUT_SECONDS))
+        self.record_request("query", request, request["outcome"] == "ok")
 
     def probe_merge(self) -> None:
         if self.run_command("compact", "--wait", "--table", "heartbeats") is not None:
-            self.record_response("merge")
+            self.recorder.record_event({"kind": "response", "request_class": "merge", "time": time.time()})
 
     def sample_files(self) -> None:
         """Records the live files of the table items, and the _seq column of each base file when it first appears."""
