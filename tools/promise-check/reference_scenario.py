@@ -54,9 +54,9 @@ class ReferenceScenario:
         self.complete_write(sql, self.client.create_statement(sql))
         self.reference.execute(reference_sql or sql)
 
-    def execute_mutation(self, sql: str) -> None:
+    def execute_mutation(self, sql: str, reference_sql: str | None = None) -> None:
         result = self.complete_write(sql, self.client.create_statement(sql))
-        row_count = self.reference.execute(sql.replace("INSERT", "INSERT OR REPLACE")).rowcount
+        row_count = self.reference.execute(reference_sql or sql.replace("INSERT", "INSERT OR REPLACE")).rowcount
         self.client.check_value("row_count", [[row_count]], result)
 
     def expect_failure(self, description: str, request: Request) -> None:
@@ -139,6 +139,21 @@ class ReferenceScenario:
     def delete_by_subquery(self) -> None:
         subquery = f"SELECT id FROM {self.table_name} ORDER BY id LIMIT 20"
         self.execute_mutation(f"DELETE FROM {self.table_name} WHERE id IN ({subquery})")
+
+    def update_by_join(self) -> None:
+        totals = f"SELECT id AS key_id, sum(amount % 100) AS total FROM {self.table_name} GROUP BY id"
+        self.execute_mutation(
+            f"UPDATE {self.table_name} SET amount = total FROM ({totals}) AS totals"
+            f" WHERE id = key_id + 1 AND part = {random.randrange(PARTITION_COUNT)}"
+        )
+
+    def delete_by_correlation(self) -> None:
+        table = self.table_name
+        subquery = f"SELECT 1 FROM {table} AS other WHERE other.id = {table}.id + 1 AND other.amount < 50"
+        sql = f"DELETE FROM {table} WHERE EXISTS ({subquery})"
+        row_ids = f"SELECT rowid FROM {table} WHERE id + 1 IN (SELECT id FROM {table} WHERE amount < 50)"
+        # SQLite would scan the table once for each row.
+        self.execute_mutation(sql, f"DELETE FROM {table} WHERE rowid IN ({row_ids})")
 
     def overflow_update(self) -> None:
         """Only the rows with the highest amount overflow."""
@@ -249,4 +264,5 @@ def check_definitions(client: StatementClient, is_stopped: threading.Event) -> N
     scenario = ReferenceScenario(client, has_distribution=True)
     weights = {scenario.alter_column: 2, scenario.drop_partition: 2, scenario.truncate_table: 0.4}
     weights |= {scenario.rename_table: 0.2, scenario.recreate_table: 0.2}
+    weights |= {scenario.update_by_join: 1, scenario.delete_by_correlation: 1}
     scenario.run_steps(scenario.get_write_weights() | weights, is_stopped)
