@@ -12,6 +12,7 @@ import java.sql.Date;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLDataException;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
@@ -107,6 +108,64 @@ class JdbcDriverTest {
             }
         }
         assertThat(rows).containsExactly("24|<0<6<12|1.20", "9|<1<7|0.70", "12|<2<8|0.80", "15|<3<9|0.90", "18||1.00");
+    }
+
+    @Test
+    void runsDependentCommandsOfABatchOneAfterAnother() throws SQLException {
+        for (String sql : List.of(
+                "INSERT INTO t (k, n) SELECT count(*), ? FROM t",
+                "UPDATE t SET n = (SELECT max(n) + 1 FROM t) WHERE k = ?")) {
+            try (PreparedStatement prepared = connection.prepareStatement(sql)) {
+                for (int value : List.of(0, 1)) {
+                    prepared.setInt(1, value);
+                    prepared.addBatch();
+                }
+                assertThat(prepared.executeBatch()).containsExactly(1, 1);
+            }
+        }
+        assertThat(queryObject("SELECT concat(count(*), '|', sum(n)) FROM t")).isEqualTo("2|5");
+    }
+
+    @Test
+    void preparesStatementsWhoseParametersDetermineTheTypes() throws SQLException {
+        assertThat(queryObject("SELECT DATE '2026-01-09' - ? = DATE '2026-01-02'", 7))
+                .isEqualTo(true);
+        assertThat(queryObject("SELECT DATE '2026-01-09' - ? = 7", LocalDate.of(2026, 1, 2)))
+                .isEqualTo(true);
+        assertThat(queryObject("WITH p AS (SELECT ? AS low) SELECT 5 > low FROM p", 4))
+                .isEqualTo(true);
+        assertThat(queryObject(
+                        "SELECT sum(CASE WHEN x > 1 THEN ? ELSE ? END) FROM (VALUES (?), (?)) v (x)", 10, 1, 1, 2))
+                .isEqualTo(11L);
+        assertThat(queryObject(
+                        "SELECT {fn ucase(s)} FROM {oj (SELECT 'a%' s) a LEFT JOIN (SELECT 1) b ON FALSE} WHERE s LIKE ? {escape '!'}",
+                        "a!%"))
+                .isEqualTo("A%");
+    }
+
+    @Test
+    void describesResultColumnsAndTypes() throws SQLException {
+        ResultSetMetaData metadata =
+                statement.executeQuery("SELECT n, m, u FROM t").getMetaData();
+        assertThat(metadata.isNullable(1)).isNotEqualTo(ResultSetMetaData.columnNoNulls);
+        assertThat(metadata.isSigned(1)).isTrue();
+        assertThat(metadata.getPrecision(2)).isEqualTo(12);
+        assertThat(metadata.getColumnClassName(3)).isEqualTo("java.sql.Timestamp");
+        try (ResultSet types = connection.getMetaData().getTypeInfo()) {
+            assertThat(types.next()).isTrue();
+            assertThat(types.getShort("DATA_TYPE")).isEqualTo((short) Types.BIGINT);
+        }
+    }
+
+    private Object queryObject(String sql, Object... parameters) throws SQLException {
+        try (PreparedStatement query = connection.prepareStatement(sql)) {
+            for (int index = 0; index < parameters.length; index++) {
+                query.setObject(index + 1, parameters[index]);
+            }
+            ResultSet result = query.executeQuery();
+            assertThat(result.next()).isTrue();
+            return result.getObject(1);
+        }
     }
 
     @Test

@@ -120,6 +120,11 @@ final class ConnectionHandler extends ProxyHandler<Connection> {
             return switch (method.getName()) {
                 case "getConnection" -> ConnectionHandler.this.getProxy();
                 case "getURL" -> url;
+                case "getTypeInfo" -> {
+                    Statement statement = ConnectionHandler.this.getProxy().createStatement();
+                    statement.closeOnCompletion();
+                    yield statement.executeQuery(ServerType.createTypeInfoQuery());
+                }
                 case "getDriverName" -> "Mergepool JDBC Driver";
                 case "getDriverVersion" -> MergepoolDriver.MAJOR_VERSION + "." + MergepoolDriver.MINOR_VERSION;
                 case "getDriverMajorVersion" -> MergepoolDriver.MAJOR_VERSION;

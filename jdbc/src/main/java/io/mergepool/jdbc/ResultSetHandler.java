@@ -54,6 +54,7 @@ final class ResultSetHandler extends ProxyHandler<ResultSet> {
         return switch (method.getName()) {
             case "next" -> advanceRow();
             case "wasNull" -> wasNull;
+            case "getMetaData" -> new ResultMetadataHandler(arrowResult.getMetaData()).getProxy();
             // The Arrow driver counts rows from the start of each batch.
             case "getRow" -> isExhausted ? 0 : Math.toIntExact(rowCount);
             case "isFirst" -> !isExhausted && rowCount == 1;

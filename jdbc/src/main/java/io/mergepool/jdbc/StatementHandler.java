@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * driver a complete request for each execution. Only {@code cancel} may be called by another thread.
  */
 final class StatementHandler extends ProxyHandler<Statement> {
+    private static final String BATCH_REFUSAL = "A batch of parameter rows for ";
+
     private final ConnectionHandler connection;
     private final @Nullable String preparedSql;
     private final @Nullable String[] parameters;
@@ -99,7 +101,11 @@ final class StatementHandler extends ProxyHandler<Statement> {
             case "getWarnings" -> null;
             case "isPoolable" -> preparedSql != null;
             case "isCloseOnCompletion" -> closesOnCompletion;
-            case "getMetaData", "getParameterMetaData" -> method.invoke(getArrowStatement(requireNonNull(preparedSql)));
+            case "getMetaData" ->
+                new ResultMetadataHandler(
+                                getArrowStatement(requireNonNull(preparedSql)).getMetaData())
+                        .getProxy();
+            case "getParameterMetaData" -> method.invoke(getArrowStatement(requireNonNull(preparedSql)));
             case "enquoteLiteral", "enquoteIdentifier", "isSimpleIdentifier" -> invokeDefaultMethod(method, arguments);
             default -> throw createUnsupported("Statement." + name);
         };
@@ -189,8 +195,7 @@ final class StatementHandler extends ProxyHandler<Statement> {
         long[] counts = new long[commands.size()];
         int completedCount = 0;
         try {
-            if (commands.size() > 1 && parameters.length > 0) {
-                runExecution(() -> sendParameterRows(commands));
+            if (commands.size() > 1 && parameters.length > 0 && trySendAsOneRequest(commands)) {
                 Arrays.fill(counts, Statement.SUCCESS_NO_INFO);
                 return counts;
             }
@@ -201,6 +206,20 @@ final class StatementHandler extends ProxyHandler<Statement> {
         } catch (SQLException error) {
             throw new BatchUpdateException(
                     error.getMessage(), error.getSQLState(), 0, Arrays.copyOf(counts, completedCount), error);
+        }
+    }
+
+    /** Returns false, having changed nothing, for a statement whose executions may depend on each other. */
+    private boolean trySendAsOneRequest(List<Command> commands) throws SQLException {
+        try {
+            runExecution(() -> sendParameterRows(commands));
+            return true;
+        } catch (SQLException error) {
+            if (!String.valueOf(error.getMessage()).startsWith(BATCH_REFUSAL)) {
+                throw error;
+            }
+            closeArrowStatement();
+            return false;
         }
     }
 

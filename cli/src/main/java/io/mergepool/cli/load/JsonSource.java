@@ -87,8 +87,9 @@ final class JsonSource implements RowSource {
                 case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> new NumberLiteral(parser.getText());
                 case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
                 default ->
-                    throw new InvalidInputException("key %s holds an object or array; expected a single value"
-                            .formatted(InvalidInputException.quoteValue(key)));
+                    throw new InvalidInputException(
+                            "key %s holds an object or array; expected a single value, as pandas writes with orient='records'"
+                                    .formatted(InvalidInputException.quoteValue(key)));
             };
         }
     }

@@ -6,8 +6,10 @@ import io.mergepool.cli.load.InputOptions.EpochUnit;
 import io.mergepool.client.JavaValues;
 import io.mergepool.common.MergepoolException;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.arrow.vector.DecimalVector;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.Types.MinorType;
@@ -76,6 +78,13 @@ final class RowChunk {
                     Object value = rawValue == null ? null : converter.convertValue(rawValue, types[index]);
                     if (value == null && !vectors[index].getField().isNullable()) {
                         throw new InvalidInputException("the value is missing, but the column cannot hold NULL");
+                    }
+                    if (rawValue instanceof JsonSource.NumberLiteral
+                            && value instanceof BigDecimal number
+                            && vectors[index] instanceof DecimalVector decimals
+                            && number.scale() > decimals.getScale()
+                            && Double.isFinite(number.doubleValue())) {
+                        value = ValueConverter.removeBinaryError(number);
                     }
                     JavaValues.setValue(vectors[index], rowIndex, value);
                 }

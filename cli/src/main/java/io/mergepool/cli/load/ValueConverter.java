@@ -6,6 +6,7 @@ import io.mergepool.cli.load.JsonSource.NumberLiteral;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.value.SqlValues;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Converts a file's value to the Java type of its column. Refuses a conversion that would change the value. */
 record ValueConverter(NumberParser numbers, DateTimeParser dateTimes, EpochParser epochTimes) {
     private static final Set<String> NULL_TEXTS =
-            Set.of("NULL", "null", "Null", "\\N", "NA", "N/A", "n/a", "#N/A", "None");
+            Set.of("NULL", "null", "Null", "\\N", "NA", "N/A", "n/a", "#N/A", "None", "<NA>", "NaT");
     private static final int MAX_NULL_TEXT_LENGTH = 4;
     private static final int MAX_NUMBER_LENGTH = 1_100;
     private static final int MAX_SAFE_LONG_LENGTH = 18;
@@ -42,6 +43,10 @@ record ValueConverter(NumberParser numbers, DateTimeParser dateTimes, EpochParse
             }
             trimmedValue = trimmedText;
         }
+        // pandas and NumPy write a missing value of any type as NaN.
+        if (type != MinorType.FLOAT8 && isNaN(trimmedValue)) {
+            return null;
+        }
         return switch (type) {
             case BIT -> convertToBoolean(trimmedValue);
             case INT, BIGINT -> convertToLong(trimmedValue);
@@ -55,6 +60,23 @@ record ValueConverter(NumberParser numbers, DateTimeParser dateTimes, EpochParse
                         : convertToDateTime(trimmedValue).toInstant();
             default -> throw new IllegalArgumentException("Unsupported column type: " + type);
         };
+    }
+
+    private static boolean isNaN(Object value) {
+        return switch (value) {
+            case String text -> text.equalsIgnoreCase("NaN");
+            case NumberLiteral literal -> isNaN(literal.text());
+            default -> false;
+        };
+    }
+
+    /** pandas writes the double 1234567.89 to JSON as 1234567.8899999999. Returns the shortest digits of such a number. */
+    static BigDecimal removeBinaryError(BigDecimal number) {
+        return new BigDecimal(number.doubleValue())
+                        .setScale(number.scale(), RoundingMode.HALF_EVEN)
+                        .equals(number)
+                ? BigDecimal.valueOf(number.doubleValue())
+                : number;
     }
 
     private static String convertToText(Object value) {

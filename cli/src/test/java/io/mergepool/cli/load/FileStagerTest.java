@@ -180,6 +180,16 @@ class FileStagerTest {
     }
 
     @Test
+    void readsMissingValuesAndDoublesAsPandasWritesThem() throws IOException {
+        List<Object> row = stageText(
+                        "{\"order_id\": 1, \"amount\": 1234567.8899999999, \"quantity\": NaN, \"rate\": NaN}")
+                .getFirst();
+        assertThat(row).containsExactly(1L, null, null, new BigDecimal("1234567.89"), Double.NaN, null, null, null);
+        assertThatThrownBy(() -> stageText("{\"order_id\": 1, \"amount\": 1.005}"))
+                .hasMessageContaining("at most 2 digits");
+    }
+
+    @Test
     void keepsTextExactly() throws IOException {
         assertThat(stageText("order_id,note\n1, NULL \n2,\"a\r\n\"\"b\"\"\"\n3,007\n4,=1+1"))
                 .extracting(row -> row.get(2))

@@ -112,7 +112,7 @@ final class ArithmeticBinder {
     private Operand bindTimeArithmetic(ScalarFunction operation, Expression time, Operand operand) {
         boolean isSubtraction = operation == ScalarFunction.SUBTRACT;
         Operand other = operand instanceof Operand.Untyped untyped
-                ? resolveBesideTime(untyped, time.type(), isSubtraction)
+                ? resolveBesideTime(untyped, time.type(), isSubtraction && !context.subtractsOffsets())
                 : operand;
         if (other instanceof Operand.Interval interval) {
             return Operand.of(Calls.createCast(shiftTime(time, interval, isSubtraction), ColumnType.TIMESTAMP));
@@ -139,14 +139,14 @@ final class ArithmeticBinder {
     }
 
     /** An untyped operand beside a time is another time, an interval or a number of days, as its text suggests. */
-    private Operand resolveBesideTime(Operand.Untyped untyped, ColumnType timeType, boolean isSubtraction) {
+    private Operand resolveBesideTime(Operand.Untyped untyped, ColumnType timeType, boolean isNullATime) {
         if (untyped.value() instanceof String text && Longs.tryParse(text.strip()) == null) {
             return DATE_PREFIX.matcher(text).lookingAt()
                     ? Operand.of(coercions.castTo(untyped, timeType))
                     : Intervals.parseInterval(text);
         }
-        if (untyped.value() == null && (isSubtraction || timeType.kind() == TypeKind.TIMESTAMP)) {
-            return isSubtraction ? Operand.of(coercions.castTo(untyped, timeType)) : Intervals.requireInterval(untyped);
+        if (untyped.value() == null && (isNullATime || timeType.kind() == TypeKind.TIMESTAMP)) {
+            return isNullATime ? Operand.of(coercions.castTo(untyped, timeType)) : Intervals.requireInterval(untyped);
         }
         return Operand.of(coercions.resolveOperand(untyped, ColumnType.BIGINT, Coercions.Usage.ASSIGNMENT));
     }

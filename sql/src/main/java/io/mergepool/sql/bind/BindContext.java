@@ -20,8 +20,10 @@ import io.mergepool.sql.relation.ColumnAllocator;
 import io.mergepool.sql.relation.Relation;
 import java.time.Instant;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,11 +40,12 @@ final class BindContext {
     final Subqueries subqueries = new Subqueries(allocator);
 
     private final Map<String, TableDefinition> tablesByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    private final Set<Long> scannedTableIds = new HashSet<>();
     private final BitSet untypedNullIds = new BitSet();
     private final Instant startTime;
     private final boolean hasBoundParameters;
     private @Nullable Object[] parameters = {};
-    private boolean hasScan;
+    private boolean subtractsOffsets;
     private boolean hasReadParameter;
     private int timeReadCount;
     private int queryCount;
@@ -143,13 +146,26 @@ final class BindContext {
                         .formatted(MAX_PLAN_DEPTH));
     }
 
-    void countScan(int columnCount) {
-        hasScan = true;
-        countNodes(columnCount);
+    void countScan(TableDefinition table) {
+        scannedTableIds.add(table.tableId());
+        countNodes(table.schema().columns().size());
     }
 
     boolean hasScan() {
-        return hasScan;
+        return !scannedTableIds.isEmpty();
+    }
+
+    boolean hasScan(TableDefinition table) {
+        return scannedTableIds.contains(table.tableId());
+    }
+
+    /** Makes an untyped NULL that is subtracted from a time stand for days or an interval, and not for another time. */
+    void subtractOffsets() {
+        subtractsOffsets = true;
+    }
+
+    boolean subtractsOffsets() {
+        return subtractsOffsets;
     }
 
     void countQuery() {

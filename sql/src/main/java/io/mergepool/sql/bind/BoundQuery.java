@@ -36,7 +36,7 @@ record BoundQuery(Relation relation, List<String> names, List<Operand> outputs) 
         Set<ColumnReference> columns = new LinkedHashSet<>();
         for (Operand operand : outputs) {
             Expression output = context.coercions.resolveOperand(operand);
-            if (operand.equals(Operand.NULL)) {
+            if (operand.isUntypedNull()) {
                 ColumnReference column = builder.addColumn(output);
                 context.recordUntypedNull(column);
                 columns.add(column);

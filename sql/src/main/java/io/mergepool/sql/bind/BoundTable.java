@@ -19,7 +19,7 @@ record BoundTable(Relation relation, List<String> names, List<ColumnReference> c
         List<ColumnReference> columns = tableColumns.stream()
                 .map(column -> context.allocator.createColumn(column.type()))
                 .toList();
-        context.countScan(columns.size());
+        context.countScan(table);
         List<Integer> visibleIndexes = table.schema().listVisibleIndexes();
         return new BoundTable(
                 new Relation.Scan(table, columns),

@@ -19,12 +19,15 @@ import io.mergepool.sql.relation.Relations;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the names and types of the expressions in one scope. */
 final class ExpressionBinder {
     private static final int MAX_GROUPING_ARGUMENT_COUNT = 31;
+    private static final Set<String> CHOICE_FUNCTIONS =
+            Set.of("coalesce", "ifnull", "nvl", "nullif", "greatest", "least");
 
     private final BindContext context;
     private final Coercions coercions;
@@ -89,7 +92,7 @@ final class ExpressionBinder {
             case ExpressionSyntax.RowConstructor row -> new Operand.Row(bindOperands(row.elements()));
             case ExpressionSyntax.Cast cast -> bindCast(bindOperand(cast.operand()), cast.type());
             case ExpressionSyntax.Interval interval -> bindInterval(bindOperand(interval.amount()), interval.unit());
-            case ExpressionSyntax.FunctionCall call -> Operand.of(bindCall(call));
+            case ExpressionSyntax.FunctionCall call -> bindCall(call);
             case ExpressionSyntax.ScalarSubquery subquery -> bindScalarSubquery(subquery.query());
             case ExpressionSyntax.Exists exists -> Operand.of(bindExists(exists.query()));
             case ExpressionSyntax.AnyComparison comparison -> Operand.of(bindAnyComparison(comparison));
@@ -144,7 +147,8 @@ final class ExpressionBinder {
                 Operand.of(Calls.createPredicate(
                         operator, coercions.coerceTo(operands.getFirst(), ColumnType.BOOLEAN, "NOT")));
             case IS_NULL -> Operand.of(Calls.createPredicate(operator, coercions.resolveOperand(operands.getFirst())));
-            case CASE -> Operand.of(bindCase(operands));
+            case CASE ->
+                keepUntypedNull(bindCase(operands), Lists.transform(Lists.partition(operands, 2), List::getLast));
             case IN ->
                 Operand.of(new ComparisonBinder(context)
                         .bindAny(ScalarFunction.EQUAL, operands.getFirst(), operands.subList(1, operands.size())));
@@ -182,23 +186,30 @@ final class ExpressionBinder {
         return Calls.createCall(ScalarFunction.CASE, arguments.getLast().type(), arguments);
     }
 
-    private Expression bindCall(ExpressionSyntax.FunctionCall call) {
+    /** Returns {@code choice}, which selects one of {@code alternatives}, unless none of those has a type or a value. */
+    private static Operand keepUntypedNull(Expression choice, List<Operand> alternatives) {
+        return alternatives.stream().allMatch(Operand::isUntypedNull) ? Operand.NULL : Operand.of(choice);
+    }
+
+    private Operand bindCall(ExpressionSyntax.FunctionCall call) {
         if (call.window() != null) {
-            return new WindowBinder(context, scope).bindCall(call, call.window());
+            return Operand.of(new WindowBinder(context, scope).bindCall(call, call.window()));
         }
         if (AggregateBinder.isAggregate(call.name())) {
             Aggregation.BoundAggregate aggregate =
                     new AggregateBinder(context, new ExpressionBinder(context, scope, true)).bindAggregate(call);
-            return findAggregation(aggregate.getInputs()).addAggregate(aggregate, context.allocator);
+            return Operand.of(findAggregation(aggregate.getInputs()).addAggregate(aggregate, context.allocator));
         }
         FunctionBinder.checkNoAggregateClauses(call);
         if (call.name().equals("grouping")) {
             List<Expression> keys =
                     call.arguments().stream().map(this::bindValue).toList();
             FunctionBinder.checkArgumentCount(call.name(), keys, 1, MAX_GROUPING_ARGUMENT_COUNT);
-            return findAggregation(keys).addGrouping(keys, context.allocator);
+            return Operand.of(findAggregation(keys).addGrouping(keys, context.allocator));
         }
-        return new FunctionBinder(context, call.name(), bindOperands(call.arguments())).bindFunction();
+        List<Operand> arguments = bindOperands(call.arguments());
+        Expression result = new FunctionBinder(context, call.name(), arguments).bindFunction();
+        return CHOICE_FUNCTIONS.contains(call.name()) ? keepUntypedNull(result, arguments) : Operand.of(result);
     }
 
     private Aggregation findAggregation(List<Expression> inputs) {
@@ -228,7 +239,7 @@ final class ExpressionBinder {
         Relation relation = table.relation();
         ColumnReference value = table.columns().getFirst();
         if (Relations.hasAtMostOneRow(relation)
-                && context.restoreUntypedNull(Operand.of(value)).equals(Operand.NULL)) {
+                && context.restoreUntypedNull(Operand.of(value)).isUntypedNull()) {
             return Operand.NULL;
         }
         if (!Relations.hasAtMostOneRow(relation)) {

@@ -77,8 +77,8 @@ final class FunctionBinder {
             case "log", "log10" -> bindSignature(ScalarFunction.LOG10, DOUBLE, DOUBLE);
             case "pi" -> bindConstant(TypeRules.createLiteral(Math.PI));
             case "concat" -> bindConcatenation();
-            case "upper" -> bindSignature(ScalarFunction.UPPER, VARCHAR, VARCHAR);
-            case "lower" -> bindSignature(ScalarFunction.LOWER, VARCHAR, VARCHAR);
+            case "upper", "ucase" -> bindSignature(ScalarFunction.UPPER, VARCHAR, VARCHAR);
+            case "lower", "lcase" -> bindSignature(ScalarFunction.LOWER, VARCHAR, VARCHAR);
             case "length", "char_length", "character_length" -> bindSignature(ScalarFunction.LENGTH, INT, VARCHAR);
             case "substring", "substr" ->
                 operands.size() == 2
@@ -95,7 +95,7 @@ final class FunctionBinder {
             case "rtrim" -> bindTrim(ScalarFunction.RTRIM);
             case "trim", "btrim" -> bindTrim(ScalarFunction.LTRIM, ScalarFunction.RTRIM);
             case "now", "current_timestamp", "localtimestamp" -> bindConstant(context.readStartTime());
-            case "current_date" -> bindConstant(Calls.createCast(context.readStartTime(), ColumnType.DATE));
+            case "current_date", "curdate" -> bindConstant(Calls.createCast(context.readStartTime(), ColumnType.DATE));
             case "date" -> coercions.castTo(getOperands(1).getFirst(), ColumnType.DATE);
             case "date_part" -> bindExtraction(bindFieldName(getOperands(2).getFirst()), operands.getLast());
             case "year",

@@ -1,6 +1,7 @@
 package io.mergepool.sql.bind;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+import static io.mergepool.query.value.SqlErrors.createUnsupported;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -77,6 +78,10 @@ final class InsertBinder {
         List<List<@Nullable Object[]>> chunks = Lists.partition(parameterRows, chunkSize);
         BitSet volatileColumns = new BitSet();
         PlanNode firstPlan = planChunk(chunks.getFirst(), 0, volatileColumns);
+        if (parameterRows.size() > 1 && context.hasScan(table)) {
+            // Each execution would have to see the rows of the earlier ones.
+            throw createUnsupported("A batch of parameter rows for an INSERT that reads its own table");
+        }
         List<PlanNode> laterPlans = Lists.transform(
                 IntStream.range(1, chunks.size()).boxed().toList(),
                 index -> planChunk(chunks.get(index), (long) index * chunkSize * rowsPerExecution, new BitSet()));

@@ -40,6 +40,11 @@ sealed interface Operand {
         return expressions.stream().map(Operand::of).toList();
     }
 
+    /** An unbound parameter is one too. */
+    default boolean isUntypedNull() {
+        return this instanceof Untyped untyped && untyped.value() == null;
+    }
+
     default @Nullable ColumnType findType() {
         return this instanceof Typed typed ? typed.expression().type() : null;
     }

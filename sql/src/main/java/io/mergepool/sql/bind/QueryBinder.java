@@ -77,8 +77,8 @@ final class QueryBinder {
     /** A column stays untyped if it is an untyped NULL in all of {@code sources}. */
     private static List<Operand> listOutputs(List<ColumnReference> columns, List<List<Operand>> sources) {
         return IntStream.range(0, columns.size())
-                .mapToObj(index ->
-                        sources.stream().allMatch(row -> row.get(index).equals(Operand.NULL))
+                .mapToObj(
+                        index -> sources.stream().allMatch(row -> row.get(index).isUntypedNull())
                                 ? Operand.NULL
                                 : Operand.of(columns.get(index)))
                 .toList();

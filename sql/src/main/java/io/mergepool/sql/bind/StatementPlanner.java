@@ -2,6 +2,8 @@ package io.mergepool.sql.bind;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
@@ -42,7 +44,24 @@ public final class StatementPlanner {
     public static Description describeStatement(
             ParsedStatement statement, Catalog catalog, @Nullable Object @Nullable [] parameters) {
         BindContext context = new BindContext(statement, catalog, Instant.EPOCH, parameters != null);
-        @Nullable Object[] values = parameters != null ? parameters : new Object[statement.parameterCount()];
+        if (parameters != null) {
+            return describeStatement(context, parameters);
+        }
+        try {
+            return describeStatement(context, new Object[statement.parameterCount()]);
+        } catch (MergepoolException error) {
+            if (statement.parameterCount() == 0 || error.getCode() != ErrorCode.INVALID_ARGUMENT) {
+                throw error;
+            }
+            // The parameter in "day - ?" may be a date or a number of days.
+            BindContext alternative = new BindContext(statement, catalog, Instant.EPOCH, false);
+            alternative.subtractOffsets();
+            return describeStatement(alternative, new Object[statement.parameterCount()]);
+        }
+    }
+
+    private static Description describeStatement(BindContext context, @Nullable Object[] values) {
+        ParsedStatement statement = context.statement;
         context.setParameters(values);
         List<Column> columns = limitRecursion(() -> statement.syntax() instanceof StatementSyntax.Query query
                 ? listColumns(context, bindQuery(context, query.query()))

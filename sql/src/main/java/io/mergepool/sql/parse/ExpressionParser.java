@@ -192,16 +192,22 @@ final class ExpressionParser {
         if (!tokens.acceptAny("LIKE", "ILIKE")) {
             throw tokens.createSyntaxError("BETWEEN, IN, LIKE or ILIKE");
         }
-        Stream<ExpressionSyntax> operands = Stream.of(
-                left,
-                parseAbove(Precedence.MEMBERSHIP),
-                tokens.acceptText("ESCAPE")
-                        ? parseAbove(Precedence.MEMBERSHIP)
-                        : new ExpressionSyntax.UntypedLiteral(""));
+        Stream<ExpressionSyntax> operands = Stream.of(left, parseAbove(Precedence.MEMBERSHIP), parseEscapeCharacter());
         return new ExpressionSyntax.Operation(
                 ScalarFunction.LIKE,
                 operands.map(operand -> ignoresCase ? createCall("lower", operand) : operand)
                         .toList());
+    }
+
+    private ExpressionSyntax parseEscapeCharacter() {
+        boolean isJdbcEscape = tokens.acceptText("{", "ESCAPE");
+        ExpressionSyntax character = isJdbcEscape || tokens.acceptText("ESCAPE")
+                ? parseAbove(Precedence.MEMBERSHIP)
+                : new ExpressionSyntax.UntypedLiteral("");
+        if (isJdbcEscape) {
+            tokens.expectText("}");
+        }
+        return character;
     }
 
     private static ExpressionSyntax createBetween(

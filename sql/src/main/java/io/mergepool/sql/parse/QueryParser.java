@@ -260,6 +260,11 @@ final class QueryParser {
     }
 
     private TableSyntax parseTable() {
+        if (tokens.acceptText("{", "OJ")) {
+            TableSyntax join = tokens.parseNested(() -> completeJoins(parseTable()));
+            tokens.expectText("}");
+            return join;
+        }
         boolean isLateral = tokens.acceptText("LATERAL", "(");
         if (!isLateral && !tokens.acceptText("(")) {
             if (!tokens.isAtName()) {
