@@ -8,26 +8,17 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.format.RandomAccessSource;
 import io.mergepool.format.index.KeyIndexPage;
 import io.mergepool.format.parquet.BaseFileReader;
-import io.mergepool.format.vector.ColumnVector;
-import io.mergepool.format.vector.Values;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.protocol.FileMetadata;
-import io.mergepool.protocol.ScalarValue;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.storage.file.BaseFile;
 import io.mergepool.storage.memtable.MemtableSize;
 import io.mergepool.storage.scan.ColumnPageCache;
 import io.mergepool.storage.scan.PageFilter;
-import io.mergepool.storage.scan.RowWindow;
-import io.mergepool.storage.scan.ScanBuffers;
 import io.mergepool.storage.scan.ScanContext;
 import io.mergepool.storage.scan.ScanSplits;
 import io.mergepool.storage.scan.Scans;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -170,58 +161,6 @@ final class ShardTableTest {
                 () -> Scans.scan(List.of(shard.table.acquireSnapshot()), request));
         shard.close();
         assertThat(shard.table.getPinnedFileNames()).isEmpty();
-    }
-
-    @Test
-    void scansOfDensePagesReturnTheRowsOfTheirSnapshot() {
-        SplittableRandom random = new SplittableRandom(1);
-        try (ModelShard shard = new ModelShard(RandomTable.COMPOSITE_KEY, random)) {
-            shard.writeDeltaFile(IntStream.range(0, 9000), false);
-            shard.installMerge(shard.mergeFiles(shard.liveFiles, _ -> true));
-            ColumnPageCache cache = new ColumnPageCache(MemoryManager.createUnlimited());
-            List<ShardSnapshot> snapshots = new ArrayList<>();
-            for (int round = 0; round < 3; round++) {
-                shard.writeDeltaFile(random.ints(2500, 0, 9000), true);
-                snapshots.add(shard.table.acquireSnapshot());
-                for (int scanIndex = 0; scanIndex < 4; scanIndex++) {
-                    for (ShardSnapshot snapshot : snapshots) {
-                        assertThat(readRows(snapshot, cache)).isEqualTo(readRows(snapshot, null));
-                    }
-                }
-            }
-            ShardSnapshot latest = snapshots.getLast();
-            ScanContext context =
-                    new ScanContext(ScanRequest.getDefaultInstance(), PageFilter.NONE, cache, true, _ -> {});
-            RowWindow window = ScanSplits.listSplits(List.of(latest), ScanRequest.getDefaultInstance())
-                    .getFirst()
-                    .readWindows(context)
-                    .next();
-            assertThat(Arrays.stream(window.selection, 0, window.getRowCount()))
-                    .allMatch(row -> row < window.getRowCount());
-            snapshots.forEach(ShardSnapshot::close);
-        }
-    }
-
-    private static Set<List<ScalarValue>> readRows(ShardSnapshot snapshot, ColumnPageCache cache) {
-        ScanRequest request = ScanRequest.getDefaultInstance();
-        ScanContext context = new ScanContext(request, PageFilter.NONE, cache, cache != null, _ -> {});
-        Set<List<ScalarValue>> rows = new HashSet<>();
-        ScanSplits.listSplits(List.of(snapshot), request)
-                .forEach(split -> split.readWindows(context).forEachRemaining(window -> {
-                    List<ColumnVector> columns = IntStream.range(
-                                    0,
-                                    window.getRowCount() == 0
-                                            ? 0
-                                            : snapshot.schema.columns().size())
-                            .mapToObj(index -> window.getPage(index)
-                                    .gatherRows(window.selection, window.getRowCount(), new ScanBuffers()))
-                            .toList();
-                    IntStream.range(0, window.getRowCount())
-                            .forEach(row -> rows.add(columns.stream()
-                                    .map(column -> column.isNull(row) ? null : Values.getScalar(column, row))
-                                    .toList()));
-                }));
-        return rows;
     }
 
     @Test

@@ -48,34 +48,10 @@ public final class PackedColumn implements ColumnPage {
         int bitCount = Long.SIZE - Long.numberOfLeadingZeros(max - min);
         laneBytes = bitCount == 0 ? 0 : Math.min(Long.BYTES, bitCount / Byte.SIZE + 1);
         laneMask = laneBytes == 0 ? 0 : -1L >>> (Long.SIZE - Byte.SIZE * laneBytes);
-        lanes = allocateLanes(rowCount, laneBytes);
+        // Filters read whole groups of 64 lanes, and every access is 8 bytes wide.
+        lanes = new byte[Math.ceilDiv(rowCount, Long.SIZE) * Long.SIZE * laneBytes + Long.BYTES];
         if (laneBytes > 0) {
             writeLanes(laneValues, rowCount, min, laneBytes, lanes);
-        }
-    }
-
-    /** Copies {@code rows} of {@code source}. It keeps the bounds, which its values may no longer reach. */
-    public PackedColumn(PackedColumn source, int[] rows) {
-        dictionary = source.dictionary;
-        min = source.min;
-        max = source.max;
-        laneBytes = source.laneBytes;
-        laneMask = source.laneMask;
-        nullBits = source.nullBits == null
-                ? null
-                : packFlags(gatherBits(source.nullBits, rows, rows.length, new boolean[rows.length]), rows.length);
-        lanes = allocateLanes(rows.length, laneBytes);
-        copyLanes(source.lanes, rows, laneBytes, lanes);
-    }
-
-    /** Filters read whole groups of 64 lanes, and every access is 8 bytes wide. */
-    private static byte[] allocateLanes(int rowCount, int laneBytes) {
-        return new byte[Math.ceilDiv(rowCount, Long.SIZE) * Long.SIZE * laneBytes + Long.BYTES];
-    }
-
-    private static void copyLanes(byte[] source, int[] rows, int laneBytes, byte[] target) {
-        for (int index = 0; index < rows.length; index++) {
-            Bytes.setLong(target, index * laneBytes, Bytes.getLong(source, rows[index] * laneBytes));
         }
     }
 

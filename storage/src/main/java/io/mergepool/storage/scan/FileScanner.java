@@ -96,7 +96,7 @@ final class FileScanner implements RowSource {
     public RowWindow selectRows(int pageIndex, int[] rowsInPage) {
         IntFunction<ColumnPage> columns = columnIndex -> {
             ColumnPage page = loader.findCachedPage(columnIndex, pageIndex);
-            return page != null ? page : new LazyPage(columnIndex, pageIndex, file.prefetcher.isLocal(), null);
+            return page != null ? page : new LazyPage(columnIndex, pageIndex, file.prefetcher.isLocal());
         };
         return new RowWindow(columns, rowsInPage, rowsInPage.length, buffers).applyFilter(context.filter);
     }
@@ -117,8 +117,7 @@ final class FileScanner implements RowSource {
     }
 
     private RowWindow selectRows(int pageIndex, long[] rowBits, boolean isSparse, boolean isOrdered) {
-        int visibleRowCount = RowWindow.countBits(rowBits);
-        if (visibleRowCount == 0
+        if (RowWindow.countBits(rowBits) == 0
                 || !context.filter.startPage(
                         columnIndex -> file.readWithRetry(() -> file.reader.getPageStatistics(columnIndex, pageIndex)),
                         file.getPageRowCount(pageIndex))) {
@@ -127,29 +126,14 @@ final class FileScanner implements RowSource {
         if (isSparse) {
             file.prefetcher.prefetchPage(context.windowColumnIndexes, pageIndex);
         }
-        DensePage densePage = isSparse || isOrdered ? null : findDensePage(pageIndex, visibleRowCount);
-        long[] denseBits = densePage == null ? null : densePage.translateBits(rowBits);
         ColumnPage[] pages = new ColumnPage[file.schema.columns().size()];
         IntFunction<ColumnPage> columns = columnIndex -> {
             if (pages[columnIndex] == null) {
-                pages[columnIndex] =
-                        new LazyPage(columnIndex, pageIndex, isSparse, denseBits == null ? null : densePage);
+                pages[columnIndex] = new LazyPage(columnIndex, pageIndex, isSparse);
             }
             return pages[columnIndex];
         };
-        return RowWindow.selectRows(
-                columns, denseBits == null ? rowBits : denseBits, context.filter, isOrdered || isSparse, buffers);
-    }
-
-    private @Nullable DensePage findDensePage(int pageIndex, int visibleRowCount) {
-        ColumnPageCache.FilePages cachedPages = file.cachedPages.get();
-        return cachedPages == null || !context.cachesProjection
-                ? null
-                : cachedPages.recordScan(
-                        pageIndex,
-                        file.getPageRowCount(pageIndex),
-                        visibleRowCount,
-                        () -> readVisibleBits(pageIndex, getPageStartRow(pageIndex), getPageStartRow(pageIndex + 1)));
+        return RowWindow.selectRows(columns, rowBits, context.filter, isOrdered || isSparse, buffers);
     }
 
     /** A page that is decoded on first use. Unless it is to be cached, a few ascending rows are decoded by themselves. */
@@ -157,12 +141,9 @@ final class FileScanner implements RowSource {
         private final int columnIndex;
         private final int pageIndex;
         private final boolean shouldCache;
-        private final @Nullable DensePage densePage;
         private @Nullable ColumnPage wholePage;
 
-        /** @param densePage unless null, rows have its numbers */
-        LazyPage(int columnIndex, int pageIndex, boolean isSparse, @Nullable DensePage densePage) {
-            this.densePage = densePage;
+        LazyPage(int columnIndex, int pageIndex, boolean isSparse) {
             this.columnIndex = columnIndex;
             this.pageIndex = pageIndex;
             this.shouldCache = !isSparse && context.shouldCacheColumn(columnIndex);
@@ -171,9 +152,7 @@ final class FileScanner implements RowSource {
         private ColumnPage getWholePage() {
             if (wholePage == null) {
                 context.reservePageBytes(file.reader.getPageLogicalBytes(pageIndex));
-                wholePage = densePage != null
-                        ? loader.getDenseColumn(densePage, columnIndex, pageIndex)
-                        : loader.getPage(columnIndex, pageIndex, shouldCache ? context.pageCache : null);
+                wholePage = loader.getPage(columnIndex, pageIndex, shouldCache ? context.pageCache : null);
             }
             return wholePage;
         }

@@ -1,7 +1,5 @@
 package io.mergepool.storage.scan;
 
-import static java.util.Objects.requireNonNull;
-
 import io.mergepool.format.parquet.ColumnCursor;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.LongVector;
@@ -81,20 +79,6 @@ public final class PageLoader {
             cache.addPage(file, columnIndex, pageIndex, page, estimateMemoryBytes(page, pageIndex));
         }
         return page;
-    }
-
-    /** Returns a column of {@code densePage}, which is the dense form of the page {@code pageIndex}. */
-    ColumnPage getDenseColumn(DensePage densePage, int columnIndex, int pageIndex) {
-        ColumnPageCache cache = requireNonNull(file.cachedPages.get()).getCache();
-        ColumnPage column = cache.findElement(densePage.columns, columnIndex);
-        if (column == null) {
-            ColumnPage source = getPage(columnIndex, pageIndex, cache);
-            column = source instanceof PackedColumn packed
-                    ? new PackedColumn(packed, densePage.listRows())
-                    : new VectorColumn(source.gatherRows(densePage.listRows(), densePage.rowCount, new ScanBuffers()));
-            cache.addElement(densePage.columns, columnIndex, column, estimateMemoryBytes(column, pageIndex));
-        }
-        return column;
     }
 
     /** Includes the page's share of its row group's dictionary. */

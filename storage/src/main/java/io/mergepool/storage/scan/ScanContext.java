@@ -23,7 +23,7 @@ public final class ScanContext {
     final ScanBuffers buffers;
 
     final @Nullable ColumnPageCache pageCache;
-    final boolean cachesProjection;
+    private final boolean cachesProjection;
     private final LongConsumer reserveBytes;
     private final Map<Integer, ScanBuffers> decodeBuffersByColumn = new HashMap<>();
     private long reservedPageBytes;
