@@ -2,9 +2,11 @@ package io.mergepool.blobserver;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import io.mergepool.store.ObjectStore;
 import io.mergepool.store.S3ObjectStore;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,12 +16,20 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks the S3 client against an independent server. Needs {@code minio} on the PATH, as bin/test arranges. */
+@EnabledIf("isMinioInstalled")
 final class MinioContractTest extends ObjectStoreContract {
     private Process minio;
     private S3ObjectStore store;
+
+    static boolean isMinioInstalled() {
+        return Splitter.on(File.pathSeparator)
+                .splitToStream(System.getenv("PATH"))
+                .anyMatch(directory -> Files.isExecutable(Path.of(directory, "minio")));
+    }
 
     @BeforeAll
     void startMinio(@TempDir Path directory) throws IOException {
