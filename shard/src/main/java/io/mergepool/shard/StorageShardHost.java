@@ -442,9 +442,7 @@ public final class StorageShardHost implements ShardHost {
             CompletableFuture<Void> fetch = new CompletableFuture<>();
             context.scheduleTask(STATUS_FETCH_TIMEOUT, () -> fetch.complete(null));
             context.handleResult(
-                    ShardLog.awaitAcknowledgedWrites(shards.listServingLogs()),
-                    fetch::complete,
-                    _ -> fetch.complete(null));
+                    ShardLog.awaitFetch(shards.listServingLogs(), false), fetch::complete, _ -> fetch.complete(null));
             return fetch.thenApply(_ -> createStatus());
         });
     }

@@ -202,7 +202,11 @@ class GroupLogTest {
             return Fault.NONE;
         });
 
-        simulator.advanceTime(Duration.ofMinutes(1));
+        // As a dashboard does.
+        for (int elapsedSeconds = 0; elapsedSeconds < 60; elapsedSeconds++) {
+            var _ = second.host.readStatus();
+            simulator.advanceTime(Duration.ofSeconds(1));
+        }
 
         double dollars = requests.stream()
                 // This cluster sweeps every 10 s, and a real one every hour.
@@ -210,7 +214,7 @@ class GroupLogTest {
                         !request.key().endsWith("/files/") && !request.key().endsWith("/slots/"))
                 .mapToDouble(request -> request.operation() == Operation.GET ? 0.0004 / 1000 : 0.005 / 1000)
                 .sum();
-        assertThat(dollars * Duration.ofDays(30).toMinutes() / nodeCount).isBetween(13.0, 18.5);
+        assertThat(dollars * Duration.ofDays(30).toMinutes() / nodeCount).isBetween(13.0, 17.5);
     }
 
     @Test

@@ -30,6 +30,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class GroupCollector {
     private static final Logger LOGGER = LoggerFactory.getLogger(GroupCollector.class);
+    /** A listing costs as much as a PUT, so only one pass in this many looks for markers while none is known. */
+    private static final int PASSES_PER_IDLE_LISTING = 5;
 
     private final HostContext context;
     private final GroupLeases membership;
@@ -41,6 +43,7 @@ public final class GroupCollector {
     private final Map<String, PreviousEpochPins> gatesByMarker = new HashMap<>();
     private final Map<String, Long> fileDeletionNanosByMarker = new HashMap<>();
     private long lastLeaderCheckNanos;
+    private int passCountUntilListing;
 
     public GroupCollector(HostContext context, GroupLeases membership, Version1LogRecovery recovery, GroupLog log) {
         this.context = context;
@@ -53,8 +56,11 @@ public final class GroupCollector {
 
     /** Records that {@code shard} is about to be dropped, so that its files are found whichever node survives. */
     public CompletableFuture<Void> createDropMarker(ShardId shard) {
-        return context.store.put(
-                markerPrefix + BucketLayout.formatShard(shard), ByteBuffer.wrap(StoredMessages.encodeMessage(shard)));
+        return context.store
+                .put(
+                        markerPrefix + BucketLayout.formatShard(shard),
+                        ByteBuffer.wrap(StoredMessages.encodeMessage(shard)))
+                .thenRun(() -> passCountUntilListing = 0);
     }
 
     public void collectPeriodically() {
@@ -125,7 +131,11 @@ public final class GroupCollector {
     }
 
     private CompletableFuture<Void> collectDroppedShards() {
+        if (--passCountUntilListing > 0) {
+            return CompletableFuture.completedFuture(null);
+        }
         return context.store.list(markerPrefix).thenCompose(markers -> {
+            passCountUntilListing = markers.isEmpty() ? PASSES_PER_IDLE_LISTING : 0;
             List<String> keys = markers.stream().map(ObjectSummary::key).toList();
             Set<String> keySet = Set.copyOf(keys);
             gatesByMarker.keySet().retainAll(keySet);

@@ -16,10 +16,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +61,9 @@ public final class ShardLog {
     /** Appended while the shard changes its stream. */
     private final List<PendingEntry> deferredEntries = new ArrayList<>();
 
-    private final Set<CompletableFuture<Void>> waitingReads = new LinkedHashSet<>();
+    /** With whether each needs the leader to confirm its lease. */
+    private final Map<CompletableFuture<Void>, Boolean> waitingReads = new LinkedHashMap<>();
+
     private StreamFollower follower;
     private long generation;
     private long attachment;
@@ -151,7 +153,7 @@ public final class ShardLog {
         Stream.concat(
                         Stream.concat(pendingEntries.stream(), deferredEntries.stream())
                                 .map(PendingEntry::receipt),
-                        waitingReads.stream())
+                        waitingReads.keySet().stream())
                 .toList()
                 .forEach(future -> future.completeExceptionally(error));
     }
@@ -253,10 +255,15 @@ public final class ShardLog {
 
     /** Completes, on any thread, when every write that was acknowledged before this call is visible in {@code shards}. */
     public static CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardLog> shards) {
+        return awaitFetch(shards, true);
+    }
+
+    /** @param needsLease if false, a deposed leader may answer, and an idle leader need not renew its lease */
+    public static CompletableFuture<Void> awaitFetch(List<ShardLog> shards, boolean needsLease) {
         List<CompletableFuture<Void>> reads = new ArrayList<>(shards.size());
         for (ShardLog shard : shards) {
             reads.add(new CompletableFuture<>());
-            shard.waitingReads.add(reads.getLast());
+            shard.waitingReads.put(reads.getLast(), needsLease);
             shard.follower.addWaitingShard(shard);
         }
         shards.forEach(shard -> shard.follower.startFetch());
@@ -264,7 +271,11 @@ public final class ShardLog {
     }
 
     List<CompletableFuture<Void>> listWaitingReads() {
-        return waitingReads.isEmpty() ? List.of() : List.copyOf(waitingReads);
+        return waitingReads.isEmpty() ? List.of() : List.copyOf(waitingReads.keySet());
+    }
+
+    boolean hasReadThatNeedsLease() {
+        return waitingReads.containsValue(true);
     }
 
     /** @param reads began before a fetch that has brought the shard up to date */

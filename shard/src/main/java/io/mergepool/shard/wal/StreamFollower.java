@@ -107,7 +107,7 @@ final class StreamFollower {
         for (ShardLog shard : selectedShards) {
             FetchPosition position = shard.createPosition(isFull);
             List<CompletableFuture<Void>> reads = shard.listWaitingReads();
-            fetch.addPositions(position).setIsForRead(fetch.getIsForRead() || !reads.isEmpty());
+            fetch.addPositions(position).setIsForRead(fetch.getIsForRead() || shard.hasReadThatNeedsLease());
             shardFetches.add(new ShardFetch(shard, position.getAttachment(), reads));
         }
         if (isFull) {
