@@ -29,6 +29,9 @@ public final class Memtable {
     /** A smaller value shortens range scans and sorts each row more often. */
     private static final int MAX_UNSORTED_ROW_COUNT = 512;
 
+    /** A larger value sorts each row less often, and leaves more runs for a range scan to search. */
+    private static final int MERGED_RUN_COUNT = 4;
+
     /** The rows {@code [startRow, endRow)} of a chunk. */
     public record ChunkSlice(MemoryChunk chunk, int startRow, int endRow) {}
 
@@ -198,8 +201,8 @@ public final class Memtable {
     }
 
     /**
-     * Returns a version with few unsorted rows. A new run includes the runs before it that are not much larger, so that
-     * there is one run per doubling of the row count, and then one per {@link MemoryRun#MAX_SEQUENCE_COUNT}.
+     * Returns a version with few unsorted rows. Whenever {@link #MERGED_RUN_COUNT} runs of similar size end the list,
+     * they are sorted again as one, up to {@link MemoryRun#MAX_SEQUENCE_COUNT}.
      */
     public Memtable sortNewRows() {
         if (lastSequence + 1 - unsortedSequence < MAX_UNSORTED_ROW_COUNT) {
@@ -210,15 +213,23 @@ public final class Memtable {
             long start = sequences.intersectRange(end, lastSequence + 1).getStart(0);
             end = Math.min(lastSequence + 1, start + MemoryRun.MAX_SEQUENCE_COUNT);
             long rowCount = end - start;
-            while (!newRuns.isEmpty()
-                    && 2L * newRuns.getLast().getRowCount() < 3 * rowCount
-                    && end - newRuns.getLast().startSequence <= MemoryRun.MAX_SEQUENCE_COUNT) {
-                rowCount += newRuns.getLast().getRowCount();
-                start = Math.max(clusteredSequence, newRuns.removeLast().startSequence);
+            while (endsWithSimilarRuns(newRuns, rowCount, end)) {
+                for (int count = 1; count < MERGED_RUN_COUNT; count++) {
+                    rowCount += newRuns.getLast().getRowCount();
+                    start = Math.max(clusteredSequence, newRuns.removeLast().startSequence);
+                }
             }
             newRuns.add(MemoryRun.sortRows(this, start, end, (chunk, wordIndex) -> chunk.visibleBits[wordIndex]));
         }
         return new Memtable(this, sequences, removalCount, chunks, newRuns, lastSequence + 1);
+    }
+
+    /** Returns whether a new run of {@code rowCount} rows below {@code endSequence} should include the last runs. */
+    private static boolean endsWithSimilarRuns(List<MemoryRun> runs, long rowCount, long endSequence) {
+        int firstIndex = runs.size() - (MERGED_RUN_COUNT - 1);
+        return firstIndex >= 0
+                && endSequence - runs.get(firstIndex).startSequence <= MemoryRun.MAX_SEQUENCE_COUNT
+                && runs.get(firstIndex).getRowCount() < 2 * rowCount;
     }
 
     /** Returns new runs of all the rows that {@code selector} selects. */
