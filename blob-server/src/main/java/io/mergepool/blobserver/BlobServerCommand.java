@@ -10,6 +10,7 @@ import io.mergepool.common.SecurityOptions;
 import io.mergepool.common.ShutdownSignal;
 import io.mergepool.common.StatusServer;
 import io.mergepool.common.StoreLatency;
+import io.mergepool.common.ThreadScheduling;
 import io.mergepool.common.TlsSettings;
 import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
@@ -109,6 +110,7 @@ public final class BlobServerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        ThreadScheduling.requestShortSlices();
         // Ratis logs every setting, election step and log segment at INFO.
         System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.ratis", "error");
         BlobServerConfig config = createConfig();

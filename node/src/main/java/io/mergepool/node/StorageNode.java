@@ -3,12 +3,12 @@ package io.mergepool.node;
 import io.grpc.ManagedChannel;
 import io.grpc.Server;
 import io.grpc.ServerInterceptors;
-import io.mergepool.common.BackgroundPriority;
 import io.mergepool.common.GrpcChannels;
 import io.mergepool.common.GrpcServers;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.RejectedSecretCounter;
 import io.mergepool.common.ThreadEventLoop;
+import io.mergepool.common.ThreadScheduling;
 import io.mergepool.frontend.FlightSqlService;
 import io.mergepool.frontend.statement.StatementStore;
 import io.mergepool.memory.MemoryManager;
@@ -84,7 +84,7 @@ final class StorageNode implements AutoCloseable {
     private final RequestThreads tenantThreads = new RequestThreads(requestPool::createExecutor);
     private final Executor requestThreads = requestPool.createExecutor();
     private final ElasticThreadPool backgroundPool =
-            new ElasticThreadPool(BackgroundPriority.wrapFactory(createThreadFactory("background")));
+            new ElasticThreadPool(ThreadScheduling.createBackgroundFactory(createThreadFactory("background")));
     private final Executor backgroundThreads = backgroundPool.createExecutor();
     private final ExecutorService workerThreads =
             Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors(), createThreadFactory("worker"));

@@ -4,6 +4,7 @@ import io.mergepool.common.ListenerOptions;
 import io.mergepool.common.SecurityOptions;
 import io.mergepool.common.ShutdownSignal;
 import io.mergepool.common.StatusServer;
+import io.mergepool.common.ThreadScheduling;
 import io.mergepool.frontend.SqlOptions;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryMetrics;
@@ -127,6 +128,7 @@ public final class StorageNodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        ThreadScheduling.requestShortSlices();
         NodeSettings settings = new NodeSettings(
                 groupName,
                 nodeName,

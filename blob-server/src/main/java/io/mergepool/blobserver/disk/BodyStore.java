@@ -8,7 +8,7 @@ import io.mergepool.blobserver.disk.BodyFiles.BodyFile;
 import io.mergepool.blobserver.disk.ReplicaMap.Replica;
 import io.mergepool.blobserver.disk.ReplicaMap.SharedFile;
 import io.mergepool.blobserver.raft.ObjectIndex;
-import io.mergepool.common.BackgroundPriority;
+import io.mergepool.common.ThreadScheduling;
 import io.mergepool.protocol.blob.BodyId;
 import io.mergepool.store.LifoExecutor;
 import io.mergepool.store.TransferClass;
@@ -78,7 +78,9 @@ public final class BodyStore implements Closeable {
 
     private static LifoExecutor createBulkExecutor(String name) {
         return new LifoExecutor(
-                BackgroundPriority.wrapFactory(Threads.createFactory(name)), BULK_THREAD_COUNT, MAX_QUEUED_TASK_COUNT);
+                ThreadScheduling.createBackgroundFactory(Threads.createFactory(name)),
+                BULK_THREAD_COUNT,
+                MAX_QUEUED_TASK_COUNT);
     }
 
     /**

@@ -2,7 +2,7 @@ package io.mergepool.blobserver.network;
 
 import com.google.common.net.HostAndPort;
 import io.mergepool.blobserver.disk.Chunks;
-import io.mergepool.common.BackgroundPriority;
+import io.mergepool.common.ThreadScheduling;
 import io.mergepool.common.TlsSettings;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -53,8 +53,8 @@ public final class Network implements Closeable {
         this.maxConnectionCount = maxConnectionCount;
         this.eventLoops = createEventLoops(new DefaultThreadFactory("blob-network", true));
 
-        this.bulkEventLoops =
-                createEventLoops(BackgroundPriority.wrapFactory(new DefaultThreadFactory("blob-bulk-net", true)));
+        this.bulkEventLoops = createEventLoops(
+                ThreadScheduling.createBackgroundFactory(new DefaultThreadFactory("blob-bulk-net", true)));
     }
 
     private static EventLoopGroup createEventLoops(ThreadFactory threadFactory) {

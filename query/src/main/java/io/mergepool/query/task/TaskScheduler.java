@@ -1,6 +1,6 @@
 package io.mergepool.query.task;
 
-import io.mergepool.common.BackgroundPriority;
+import io.mergepool.common.ThreadScheduling;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
@@ -73,7 +73,7 @@ public final class TaskScheduler implements AutoCloseable {
     /**
      * Returns a FIFO pool that replaces up to {@code maxBlockedCount} threads while they wait for a future.
      *
-     * @param isBackground whether the threads have {@link BackgroundPriority}
+     * @param isBackground whether the threads call {@link ThreadScheduling#applyBackgroundPolicy}
      */
     public static ForkJoinPool createPool(String name, int threadCount, int maxBlockedCount, boolean isBackground) {
         return new ForkJoinPool(
@@ -94,7 +94,7 @@ public final class TaskScheduler implements AutoCloseable {
             @Override
             protected void onStart() {
                 if (isBackground) {
-                    BackgroundPriority.applyToCurrentThread();
+                    ThreadScheduling.applyBackgroundPolicy();
                 }
             }
         };

@@ -14,19 +14,19 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
 @EnabledOnOs(OS.LINUX)
-class BackgroundPriorityTest {
+class ThreadSchedulingTest {
     /** In /proc/thread-self/stat, counted from the field after the thread's name. */
     private static final int NICE_FIELD_INDEX = 16;
 
     @Test
     void changesOnlyTheFactorysThreads() throws Exception {
         int initialValue = readNiceValue();
-        assumeTrue(initialValue < BackgroundPriority.NICE_VALUE);
+        assumeTrue(initialValue < ThreadScheduling.BACKGROUND_NICE_VALUE);
 
-        try (ExecutorService executor =
-                Executors.newSingleThreadExecutor(BackgroundPriority.wrapFactory(Executors.defaultThreadFactory()))) {
-            assertThat(executor.submit(BackgroundPriorityTest::readNiceValue).get())
-                    .isEqualTo(BackgroundPriority.NICE_VALUE);
+        try (ExecutorService executor = Executors.newSingleThreadExecutor(
+                ThreadScheduling.createBackgroundFactory(Executors.defaultThreadFactory()))) {
+            assertThat(executor.submit(ThreadSchedulingTest::readNiceValue).get())
+                    .isEqualTo(ThreadScheduling.BACKGROUND_NICE_VALUE);
             assertThat(readNiceValue()).isEqualTo(initialValue);
         }
     }
