@@ -36,9 +36,7 @@ hosts. A ratio is our time over DuckDB's on 4 cores. Each row is one run.
 
 The nodes at 60M had a heap of 10 GiB and `--query-memory-bytes 3500000000`.
 
-**Four nodes are only 1.3 times as fast as one; the target is 3.** Long scans gain: q01 2.7 times, `text_search` 5.5.
-Queries that partition most of their input lose: q18 goes from 1,226 to 1,907 ms, and `fact_join` from 514 to 1,553. We did
-not separate the cost of the virtual network from that of encoding the rows.
+Four nodes were only 1.3 times as fast as one. [distributed-joins.md](distributed-joins.md) continues from there.
 
 Beside eight heavy queries of another tenant (`--interference-seconds 10`, 6M rows), a tenant's p99 went from 62 to 73 ms for
 lookups, and from 134 to 150 ms for writes. An earlier build with G1, and all roles on the node's 4 CPUs, went from 51 to 135 ms
@@ -46,6 +44,13 @@ for lookups.
 
 Fifty concurrent `GROUP BY`s of 42M groups, and twelve half-read sorts, ran on a heap of 3 GiB. In three runs, those that did not
 fit failed with a memory error, and no request of another tenant failed.
+
+### Queries that the engine was not tuned for
+
+Forty-four further queries on the tables of 6M rows were written after the engine, and run once on 4 cores: text functions, casts,
+windows, several `DISTINCT`s, `CUBE`, self, range and outer joins, text sorts and a result of 490,000 rows. Regular expressions are not
+supported. The other 43 gave DuckDB's answers. The worst time ratios were 2.7 (a window's sum without an order, which still sorts),
+2.4 (`split_part`) and 2.1 (decimal division). Nothing was changed for them.
 
 ## What failed
 

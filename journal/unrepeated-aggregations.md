@@ -1,0 +1,46 @@
+# Isolation for aggregations that never repeat
+
+## Problem
+
+Block summaries make a repeated aggregation independent of the backlog. `bench isolation` now also sends aggregations with new
+filter values, which read every row, and it samples a node's first backlog.
+
+## Pilot runs
+
+These are not evaluations. Each is one pair under `pool_killed` on the same 8-core virtual machine, so a p99 ratio has a
+standard deviation of about 0.1, and only the medians and p90 are reliable. Cells are the baseline's latency in ms, and the treatment's ratio to it.
+
+| Version | Windows | Repeated group-by, p99 | Unrepeated group-by, median | p90 | p99 |
+|---|---|---|---|---|---|
+| Start | 2 | 7.4, 1.17 | 4.7, 1.06 | | 20.6, 1.23 |
+| The same again | 3 | 7.6, 1.20 | 4.7, 1.04 | 9.1, 1.08 | 20.9, 1.08 |
+| The four changes below, with `-XX:-ZProactive` | 3 | 6.5, 1.03 | 4.2, 1.05 | 8.0, 1.07 | 14.7, 1.14 |
+| And dense pages, with `-XX:MaxTenuringThreshold=1`; not kept | 4 | 6.0, 1.00 | 4.1, 1.06 | 7.8, 1.10 | 18.1, 1.03 |
+
+The four changes were timed together. By the profile of the query threads, which fell from 1,820 to 1,420 samples a window:
+
+| Change | Reason |
+|---|---|
+| Summaries are stored from an aggregation's second run on | Those of unrepeated ones took 6% of the samples, and filled the cache |
+| A mostly summarized aggregation starts on the request's thread | It had waited in the queue behind the unrepeated ones |
+| Cached pages are found through an array for each file | The cache's hash table took 7% of the samples, and now 4% |
+| Wide lanes are tested without finding the candidates first | 15% of the samples, and now 13% of the former total |
+
+## Where the difference comes from
+
+- **Hidden rows.** A table with a backlog has 6 to 14% more rows in the partitions that queries read. Its scans take 5 to 9% more CPU
+  time, and queueing about doubles that at the p99.
+- **The collector.** A young collection takes one of the two CPUs for 0.15 to 0.3 s, every 25 s. In the last pilot, 34 to 44% of the slowest 1%
+  of unrepeated aggregations ended during a collection. Without those, the ratios were still 1.09 and 1.13.
+- **Work that only the treatment does** takes about 1.5% of a CPU: compiling the code for clustered rows, clustering, and
+  redialing the scheduler.
+
+## What failed
+
+- **Dense pages** (`f440c11`). Once scans had spent enough on a page's hidden rows, the cache copied the page without them, and
+  `Long.compress` translated a snapshot's bitmap. In one process, with 400,000 rows and 35,000 updates, a group-by took 1.05 to 1.07 times
+  as long as without a backlog, and 1.03 to 1.07 times with dense pages. The pilot showed nothing. The number of pages stays the
+  same, and translating the bitmap costs 2% of a page's time. The guess that a scan's cost follows its rows was wrong: much of it is the first
+  access to each array.
+- **Redialing a dead scheduler every 4 s** instead of every second would save 0.4% of a CPU, and delay the recovery from an outage.
+  It was dropped.
