@@ -19,7 +19,9 @@ import java.util.function.Supplier;
 
 /** What all state machines of one host share. Unless stated otherwise, they and this class run on the event loop. */
 public final class HostContext {
-    private static final int MUTATION_SCANS_PER_TENANT = 16;
+    /** A scan copies every row that it tests. More of them allocate faster than a small node's collector frees. */
+    private static final int MUTATION_SCANS_PER_TENANT = 4;
+
     private static final int MUTATION_PARTS_PER_TENANT = 2;
 
     public final ShardHostConfiguration configuration;

@@ -122,15 +122,14 @@ public final class ExtremesCommand implements Callable<Integer> {
             LocalCluster cluster = benchCluster.findLocalCluster().orElseThrow();
             cluster.start();
             cluster.createTenant(ScenarioContext.TENANT_NAME);
-            try (MergepoolClient client = cluster.connect(cluster.createTenant("neighbor"))) {
-                return reportOptions.publishReport(runTenants(cluster, client));
+            NodeKiller killer = new NodeKiller(cluster);
+            try (Neighbor neighbor = new Neighbor(cluster.listAddresses(Role.STORAGE_NODE), cluster.createTenant("neighbor"), killer)) {
+                return reportOptions.publishReport(runTenants(cluster, killer, neighbor));
             }
         }
     }
 
-    private Report runTenants(LocalCluster cluster, MergepoolClient neighborClient) throws InterruptedException {
-        NodeKiller killer = new NodeKiller(cluster);
-        Neighbor neighbor = new Neighbor(neighborClient, killer);
+    private Report runTenants(LocalCluster cluster, NodeKiller killer, Neighbor neighbor) throws InterruptedException {
         SplittableRandom random = new SplittableRandom(seed);
         int threadCount = fixedScenarios.isEmpty() ? concurrentScenarioCount : 1;
         AtomicInteger runningCount = new AtomicInteger(threadCount);
@@ -142,7 +141,7 @@ public final class ExtremesCommand implements Callable<Integer> {
                         runScenarios(cluster, new SplittableRandom(threadRandom.nextLong()));
                         runningCount.decrementAndGet();
                     }));
-            tasks.startPlatformThread("neighbor", () -> neighbor.sendRequests(isRunning));
+            tasks.startPlatformThread("neighbor", () -> neighbor.readOutcomes(isRunning));
             tasks.startVirtualThread(() -> sampleMemory(cluster, isRunning));
             tasks.startVirtualThread(() -> killNodes(killer, random, isRunning));
             if (!tasks.awaitAll(

@@ -1,21 +1,20 @@
 package io.mergepool.bench.extremes;
 
-import com.google.common.collect.ConcurrentHashMultiset;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import io.mergepool.client.MergepoolClient;
-import io.mergepool.common.MergepoolException;
+import java.io.BufferedReader;
+import java.io.IOException;
 import java.time.Duration;
-import java.time.LocalTime;
-import java.time.ZoneOffset;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import org.apache.arrow.vector.VectorSchemaRoot;
 
-/** A well-behaved tenant, which writes and reads on every node at a low rate and checks each answer. */
-final class Neighbor {
-    private static final int BATCH_ROW_COUNT = 100;
-    private static final Duration REQUEST_INTERVAL = Duration.ofMillis(20);
+/** Counts the outcomes that a {@link NeighborProcess} prints, inside and outside the takeovers. */
+final class Neighbor implements AutoCloseable {
     private static final Duration MIN_LOGGED_LATENCY = Duration.ofSeconds(2);
 
     /** @param failedAttempts the attempts that were refused or failed outside the takeovers, by error */
@@ -26,61 +25,55 @@ final class Neighbor {
             long wrongAnswerCount,
             double maxLatencySecondsOutsideTakeovers) {}
 
-    private final MergepoolClient client;
+    private final Process process;
+    private final BufferedReader output;
     private final NodeKiller killer;
-    private final Multiset<String> failedAttempts = ConcurrentHashMultiset.create();
-    private long requestStartNanos;
+    private final Multiset<String> failedAttempts = HashMultiset.create();
     private long requestCount;
     private long requestCountOutsideTakeovers;
     private long wrongAnswerCount;
-    private long maxLatencyNanos;
+    private long maxLatencyMillis;
 
-    Neighbor(MergepoolClient client, NodeKiller killer) {
+    /** Returns after the neighbor's first request. */
+    Neighbor(List<String> addresses, String token, NodeKiller killer) throws IOException {
+        this.process = NeighborProcess.startProcess(addresses, token);
+        this.output = process.inputReader(UTF_8);
         this.killer = killer;
-        this.client = client.withRetryListener((error, _) -> recordFailure(error));
-        client.execute("CREATE TABLE orders (k BIGINT PRIMARY KEY) WITH (shard_count = 6)");
+        readOutcome();
     }
 
-    private void recordFailure(MergepoolException error) {
-        if (!killer.hasTakeoverSince(requestStartNanos)) {
-            System.err.println(LocalTime.now(ZoneOffset.UTC) + " The neighbor's request failed: " + error.getMessage());
-            failedAttempts.add(ScenarioContext.describeError(error));
+    /** Throws if the process ends first. */
+    void readOutcomes(BooleanSupplier isRunning) throws IOException {
+        while (isRunning.getAsBoolean()) {
+            readOutcome();
         }
     }
 
-    /** Throws if a request fails for longer than the client's retry timeout. */
-    void sendRequests(BooleanSupplier isRunning) throws InterruptedException {
-        for (long rowCount = BATCH_ROW_COUNT; isRunning.getAsBoolean(); rowCount += BATCH_ROW_COUNT) {
-            try (VectorSchemaRoot rows = ScenarioContext.createRows(
-                    client.getAllocator(), 0, rowCount - BATCH_ROW_COUNT, BATCH_ROW_COUNT, 0, false)) {
-                timeRequest(() -> client.ingest("orders", rows));
-            }
-            checkAnswer(rowCount - 1, "SELECT k FROM orders WHERE k = ?", rowCount - 1);
-            checkAnswer(rowCount, "SELECT count(*) FROM orders WHERE k >= ?", 0);
-            Thread.sleep(REQUEST_INTERVAL);
+    private void readOutcome() throws IOException {
+        String line = output.readLine();
+        if (line == null) {
+            throw new IOException("The neighbor's process has ended");
         }
-    }
-
-    private void checkAnswer(long expectedValue, String sql, long parameter) {
-        timeRequest(() -> {
-            if (!client.queryRows(sql, parameter).equals(List.of(List.of(expectedValue)))) {
-                wrongAnswerCount++;
-            }
-        });
-    }
-
-    private void timeRequest(Runnable request) {
-        requestStartNanos = System.nanoTime();
-        request.run();
-        requestCount++;
-        if (!killer.hasTakeoverSince(requestStartNanos)) {
-            requestCountOutsideTakeovers++;
-            Duration latency = Duration.ofNanos(System.nanoTime() - requestStartNanos);
-            maxLatencyNanos = Math.max(maxLatencyNanos, latency.toNanos());
-            if (latency.compareTo(MIN_LOGGED_LATENCY) > 0) {
-                System.err.println(
-                        LocalTime.now(ZoneOffset.UTC) + " The neighbor's request took " + latency.toMillis() + " ms");
-            }
+        List<String> fields = Splitter.on(' ').limit(3).splitToList(line);
+        Instant start = Instant.ofEpochMilli(Long.parseLong(fields.get(0)));
+        Instant end = Instant.ofEpochMilli(Long.parseLong(fields.get(1)));
+        String outcome = fields.get(2);
+        boolean isAnswer = outcome.equals(NeighborProcess.RIGHT_ANSWER) || outcome.equals(NeighborProcess.WRONG_ANSWER);
+        requestCount += isAnswer ? 1 : 0;
+        wrongAnswerCount += outcome.equals(NeighborProcess.WRONG_ANSWER) ? 1 : 0;
+        if (killer.overlapsTakeover(start, end)) {
+            return;
+        }
+        if (!isAnswer) {
+            System.err.println(end + " The neighbor's request failed: " + outcome);
+            failedAttempts.add(outcome);
+            return;
+        }
+        Duration latency = Duration.between(start, end);
+        requestCountOutsideTakeovers++;
+        maxLatencyMillis = Math.max(maxLatencyMillis, latency.toMillis());
+        if (latency.compareTo(MIN_LOGGED_LATENCY) > 0) {
+            System.err.println(end + " The neighbor's request took " + latency.toMillis() + " ms");
         }
     }
 
@@ -90,6 +83,11 @@ final class Neighbor {
                 requestCountOutsideTakeovers,
                 ExtremesCommand.toCounts(failedAttempts),
                 wrongAnswerCount,
-                maxLatencyNanos / 1e9);
+                maxLatencyMillis / 1e3);
+    }
+
+    @Override
+    public void close() {
+        process.destroyForcibly();
     }
 }

@@ -1,5 +1,10 @@
 package io.mergepool.bench.extremes;
 
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.NavigableMap;
+import java.util.Map;
+import java.time.temporal.ChronoUnit;
+import java.time.Instant;
 import io.mergepool.cluster.LocalCluster;
 import io.mergepool.cluster.ProcessStatus;
 import io.mergepool.cluster.Role;
@@ -21,26 +26,29 @@ final class NodeKiller {
     final List<String> unplannedExits = new ArrayList<>();
 
     private final LocalCluster cluster;
-    private volatile boolean isTakeoverRunning;
-    private volatile long takeoverEndNanos = System.nanoTime();
-    private long takeoverNanos;
-    private int killCount;
+
+    /** The end of a running takeover is {@link Instant#MAX}. */
+    private final NavigableMap<Instant, Instant> takeoverEndsByStart = new ConcurrentSkipListMap<>();
 
     NodeKiller(LocalCluster cluster) {
         this.cluster = cluster;
     }
 
     /** A takeover lasts from a kill until the restarted nodes have their shards again. Thread-safe. */
-    boolean hasTakeoverSince(long startNanos) {
-        return isTakeoverRunning || takeoverEndNanos - startNanos >= 0;
+    boolean overlapsTakeover(Instant start, Instant end) {
+        Map.Entry<Instant, Instant> takeover = takeoverEndsByStart.floorEntry(end);
+        return takeover != null && !takeover.getValue().isBefore(start);
     }
 
     int getKillCount() {
-        return killCount;
+        return takeoverEndsByStart.size();
     }
 
     double getTakeoverSeconds() {
-        return takeoverNanos / 1e9;
+        return takeoverEndsByStart.entrySet().stream()
+                .filter(takeover -> !takeover.getValue().equals(Instant.MAX))
+                .mapToDouble(takeover -> Duration.between(takeover.getKey(), takeover.getValue()).toMillis() / 1e3)
+                .sum();
     }
 
     /** Kills one node, and in turn two or all three of them. */
@@ -49,18 +57,16 @@ final class NodeKiller {
                 .map(ProcessStatus::name)
                 .toList());
         Collections.shuffle(names, random);
-        List<String> killedNames = names.subList(0, List.of(2, 1, 3, 1).get(killCount++ % 4));
+        List<String> killedNames = names.subList(0, List.of(2, 1, 3, 1).get(getKillCount() % 4));
         System.err.println(LocalTime.now(ZoneOffset.UTC) + " Killing " + killedNames);
-        long startNanos = System.nanoTime();
-        isTakeoverRunning = true;
+        Instant start = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+        takeoverEndsByStart.put(start, Instant.MAX);
         for (String name : killedNames) {
             cluster.signalProcess(name, Signal.KILL);
         }
         Thread.sleep(DOWNTIME);
         startNodes(killedNames);
-        takeoverEndNanos = System.nanoTime();
-        takeoverNanos += takeoverEndNanos - startNanos;
-        isTakeoverRunning = false;
+        takeoverEndsByStart.put(start, Instant.now());
     }
 
     void restartExitedNodes() throws IOException, InterruptedException {
