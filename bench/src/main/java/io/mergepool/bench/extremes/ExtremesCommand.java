@@ -8,7 +8,6 @@ import io.mergepool.bench.ReportOptions;
 import io.mergepool.bench.load.TaskGroup;
 import io.mergepool.bench.run.BenchCluster;
 import io.mergepool.bench.run.LocalClusterOptions;
-import io.mergepool.client.MergepoolClient;
 import io.mergepool.cluster.ClusterConfiguration;
 import io.mergepool.cluster.LocalCluster;
 import io.mergepool.cluster.ProcessStatus;
@@ -123,7 +122,8 @@ public final class ExtremesCommand implements Callable<Integer> {
             cluster.start();
             cluster.createTenant(ScenarioContext.TENANT_NAME);
             NodeKiller killer = new NodeKiller(cluster);
-            try (Neighbor neighbor = new Neighbor(cluster.listAddresses(Role.STORAGE_NODE), cluster.createTenant("neighbor"), killer)) {
+            try (Neighbor neighbor =
+                    new Neighbor(cluster.listAddresses(Role.STORAGE_NODE), cluster.createTenant("neighbor"), killer)) {
                 return reportOptions.publishReport(runTenants(cluster, killer, neighbor));
             }
         }

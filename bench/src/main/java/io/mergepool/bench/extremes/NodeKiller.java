@@ -1,22 +1,22 @@
 package io.mergepool.bench.extremes;
 
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.NavigableMap;
-import java.util.Map;
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
 import io.mergepool.cluster.LocalCluster;
 import io.mergepool.cluster.ProcessStatus;
 import io.mergepool.cluster.Role;
 import io.mergepool.cluster.Signal;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /** Kills and restarts storage nodes, and notices those that exit by themselves. One thread calls the methods that do. */
 final class NodeKiller {
@@ -47,7 +47,8 @@ final class NodeKiller {
     double getTakeoverSeconds() {
         return takeoverEndsByStart.entrySet().stream()
                 .filter(takeover -> !takeover.getValue().equals(Instant.MAX))
-                .mapToDouble(takeover -> Duration.between(takeover.getKey(), takeover.getValue()).toMillis() / 1e3)
+                .mapToDouble(takeover ->
+                        Duration.between(takeover.getKey(), takeover.getValue()).toMillis() / 1e3)
                 .sum();
     }
 

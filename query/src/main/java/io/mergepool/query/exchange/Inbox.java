@@ -34,7 +34,7 @@ final class Inbox {
         synchronized (this) {
             if (batch != null && !isClosed) {
                 // The senders' windows bound these bytes.
-                mailboxes.memory.forceReserveBytes(batch.sizeBytes());
+                mailboxes.memory.forceReserveBytes(batch.heapBytes());
                 batches.add(batch);
             }
             finishedSenders.set(senderIndex, isLast);
@@ -76,7 +76,7 @@ final class Inbox {
                 readBytes[sender] = 0;
             }
         }
-        mailboxes.memory.releaseBytes(batch.sizeBytes());
+        mailboxes.memory.releaseBytes(batch.heapBytes());
         if (creditBytes > 0) {
             mailboxes.sendCredit(
                     batch.senderIndex(),
@@ -103,7 +103,7 @@ final class Inbox {
     /** Discards the unread and all later batches. */
     synchronized void discardBatches() {
         isClosed = true;
-        batches.forEach(batch -> mailboxes.memory.releaseBytes(batch.sizeBytes()));
+        batches.forEach(batch -> mailboxes.memory.releaseBytes(batch.heapBytes()));
         batches.clear();
         waiters.removeAll();
     }

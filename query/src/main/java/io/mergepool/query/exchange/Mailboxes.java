@@ -112,6 +112,7 @@ public final class Mailboxes {
                 : new ReceivedBatch(
                         sender,
                         rows.getSizeBytes(),
+                        rows.getBatch().size(),
                         () -> BatchCodec.decode(rows.getBatch().toByteArray()));
         getInbox(rows.getExchangeId()).addBatch(sender, batch, rows.getIsLast());
         recordResponse(sender);
@@ -131,7 +132,10 @@ public final class Mailboxes {
             getInbox(message.getExchangeId())
                     .addBatch(
                             nodeIndex,
-                            rows == null ? null : new ReceivedBatch(nodeIndex, message.getSizeBytes(), () -> rows),
+                            rows == null
+                                    ? null
+                                    : new ReceivedBatch(
+                                            nodeIndex, message.getSizeBytes(), message.getSizeBytes(), () -> rows),
                             message.getIsLast());
         } else {
             sendMessage(receiverIndex, QueryMessage.newBuilder().setRows(message));

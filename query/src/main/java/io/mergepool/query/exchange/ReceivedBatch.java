@@ -4,8 +4,9 @@ import io.mergepool.format.batch.RowBatch;
 import java.util.function.Supplier;
 
 /**
- * A batch in an exchange. Between nodes it is encoded, and its reader decodes it.
+ * A batch in an inbox. Its reader decodes it, so that the network thread does not.
  *
- * @param sizeBytes what it takes from its sender's window
+ * @param sizeBytes the decoded size, which counts toward the sender's window
+ * @param heapBytes the size until it is read
  */
-record ReceivedBatch(int senderIndex, long sizeBytes, Supplier<RowBatch> rows) {}
+record ReceivedBatch(int senderIndex, long sizeBytes, long heapBytes, Supplier<RowBatch> rows) {}

@@ -195,7 +195,10 @@ public final class QueryEngine implements AutoCloseable {
             tasks.awaitFuture(fragment.awaitWrites(cluster));
             return new ResultBatches(fragment, fragment.exchanges.openResult(fragment.runPlan(plan, cluster)));
         };
-        return tasks.callInside(isBulk && !message.getReadsStatistics() ? () -> startWithPermit(options.tenantName(), tasks, start) : start);
+        return tasks.callInside(
+                isBulk && !message.getReadsStatistics()
+                        ? () -> startWithPermit(options.tenantName(), tasks, start)
+                        : start);
     }
 
     /** The permit ends with the first batch, so that an unread result holds none. */
