@@ -1,5 +1,7 @@
 package io.mergepool.common;
 
+import java.util.function.Supplier;
+import java.util.function.Consumer;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
@@ -24,6 +26,19 @@ public final class TenantSemaphore {
     /** The caller must release the permits, unless it succeeds in cancelling the result. */
     public CompletableFuture<Void> acquirePermits(String tenantName, int permitCount) {
         return getTenant(tenantName).addWaiter(permitCount);
+    }
+
+    /** @param awaitPermit blocks until its argument completes, or throws */
+    public <T> T callWithPermit(String tenantName, Consumer<CompletableFuture<Void>> awaitPermit, Supplier<T> action) {
+        CompletableFuture<Void> permit = acquirePermits(tenantName, 1);
+        try {
+            awaitPermit.accept(permit.copy());
+            return action.get();
+        } finally {
+            if (!permit.cancel(false)) {
+                releasePermits(tenantName, 1);
+            }
+        }
     }
 
     public void releasePermits(String tenantName, int permitCount) {

@@ -174,7 +174,7 @@ final class StorageNode implements AutoCloseable {
         Tenants tenants = new Tenants(catalog, peers);
         Tables tables = new Tables(catalog, peers, host);
         tables.reserveSchemas(memory);
-        ShardOwner localOwner = new LocalShardOwner(host, catalog, this::decodeMutation, requestThreads);
+        ShardOwner localOwner = new LocalShardOwner(host, catalog, this::decodeMutation, memory, requestThreads);
         ShardRouter router = new ShardRouter(catalog, peers, host.getNodeId(), localOwner, requestThreads);
         queryEngine = new GroupQueryCluster(
                         address,

@@ -1,5 +1,7 @@
 package io.mergepool.query;
 
+import io.mergepool.common.MergepoolException;
+import io.mergepool.common.ErrorCode;
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
@@ -49,6 +51,12 @@ public record Session(
     public BatchIterator executeQuery(PlanNode plan, String sql) {
         return queries.executeQuery(
                 plan, new QueryOptions(tenantName, sql, limits.queryMemoryBytes(), limits.queryTimeout()));
+    }
+
+    public void checkNotCancelled() {
+        if (cancellationCheck.getAsBoolean()) {
+            throw new MergepoolException(ErrorCode.UNAVAILABLE, "The client cancelled the request");
+        }
     }
 
     /** Returns a reservation of the tenant. One for a statement has the limit of a statement. */

@@ -1,5 +1,11 @@
 package io.mergepool.storage;
 
+import io.mergepool.format.batch.BatchIterator;
+import io.mergepool.format.batch.RowBatches;
+import io.mergepool.protocol.ScanRequest;
+import io.mergepool.storage.scan.Scans;
+import java.util.stream.Stream;
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -168,6 +174,26 @@ class TableMemoryTest {
             assertThat(LongStream.rangeClosed(1, rowCount)).allMatch(snapshots.getFirst()::isMemoryRowVisible);
             snapshots.forEach(ShardSnapshot::close);
         }
+    }
+
+    @Test
+    void scansChunkOfLargeValuesInSmallBatches() {
+        TableSchema schema = createSchema(2);
+        RowBatch rows = createRows(schema, 1, 100, key -> key + "x".repeat(256 << 10));
+        ScanRequest request = ScanRequest.newBuilder().addAllColumnIndexes(List.of(0, 1, 2)).build();
+        List<RowBatch> batches = new ArrayList<>();
+        try (ShardTable table = ShardTable.open(schema, List.of(), cache)) {
+            table.publish(table.prepare(rows), 1);
+
+            try (BatchIterator scan = Scans.scan(List.of(table.acquireSnapshot()), request)) {
+                Stream.generate(scan::readBatch).takeWhile(Objects::nonNull).forEach(batches::add);
+            }
+        }
+
+        assertThat(batches).allMatch(batch -> RowBatches.estimateSizeBytes(batch) < 9 * MIB);
+        assertThat(RowBatches.toObjects(RowBatches.concatenate(batches), schema.getColumnTypes())
+                        .equals(RowBatches.toObjects(rows, schema.getColumnTypes())))
+                .isTrue();
     }
 
     @Test

@@ -119,6 +119,45 @@ final class StatementScenarios {
                         statements.get((int) (number % statements.size())).formatted(table.name())));
     }
 
+    static void updateLargeRows(ScenarioContext context) throws InterruptedException {
+        int columnCount = context.drawSize(1, 58);
+        int rowCount = 58 / columnCount;
+        Table table = context.createTable(columnCount, context.drawShardCount(4));
+        context.repeatStep(context.drawSize(2, 8), number -> {
+            if (number < 20 || number % 3 == 0) {
+                context.ingestRows(table, number % 30 * rowCount, rowCount, 1 << 20, true);
+            } else {
+                context.readResult((number % 3 == 1 ? "SELECT * FROM %s" : "UPDATE %s SET c0 = left(c0, 999999)").formatted(table.name()));
+            }
+        });
+    }
+
+    /** A list of keys is divided between the shards, and each shard gets a copy of any other list. */
+    static void sendLongLists(ScenarioContext context) throws InterruptedException {
+        Table table = context.createTable(1, context.drawSize(4, 256));
+        context.loadRows(table, 1_000_000, 8);
+        String values = LongStream.range(0, context.drawSize(1000, 190_000))
+                .mapToObj(index -> Long.toString(3 * index))
+                .collect(Collectors.joining(","));
+        context.repeatStep(
+                context.drawSize(2, 100),
+                number -> context.readResult("%s FROM %s WHERE %s IN (-%d,%s)"
+                        .formatted(
+                                number % 3 == 0 ? "DELETE" : "SELECT count(*)",
+                                table.name(),
+                                number % 2 == 0 ? "k" : "k / 2",
+                                number,
+                                values)));
+    }
+
+    static void runCostlyLookups(ScenarioContext context) throws InterruptedException {
+        Table table = context.createTable(1, context.drawShardCount(4));
+        context.loadRows(table, 100, 100);
+        String sql = "SELECT length(upper(replace(c0, 'x', '%s'))) FROM %s WHERE k IN (1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12)"
+                .formatted("y".repeat(context.drawSize(100, 9000)), table.name());
+        context.repeatStep(context.drawSize(16, 600), _ -> context.readResult(sql));
+    }
+
     /** The queries need little memory, and more time than the scenario has. */
     static void runConcurrentQueries(ScenarioContext context) throws InterruptedException {
         Table table = context.createTable(1, context.drawShardCount(4));

@@ -1,5 +1,7 @@
 package io.mergepool.frontend.flight;
 
+import java.util.concurrent.CompletableFuture;
+import io.mergepool.common.TenantSemaphore;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -49,6 +51,8 @@ public final class StatementCache {
     /** An estimate for the tokens, the syntax tree and the plan. */
     private static final long PLANNING_BYTES_PER_CHARACTER = 64;
 
+    private static final int MAX_SMALL_SQL_LENGTH = 4096;
+
     /** The result of an update that is run as a query. */
     private static final List<Column> ROW_COUNT_COLUMNS = List.of(new Column("row_count", ColumnType.BIGINT, true));
 
@@ -72,12 +76,14 @@ public final class StatementCache {
             .executor(Runnable::run)
             .build();
 
+    private final TenantSemaphore planningPermits = new TenantSemaphore(Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
+
     private record TemplateKey(String tenantName, String sql) {}
 
     ParsedStatement parseStatement(Session session, String sql) {
         ParsedStatement statement = statementsBySql.getIfPresent(sql);
         if (statement == null) {
-            statement = callWithMemory(session, sql, () -> SqlParser.parseStatement(sql));
+            statement = runPlanningStep(session, sql, () -> SqlParser.parseStatement(sql));
             statementsBySql.put(sql, statement);
         }
         return statement;
@@ -92,7 +98,7 @@ public final class StatementCache {
     StatementPlanner.Description describeStatement(
             Session session, String sql, @Nullable Object @Nullable [] parameters) {
         ParsedStatement statement = parseStatement(session, sql);
-        return callWithMemory(
+        return runPlanningStep(
                 session,
                 sql,
                 () -> StatementPlanner.describeStatement(statement, new SessionCatalog(session), parameters));
@@ -100,7 +106,7 @@ public final class StatementCache {
 
     private StatementPlan planStatement(Session session, String sql, List<@Nullable Object[]> parameterRows) {
         ParsedStatement statement = parseStatement(session, sql);
-        return callWithMemory(
+        return runPlanningStep(
                 session,
                 sql,
                 () -> StatementPlanner.planStatement(
@@ -112,7 +118,7 @@ public final class StatementCache {
         SessionCatalog catalog = new SessionCatalog(session);
         Optional<QueryTemplate> template = templates.getIfPresent(key);
         if (template != null && template.isPresent() && template.get().isCurrent(catalog)) {
-            return callWithMemory(session, sql, () -> template.get().planQuery(catalog, parameters, readCurrentTime()));
+            return runPlanningStep(session, sql, () -> template.get().planQuery(catalog, parameters, readCurrentTime()));
         }
         StatementPlan.Query plan =
                 (StatementPlan.Query) planStatement(session, sql, Collections.singletonList(parameters));
@@ -124,6 +130,16 @@ public final class StatementCache {
 
     private static Instant readCurrentTime() {
         return Instant.now().truncatedTo(ChronoUnit.MICROS);
+    }
+
+    /** Parses or plans. A tenant's large statements take turns, because this thread is outside the query scheduler. */
+    private <T> T runPlanningStep(Session session, String sql, Supplier<T> step) {
+        return sql.length() <= MAX_SMALL_SQL_LENGTH
+                ? callWithMemory(session, sql, step)
+                : planningPermits.callWithPermit(session.tenantName(), CompletableFuture::join, () -> {
+                    session.checkNotCancelled();
+                    return callWithMemory(session, sql, step);
+                });
     }
 
     private static <T> T callWithMemory(Session session, String sql, Supplier<T> step) {

@@ -86,7 +86,7 @@ final class PartApplier implements AutoCloseable {
         Map<Integer, Long> rowCountsByShard = new HashMap<>();
         while (!remainingMutations.isEmpty()) {
             try {
-                checkNotCancelled();
+                session.checkNotCancelled();
                 Map<Integer, ShardOutcome> outcomes = session.warehouse()
                         .mutateShards(table, remainingMutations, isChecked, partId)
                         .join();
@@ -114,12 +114,6 @@ final class PartApplier implements AutoCloseable {
         lastProgressNanos = System.nanoTime();
     }
 
-    private void checkNotCancelled() {
-        if (session.cancellationCheck().getAsBoolean()) {
-            throw new MergepoolException(ErrorCode.UNAVAILABLE, "The client cancelled the request");
-        }
-    }
-
     /** Sleeps until the next attempt, or throws the error for the client. */
     private void awaitRetry(RuntimeException cause) {
         MergepoolException error = GrpcErrors.toMergepoolException(cause);
@@ -142,7 +136,7 @@ final class PartApplier implements AutoCloseable {
                             error);
         }
         Uninterruptibles.sleepUninterruptibly(Comparators.max(MIN_RETRY_DELAY, error.getRetryAfter()));
-        checkNotCancelled();
+        session.checkNotCancelled();
     }
 
     @Override

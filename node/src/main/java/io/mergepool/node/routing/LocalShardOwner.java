@@ -1,5 +1,9 @@
 package io.mergepool.node.routing;
 
+import io.mergepool.memory.MemoryUse;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryManager;
+import java.util.function.Function;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -28,7 +32,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes requests on the shards that this node owns. */
 public final class LocalShardOwner implements ShardOwner {
+    /** A key or a constant of about 10 bytes becomes several objects. */
+    private static final long DECODED_BYTES_PER_BYTE = 16;
+
     private final ShardHost host;
+    private final MemoryManager memory;
     private final Catalog catalog;
     private final BiFunction<TableDefinition, byte[], RowMutation> mutationDecoder;
     private final Executor executor;
@@ -38,7 +46,9 @@ public final class LocalShardOwner implements ShardOwner {
             ShardHost host,
             Catalog catalog,
             BiFunction<TableDefinition, byte[], RowMutation> mutationDecoder,
+            MemoryManager memory,
             Executor executor) {
+        this.memory = memory;
         this.host = host;
         this.catalog = catalog;
         this.mutationDecoder = mutationDecoder;
@@ -81,8 +91,7 @@ public final class LocalShardOwner implements ShardOwner {
             case CHECK ->
                 (operation.getCheck().isEmpty()
                                 ? host.checkMutation(shard, null, requestId)
-                                : decodeMutation(shard, operation.getCheck())
-                                        .thenCompose(mutation -> host.checkMutation(shard, mutation, requestId)))
+                                : runMutation(shard, operation.getCheck(), mutation -> host.checkMutation(shard, mutation, requestId)))
                         .thenApply(_ -> ShardResult.getDefaultInstance());
             case PRODUCER_ID ->
                 host.findLastBatchNumber(shard, operation.getProducerId())
@@ -101,15 +110,21 @@ public final class LocalShardOwner implements ShardOwner {
         };
     }
 
-    private CompletableFuture<RowMutation> decodeMutation(ShardId shard, ByteString encodedMutation) {
-        return CompletableFuture.supplyAsync(
-                () -> mutationDecoder.apply(getTable(shard), encodedMutation.toByteArray()), executor);
+    /** The senders' windows bound the decoded mutations. A refusal here could hide that an earlier attempt was applied. */
+    private <T> CompletableFuture<T> runMutation(
+            ShardId shard, ByteString encodedMutation, Function<RowMutation, CompletableFuture<T>> action) {
+        return CompletableFuture.completedFuture(shard).thenComposeAsync(_ -> {
+            TableDefinition table = getTable(shard);
+            MemoryReservation reservation = memory.createReservation(table.tenantName(), MemoryUse.STATEMENT);
+            reservation.forceReserveBytes(DECODED_BYTES_PER_BYTE * encodedMutation.size());
+            return Futures.startOperation(() -> action.apply(mutationDecoder.apply(table, encodedMutation.toByteArray())))
+                    .whenComplete((_, _) -> reservation.close());
+        }, executor);
     }
 
     private CompletableFuture<ShardResult> applyMutation(
             ShardId shard, ByteString encodedMutation, boolean isChecked, @Nullable RequestId requestId) {
-        return decodeMutation(shard, encodedMutation)
-                .thenCompose(mutation -> host.mutate(shard, mutation, isChecked, requestId))
+        return runMutation(shard, encodedMutation, mutation -> host.mutate(shard, mutation, isChecked, requestId))
                 .thenApply(outcome -> ShardResult.newBuilder()
                         .setChangedRowCount(outcome.changedRowCount())
                         .setHasNextPart(!outcome.isComplete())

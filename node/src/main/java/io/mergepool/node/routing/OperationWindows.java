@@ -10,7 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
- * Limits each tenant's shard operations in flight from this node. All tenants share the queues of the leaders' and owners'
+ * Limits the number or size of each tenant's shard operations in flight from this node. All tenants share the queues of the leaders' and owners'
  * event loops, so further requests wait here, in order, where they delay only their own tenant. Thread-safe.
  */
 final class OperationWindows {
@@ -18,14 +18,14 @@ final class OperationWindows {
     private final Executor executor;
 
     /** @param executor starts the requests that have waited */
-    OperationWindows(int maxOperationCount, Executor executor) {
-        this.permits = new TenantSemaphore(maxOperationCount);
+    OperationWindows(int maxWeight, Executor executor) {
+        this.permits = new TenantSemaphore(maxWeight);
         this.executor = executor;
     }
 
     /** Starts {@code request} once the tenant's window has room, unless the current call is cancelled by then. */
-    <T> CompletableFuture<T> runRequest(String tenantName, int operationCount, Supplier<CompletableFuture<T>> request) {
-        CompletableFuture<Void> admission = permits.acquirePermits(tenantName, operationCount);
+    <T> CompletableFuture<T> runRequest(String tenantName, int weight, Supplier<CompletableFuture<T>> request) {
+        CompletableFuture<Void> admission = permits.acquirePermits(tenantName, weight);
         CompletableFuture<T> result = admission.isDone()
                 ? Futures.startOperation(request)
                 : admission.thenComposeAsync(
@@ -36,6 +36,6 @@ final class OperationWindows {
                             return request.get();
                         },
                         Context.current().fixedContextExecutor(executor));
-        return result.whenComplete((_, _) -> permits.releasePermits(tenantName, operationCount));
+        return result.whenComplete((_, _) -> permits.releasePermits(tenantName, weight));
     }
 }

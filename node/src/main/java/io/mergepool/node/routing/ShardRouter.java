@@ -1,5 +1,6 @@
 package io.mergepool.node.routing;
 
+import com.google.common.collect.Lists;
 import io.grpc.Context;
 import io.mergepool.common.Backoff;
 import io.mergepool.common.ErrorCode;
@@ -44,17 +45,24 @@ public final class ShardRouter {
     /** For each tenant. An operation through its owner costs several times as much as a piece of a direct append. */
     private static final int MAX_RUNNING_OPERATION_COUNT = 1024;
 
+    /** For each tenant: the encoded size of the large UPDATE and DELETE statements in flight, counted for each shard. */
+    static final int MAX_RUNNING_MUTATION_BYTES = 4 << 20;
+
+    private static final int MAX_SMALL_MUTATION_BYTES = 16 << 10;
+
     private final Catalog catalog;
     private final Peers peers;
     private final String nodeId;
     private final ShardOwner localOwner;
     private final Executor executor;
-    private final OperationWindows windows;
+    private final OperationWindows operationWindows;
+    private final OperationWindows mutationWindows;
     private final AtomicInteger waitingRequestCount = new AtomicInteger();
 
     public ShardRouter(Catalog catalog, Peers peers, String nodeId, ShardOwner localOwner, Executor executor) {
         this.executor = executor;
-        this.windows = new OperationWindows(MAX_RUNNING_OPERATION_COUNT, executor);
+        this.mutationWindows = new OperationWindows(MAX_RUNNING_MUTATION_BYTES, executor);
+ this.operationWindows = new OperationWindows(MAX_RUNNING_OPERATION_COUNT, executor);
         this.catalog = catalog;
         this.peers = peers;
         this.nodeId = nodeId;
@@ -85,10 +93,33 @@ public final class ShardRouter {
         if (requestId != null) {
             template.setRequestId(requestId);
         }
-        return windows.runRequest(
-                table.tenantName(),
-                operations.size(),
-                () -> sendOperations(table, template.build(), operations, new Retry(table)));
+        int maxBytes = operations.stream().mapToInt(ShardRouter::countMutationBytes).max().orElse(0);
+        if ((long) maxBytes * operations.size() <= MAX_SMALL_MUTATION_BYTES) {
+            return startOperations(table, template.build(), operations);
+        }
+        // Every shard may get a copy of a large statement, and its owner holds each copy in decoded form.
+        List<CompletableFuture<NavigableMap<Integer, ShardResult>>> calls = new ArrayList<>();
+        for (List<ShardOperation> group : Lists.partition(operations, Math.max(1, MAX_RUNNING_MUTATION_BYTES / 2 / maxBytes))) {
+            calls.add(mutationWindows.runRequest(
+                    table.tenantName(), maxBytes * group.size(), () -> startOperations(table, template.build(), group)));
+        }
+        return Futures.collectResults(calls).thenApply(ShardRouter::combineResults);
+    }
+
+    private static int countMutationBytes(ShardOperation operation) {
+        return operation.getMutation().size() + operation.getCheckedMutation().size() + operation.getCheck().size();
+    }
+
+    private static NavigableMap<Integer, ShardResult> combineResults(List<NavigableMap<Integer, ShardResult>> parts) {
+        NavigableMap<Integer, ShardResult> results = new TreeMap<>();
+        parts.forEach(results::putAll);
+        return results;
+    }
+
+    private CompletableFuture<NavigableMap<Integer, ShardResult>> startOperations(
+            TableDefinition table, ShardOperations template, List<ShardOperation> operations) {
+        return operationWindows.runRequest(
+                table.tenantName(), operations.size(), () -> sendOperations(table, template, operations, new Retry(table)));
     }
 
     private CompletableFuture<NavigableMap<Integer, ShardResult>> sendOperations(
@@ -109,8 +140,7 @@ public final class ShardRouter {
             }));
         });
         return Futures.collectResults(calls).thenCompose(ownerResults -> {
-            NavigableMap<Integer, ShardResult> results = new TreeMap<>();
-            ownerResults.forEach(results::putAll);
+            NavigableMap<Integer, ShardResult> results = combineResults(ownerResults);
             List<ShardOperation> remaining = new ArrayList<>();
             MergepoolException cause = null;
             for (ShardOperation operation : operations) {

@@ -1,5 +1,13 @@
 package io.mergepool.node.routing;
 
+import io.mergepool.protocol.ShardResults;
+import io.mergepool.protocol.ShardResult;
+import java.util.stream.IntStream;
+import java.util.Collections;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,6 +33,33 @@ import org.junit.jupiter.api.Test;
 class ShardRouterTest {
     @AutoClose
     private final ThreadEventLoop loop = new ThreadEventLoop("catalog", Throwable::printStackTrace);
+
+    @Test
+    void sendsFewCopiesOfLargeMutationAtATime() {
+        Catalog catalog = new Catalog("g", new InMemoryObjectStore(), loop);
+        TableDefinition table = createTable(catalog);
+        ByteString mutation = ByteString.copyFrom(new byte[ShardRouter.MAX_RUNNING_MUTATION_BYTES / 2]);
+        Queue<CompletableFuture<ShardResults>> calls = new ArrayDeque<>();
+        ShardOwner owner = request -> {
+            assertThat(request.getOperationsCount()).isEqualTo(1);
+            calls.add(new CompletableFuture<>());
+            return Iterables.getLast(calls);
+        };
+
+        var results = new ShardRouter(catalog, null, "node", owner, Runnable::run)
+                .executeOperations(
+                        table,
+                        IntStream.range(0, table.shardCount())
+                                .mapToObj(index -> ShardOperation.newBuilder().setShardIndex(index).setCheck(mutation).build())
+                                .toList(),
+                        null);
+
+        while (!calls.isEmpty()) {
+            assertThat(calls).hasSizeLessThanOrEqualTo(2);
+            calls.remove().complete(ShardResults.newBuilder().addResults(ShardResult.getDefaultInstance()).build());
+        }
+        assertThat(results.join()).hasSize(table.shardCount());
+    }
 
     @Test
     void stopsRetryingWhenTheClientCancelsItsCall() {
@@ -56,7 +91,7 @@ class ShardRouterTest {
                 .setTableId(1)
                 .setName("items")
                 .setSchema(schema.toMessage())
-                .addNodeNames("absent")
+                .addAllNodeNames(Collections.nCopies(10, "absent"))
                 .build();
         return catalog.updateCatalog((_, builder) -> builder.addTables(entry))
                 .join()

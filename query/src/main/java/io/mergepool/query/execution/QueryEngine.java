@@ -58,7 +58,7 @@ public final class QueryEngine implements AutoCloseable {
     private static final int MAX_LISTED_SQL_LENGTH = 1000;
     private static final int MAX_BLOCKED_LOOKUP_COUNT = 10_000;
 
-    /** For each tenant. Each such query holds a thread on every owner, and more of them would only share the same CPUs. */
+    /** For each tenant. Each holds a thread on every owner, and more would only share the same CPUs. A permit ends with the first batch. */
     private static final int MAX_STARTING_BULK_QUERY_COUNT = 32;
 
     private record Registration(Fragment fragment, @Nullable QueryOptions options, long startNanos) {}
@@ -74,6 +74,10 @@ public final class QueryEngine implements AutoCloseable {
 
     private final TaskScheduler scheduler;
     private final TenantSemaphore bulkQueryPermits = new TenantSemaphore(MAX_STARTING_BULK_QUERY_COUNT);
+
+    /** Lookups run outside the scheduler, so only this limits the CPUs that costly ones take. */
+    private final TenantSemaphore costlyLookupPermits;
+
     private final QueryCaches caches;
     private final QueryMetrics metrics;
     private final Map<Long, Registration> registrationsByQueryId = new ConcurrentHashMap<>();
@@ -89,6 +93,7 @@ public final class QueryEngine implements AutoCloseable {
         this.memory = memory;
         this.planExecutors = planExecutors;
         this.lookupPool = TaskScheduler.createPool("lookup", threadCount, MAX_BLOCKED_LOOKUP_COUNT, false);
+        this.costlyLookupPermits = new TenantSemaphore(threadCount);
         this.scheduler = new TaskScheduler(threadCount);
         this.caches = new QueryCaches(new ColumnPageCache(memory), new SummaryCache(memory));
         this.metrics = new QueryMetrics(registry, registrationsByQueryId::size);
@@ -195,23 +200,13 @@ public final class QueryEngine implements AutoCloseable {
             tasks.awaitFuture(fragment.awaitWrites(cluster));
             return new ResultBatches(fragment, fragment.exchanges.openResult(fragment.runPlan(plan, cluster)));
         };
-        return tasks.callInside(
-                isBulk && !message.getReadsStatistics()
-                        ? () -> startWithPermit(options.tenantName(), tasks, start)
-                        : start);
-    }
-
-    /** The permit ends with the first batch, so that an unread result holds none. */
-    private BatchIterator startWithPermit(String tenantName, TaskGroup tasks, Supplier<BatchIterator> start) {
-        CompletableFuture<Void> permit = bulkQueryPermits.acquirePermits(tenantName, 1);
-        try {
-            tasks.awaitFuture(permit.copy());
-            return start.get();
-        } finally {
-            if (!permit.cancel(false)) {
-                bulkQueryPermits.releasePermits(tenantName, 1);
-            }
-        }
+        PlanCost cost = PlanCost.measurePlan(plan);
+        return tasks.callInside(() -> {
+            tasks.getMemory().reserveBytes(cost.estimateHeapBytes());
+            return message.getReadsStatistics() || !(isBulk || cost.isCostly())
+                    ? start.get()
+                    : (isBulk ? bulkQueryPermits : costlyLookupPermits).callWithPermit(options.tenantName(), tasks::awaitFuture, start);
+        });
     }
 
     private Fragment registerFragment(
@@ -283,7 +278,9 @@ public final class QueryEngine implements AutoCloseable {
         var _ = fragment.awaitWrites(cluster)
                 .thenRunAsync(
                         () -> fragment.tasks.callInside(() -> {
-                            fragment.runPlan(PlanDecoder.decodePlan(message.getPlan(), cluster::getTable), cluster);
+                            PlanNode plan = PlanDecoder.decodePlan(message.getPlan(), cluster::getTable);
+ fragment.tasks.getMemory().reserveBytes(PlanCost.measurePlan(plan).estimateHeapBytes());
+ fragment.runPlan(plan, cluster);
                             var _ = fragment.exchanges.getSendCompletion().thenRun(fragment.tasks::finishGroup);
                             return fragment;
                         }),

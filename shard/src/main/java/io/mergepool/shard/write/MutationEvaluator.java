@@ -1,5 +1,6 @@
 package io.mergepool.shard.write;
 
+import java.util.function.Supplier;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
@@ -43,11 +44,16 @@ public final class MutationEvaluator {
     /** Limits the assigned values that one call of the mutation returns. */
     private static final long MAX_SLICE_BYTES = 16L << 20;
 
+    /** A batch of candidates is read, selected, projected, and appended to a builder that doubles its arrays. */
+    private static final int CANDIDATE_COPY_COUNT = 5;
+
     private final TableSchema schema;
+    private final Supplier<MemoryReservation> createScanReservation;
     private final KeyCodec keyCodec;
     private final RowMutation mutation;
 
-    public MutationEvaluator(TableSchema schema, RowMutation mutation) {
+    public MutationEvaluator(TableSchema schema, RowMutation mutation, Supplier<MemoryReservation> createScanReservation) {
+        this.createScanReservation = createScanReservation;
         this.schema = schema;
         this.keyCodec = new KeyCodec(schema);
         this.mutation = mutation;
@@ -129,8 +135,9 @@ public final class MutationEvaluator {
             ShardSnapshot snapshot, ScanRequest request, boolean isChecked, Predicate<RowBatch> consumer) {
         int sliceRowCount =
                 Math.clamp(MAX_SLICE_BYTES / Math.max(1, mutation.getMaxAssignedBytes()), 1, Integer.MAX_VALUE);
-        try (BatchIterator candidates = Scans.scan(List.of(snapshot), request, mutation.createFilter())) {
+        try (BatchIterator candidates = Scans.scan(List.of(snapshot), request, mutation.createFilter()); MemoryReservation scanMemory = createScanReservation.get()) {
             for (RowBatch batch = candidates.readBatch(); batch != null; batch = candidates.readBatch()) {
+                scanMemory.reserveBytes(Math.max(0, CANDIDATE_COPY_COUNT * RowBatches.estimateSizeBytes(batch) - scanMemory.getUsedBytes()));
                 for (int start = 0; start < batch.rowCount(); start += sliceRowCount) {
                     if (!evaluateRows(
                             RowBatches.sliceRows(batch, start, Math.min(sliceRowCount, batch.rowCount() - start)),

@@ -129,7 +129,7 @@ public final class MutationSequencer {
                     mutation,
                     request == null ? null : new RequestLookup(request),
                     completion,
-                    context.environment.memory().createReservation(shard.getTenantName(), MemoryUse.STATEMENT));
+                    createReservation());
             statement.isChecked = isChecked;
             unansweredStatements.add(statement);
             var _ = completion.whenComplete((_, _) -> {
@@ -159,7 +159,7 @@ public final class MutationSequencer {
                 : context.mutationScanPermits.runTask(
                         shard.getTenantName(),
                         () -> CompletableFuture.runAsync(
-                                () -> new MutationEvaluator(shard.getSchema(), mutation).checkRows(snapshots.get()),
+                                () -> createEvaluator(mutation).checkRows(snapshots.get()),
                                 context.environment.background()));
     }
 
@@ -203,6 +203,14 @@ public final class MutationSequencer {
         } else {
             continuation.accept(outcome);
         }
+    }
+
+    private MemoryReservation createReservation() {
+        return context.environment.memory().createReservation(shard.getTenantName(), MemoryUse.STATEMENT);
+    }
+
+    private MutationEvaluator createEvaluator(RowMutation mutation) {
+        return new MutationEvaluator(shard.getSchema(), mutation, this::createReservation);
     }
 
     private boolean checkCapacity(CompletableFuture<RequestOutcome> completion) {
@@ -311,7 +319,7 @@ public final class MutationSequencer {
      * proves that the snapshot came from the current owner.
      */
     private Optional<Changes> computeChanges(Statement statement) {
-        MutationEvaluator evaluator = new MutationEvaluator(shard.getSchema(), statement.mutation);
+        MutationEvaluator evaluator = createEvaluator(statement.mutation);
         long partBytes = context.configuration.requests().mutationPartBytes();
         statement.memory.setBytes(0);
         if (statement.hasPartPermit) {

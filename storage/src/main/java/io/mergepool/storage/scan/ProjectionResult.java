@@ -1,5 +1,6 @@
 package io.mergepool.storage.scan;
 
+import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.Iterators;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
@@ -14,12 +15,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies the selected rows of windows to batches. */
 final class ProjectionResult extends ResultIterator {
-    private final Iterator<RowWindow> windows;
+    /** A window with more text than this is copied in parts. The columns get equal shares of it. */
+    private static final int MAX_PART_BYTES = 8 << 20;
+
+    private final PeekingIterator<RowWindow> windows;
     private final List<Integer> columnIndexes;
+
+    /** The rows of the next window that have been copied. */
+    private int copiedRowCount;
 
     ProjectionResult(Iterator<RowWindow> windows, ScanRequest request, Runnable closeInputs) {
         super(request.getRowLimit(), closeInputs);
-        this.windows = Iterators.filter(windows, window -> window.selectedCount > 0);
+        this.windows = Iterators.peekingIterator(Iterators.filter(windows, window -> window.selectedCount > 0));
         this.columnIndexes = request.getColumnIndexesList();
     }
 
@@ -32,23 +39,40 @@ final class ProjectionResult extends ResultIterator {
         while (rowCount < Math.min(maxRowCount, TARGET_BATCH_ROW_COUNT / 4)
                 && sizeBytes < TARGET_BATCH_BYTES
                 && windows.hasNext()) {
-            RowWindow window = windows.next();
-            int count = (int) Math.min(window.selectedCount, maxRowCount - rowCount);
-            List<ColumnVector> columns = new ArrayList<>(columnIndexes.size());
-            for (int columnIndex : columnIndexes) {
-                columns.add(copyRows(window.readColumn(columnIndex), count));
-            }
-            parts.add(new RowBatch(count, columns, null));
-            rowCount += count;
+            parts.add(copyPart(maxRowCount - rowCount));
+            rowCount += parts.getLast().rowCount();
             sizeBytes += RowBatches.estimateSizeBytes(parts.getLast());
         }
         return parts.isEmpty() ? null : RowBatches.concatenate(parts);
     }
 
-    /** The result shares no array with {@code source}, whose buffers are reused or still being appended to. */
-    private static ColumnVector copyRows(ColumnVector source, int count) {
-        ColumnBuilder builder = new ColumnBuilder(source instanceof BytesVector, count);
-        builder.appendRange(source, 0, count);
-        return builder.build();
+    /** The result shares no array with the window, whose buffers are reused or still being appended to. */
+    private RowBatch copyPart(long maxRowCount) {
+        RowWindow window = windows.peek();
+        int count = (int) Math.min(window.selectedCount - copiedRowCount, maxRowCount);
+        List<ColumnVector> columns = new ArrayList<>(columnIndexes.size());
+        for (int columnIndex : columnIndexes) {
+            ColumnVector source = window.readColumn(columnIndex);
+            count = source instanceof BytesVector strings ? limitRowCount(strings, count) : count;
+            ColumnBuilder builder = new ColumnBuilder(source instanceof BytesVector, count);
+            builder.appendRange(source, copiedRowCount, count);
+            columns.add(builder.build());
+        }
+        copiedRowCount += count;
+        if (copiedRowCount == window.selectedCount) {
+            copiedRowCount = 0;
+            windows.next();
+        }
+        return new RowBatch(count, columns, null);
+    }
+
+    /** Returns at least 1. */
+    private int limitRowCount(BytesVector strings, int maxCount) {
+        long remainingBytes = MAX_PART_BYTES / columnIndexes.size();
+        int count = 0;
+        for (int row = copiedRowCount; count < maxCount && remainingBytes > 0; row++, count++) {
+            remainingBytes -= strings.isNull(row) ? 0 : strings.getEnd(row) - strings.getStart(row);
+        }
+        return count;
     }
 }
