@@ -1,7 +1,7 @@
 package io.mergepool.query;
 
-import io.mergepool.common.MergepoolException;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;

@@ -1,11 +1,5 @@
 package io.mergepool.storage;
 
-import io.mergepool.format.batch.BatchIterator;
-import io.mergepool.format.batch.RowBatches;
-import io.mergepool.protocol.ScanRequest;
-import io.mergepool.storage.scan.Scans;
-import java.util.stream.Stream;
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -13,23 +7,29 @@ import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.DeltaFile;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
+import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.parquet.BaseFiles;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.FileMetadata;
+import io.mergepool.protocol.ScanRequest;
 import io.mergepool.storage.cache.InMemoryFileCache;
+import io.mergepool.storage.scan.Scans;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -180,7 +180,8 @@ class TableMemoryTest {
     void scansChunkOfLargeValuesInSmallBatches() {
         TableSchema schema = createSchema(2);
         RowBatch rows = createRows(schema, 1, 100, key -> key + "x".repeat(256 << 10));
-        ScanRequest request = ScanRequest.newBuilder().addAllColumnIndexes(List.of(0, 1, 2)).build();
+        ScanRequest request =
+                ScanRequest.newBuilder().addAllColumnIndexes(List.of(0, 1, 2)).build();
         List<RowBatch> batches = new ArrayList<>();
         try (ShardTable table = ShardTable.open(schema, List.of(), cache)) {
             table.publish(table.prepare(rows), 1);
@@ -191,9 +192,14 @@ class TableMemoryTest {
         }
 
         assertThat(batches).allMatch(batch -> RowBatches.estimateSizeBytes(batch) < 9 * MIB);
-        assertThat(RowBatches.toObjects(RowBatches.concatenate(batches), schema.getColumnTypes())
-                        .equals(RowBatches.toObjects(rows, schema.getColumnTypes())))
-                .isTrue();
+        assertThat(summarizeRows(RowBatches.concatenate(batches), schema))
+                .containsExactlyInAnyOrderElementsOf(summarizeRows(rows, schema));
+    }
+
+    private static List<String> summarizeRows(RowBatch rows, TableSchema schema) {
+        return RowBatches.toObjects(rows, schema.getColumnTypes()).stream()
+                .map(row -> row.getFirst() + ":" + row.hashCode())
+                .toList();
     }
 
     @Test

@@ -127,7 +127,8 @@ final class StatementScenarios {
             if (number < 20 || number % 3 == 0) {
                 context.ingestRows(table, number % 30 * rowCount, rowCount, 1 << 20, true);
             } else {
-                context.readResult((number % 3 == 1 ? "SELECT * FROM %s" : "UPDATE %s SET c0 = left(c0, 999999)").formatted(table.name()));
+                context.readResult((number % 3 == 1 ? "SELECT * FROM %s" : "UPDATE %s SET c0 = left(c0, 999999)")
+                        .formatted(table.name()));
             }
         });
     }
@@ -153,8 +154,9 @@ final class StatementScenarios {
     static void runCostlyLookups(ScenarioContext context) throws InterruptedException {
         Table table = context.createTable(1, context.drawShardCount(4));
         context.loadRows(table, 100, 100);
-        String sql = "SELECT length(upper(replace(c0, 'x', '%s'))) FROM %s WHERE k IN (1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12)"
-                .formatted("y".repeat(context.drawSize(100, 9000)), table.name());
+        String sql =
+                "SELECT length(upper(replace(c0, 'x', '%s'))) FROM %s WHERE k IN (1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12)"
+                        .formatted("y".repeat(context.drawSize(100, 9000)), table.name());
         context.repeatStep(context.drawSize(16, 600), _ -> context.readResult(sql));
     }
 

@@ -1,7 +1,5 @@
 package io.mergepool.frontend.flight;
 
-import java.util.concurrent.CompletableFuture;
-import io.mergepool.common.TenantSemaphore;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -11,6 +9,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.TenantSemaphore;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.BatchIterator;
@@ -38,6 +37,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +76,8 @@ public final class StatementCache {
             .executor(Runnable::run)
             .build();
 
-    private final TenantSemaphore planningPermits = new TenantSemaphore(Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
+    private final TenantSemaphore planningPermits =
+            new TenantSemaphore(Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
 
     private record TemplateKey(String tenantName, String sql) {}
 
@@ -118,7 +119,8 @@ public final class StatementCache {
         SessionCatalog catalog = new SessionCatalog(session);
         Optional<QueryTemplate> template = templates.getIfPresent(key);
         if (template != null && template.isPresent() && template.get().isCurrent(catalog)) {
-            return runPlanningStep(session, sql, () -> template.get().planQuery(catalog, parameters, readCurrentTime()));
+            return runPlanningStep(
+                    session, sql, () -> template.get().planQuery(catalog, parameters, readCurrentTime()));
         }
         StatementPlan.Query plan =
                 (StatementPlan.Query) planStatement(session, sql, Collections.singletonList(parameters));

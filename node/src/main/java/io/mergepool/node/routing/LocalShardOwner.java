@@ -1,13 +1,12 @@
 package io.mergepool.node.routing;
 
-import io.mergepool.memory.MemoryUse;
-import io.mergepool.memory.MemoryReservation;
-import io.mergepool.memory.MemoryManager;
-import java.util.function.Function;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
+import io.mergepool.memory.MemoryManager;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogSnapshot;
 import io.mergepool.node.rpc.Futures;
@@ -28,6 +27,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Executes requests on the shards that this node owns. */
@@ -91,7 +91,10 @@ public final class LocalShardOwner implements ShardOwner {
             case CHECK ->
                 (operation.getCheck().isEmpty()
                                 ? host.checkMutation(shard, null, requestId)
-                                : runMutation(shard, operation.getCheck(), mutation -> host.checkMutation(shard, mutation, requestId)))
+                                : runMutation(
+                                        shard,
+                                        operation.getCheck(),
+                                        mutation -> host.checkMutation(shard, mutation, requestId)))
                         .thenApply(_ -> ShardResult.getDefaultInstance());
             case PRODUCER_ID ->
                 host.findLastBatchNumber(shard, operation.getProducerId())
@@ -113,13 +116,18 @@ public final class LocalShardOwner implements ShardOwner {
     /** The senders' windows bound the decoded mutations. A refusal here could hide that an earlier attempt was applied. */
     private <T> CompletableFuture<T> runMutation(
             ShardId shard, ByteString encodedMutation, Function<RowMutation, CompletableFuture<T>> action) {
-        return CompletableFuture.completedFuture(shard).thenComposeAsync(_ -> {
-            TableDefinition table = getTable(shard);
-            MemoryReservation reservation = memory.createReservation(table.tenantName(), MemoryUse.STATEMENT);
-            reservation.forceReserveBytes(DECODED_BYTES_PER_BYTE * encodedMutation.size());
-            return Futures.startOperation(() -> action.apply(mutationDecoder.apply(table, encodedMutation.toByteArray())))
-                    .whenComplete((_, _) -> reservation.close());
-        }, executor);
+        return CompletableFuture.completedFuture(shard)
+                .thenComposeAsync(
+                        _ -> {
+                            TableDefinition table = getTable(shard);
+                            MemoryReservation reservation =
+                                    memory.createReservation(table.tenantName(), MemoryUse.STATEMENT);
+                            reservation.forceReserveBytes(DECODED_BYTES_PER_BYTE * encodedMutation.size());
+                            return Futures.startOperation(() ->
+                                            action.apply(mutationDecoder.apply(table, encodedMutation.toByteArray())))
+                                    .whenComplete((_, _) -> reservation.close());
+                        },
+                        executor);
     }
 
     private CompletableFuture<ShardResult> applyMutation(

@@ -62,7 +62,7 @@ public final class ShardRouter {
     public ShardRouter(Catalog catalog, Peers peers, String nodeId, ShardOwner localOwner, Executor executor) {
         this.executor = executor;
         this.mutationWindows = new OperationWindows(MAX_RUNNING_MUTATION_BYTES, executor);
- this.operationWindows = new OperationWindows(MAX_RUNNING_OPERATION_COUNT, executor);
+        this.operationWindows = new OperationWindows(MAX_RUNNING_OPERATION_COUNT, executor);
         this.catalog = catalog;
         this.peers = peers;
         this.nodeId = nodeId;
@@ -93,21 +93,29 @@ public final class ShardRouter {
         if (requestId != null) {
             template.setRequestId(requestId);
         }
-        int maxBytes = operations.stream().mapToInt(ShardRouter::countMutationBytes).max().orElse(0);
+        int maxBytes = operations.stream()
+                .mapToInt(ShardRouter::countMutationBytes)
+                .max()
+                .orElse(0);
         if ((long) maxBytes * operations.size() <= MAX_SMALL_MUTATION_BYTES) {
             return startOperations(table, template.build(), operations);
         }
         // Every shard may get a copy of a large statement, and its owner holds each copy in decoded form.
         List<CompletableFuture<NavigableMap<Integer, ShardResult>>> calls = new ArrayList<>();
-        for (List<ShardOperation> group : Lists.partition(operations, Math.max(1, MAX_RUNNING_MUTATION_BYTES / 2 / maxBytes))) {
+        for (List<ShardOperation> group :
+                Lists.partition(operations, Math.max(1, MAX_RUNNING_MUTATION_BYTES / 2 / maxBytes))) {
             calls.add(mutationWindows.runRequest(
-                    table.tenantName(), maxBytes * group.size(), () -> startOperations(table, template.build(), group)));
+                    table.tenantName(),
+                    maxBytes * group.size(),
+                    () -> startOperations(table, template.build(), group)));
         }
         return Futures.collectResults(calls).thenApply(ShardRouter::combineResults);
     }
 
     private static int countMutationBytes(ShardOperation operation) {
-        return operation.getMutation().size() + operation.getCheckedMutation().size() + operation.getCheck().size();
+        return operation.getMutation().size()
+                + operation.getCheckedMutation().size()
+                + operation.getCheck().size();
     }
 
     private static NavigableMap<Integer, ShardResult> combineResults(List<NavigableMap<Integer, ShardResult>> parts) {
@@ -119,7 +127,9 @@ public final class ShardRouter {
     private CompletableFuture<NavigableMap<Integer, ShardResult>> startOperations(
             TableDefinition table, ShardOperations template, List<ShardOperation> operations) {
         return operationWindows.runRequest(
-                table.tenantName(), operations.size(), () -> sendOperations(table, template, operations, new Retry(table)));
+                table.tenantName(),
+                operations.size(),
+                () -> sendOperations(table, template, operations, new Retry(table)));
     }
 
     private CompletableFuture<NavigableMap<Integer, ShardResult>> sendOperations(

@@ -1,16 +1,10 @@
 package io.mergepool.node.routing;
 
-import io.mergepool.protocol.ShardResults;
-import io.mergepool.protocol.ShardResult;
-import java.util.stream.IntStream;
-import java.util.Collections;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import com.google.common.collect.Iterables;
-import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -21,12 +15,18 @@ import io.mergepool.format.TableSchema;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.protocol.CatalogTable;
 import io.mergepool.protocol.ShardOperation;
+import io.mergepool.protocol.ShardResult;
+import io.mergepool.protocol.ShardResults;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.store.InMemoryObjectStore;
+import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -50,13 +50,19 @@ class ShardRouterTest {
                 .executeOperations(
                         table,
                         IntStream.range(0, table.shardCount())
-                                .mapToObj(index -> ShardOperation.newBuilder().setShardIndex(index).setCheck(mutation).build())
+                                .mapToObj(index -> ShardOperation.newBuilder()
+                                        .setShardIndex(index)
+                                        .setCheck(mutation)
+                                        .build())
                                 .toList(),
                         null);
 
         while (!calls.isEmpty()) {
             assertThat(calls).hasSizeLessThanOrEqualTo(2);
-            calls.remove().complete(ShardResults.newBuilder().addResults(ShardResult.getDefaultInstance()).build());
+            calls.remove()
+                    .complete(ShardResults.newBuilder()
+                            .addResults(ShardResult.getDefaultInstance())
+                            .build());
         }
         assertThat(results.join()).hasSize(table.shardCount());
     }

@@ -33,7 +33,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
@@ -205,7 +204,8 @@ public final class QueryEngine implements AutoCloseable {
             tasks.getMemory().reserveBytes(cost.estimateHeapBytes());
             return message.getReadsStatistics() || !(isBulk || cost.isCostly())
                     ? start.get()
-                    : (isBulk ? bulkQueryPermits : costlyLookupPermits).callWithPermit(options.tenantName(), tasks::awaitFuture, start);
+                    : (isBulk ? bulkQueryPermits : costlyLookupPermits)
+                            .callWithPermit(options.tenantName(), tasks::awaitFuture, start);
         });
     }
 
@@ -279,8 +279,10 @@ public final class QueryEngine implements AutoCloseable {
                 .thenRunAsync(
                         () -> fragment.tasks.callInside(() -> {
                             PlanNode plan = PlanDecoder.decodePlan(message.getPlan(), cluster::getTable);
- fragment.tasks.getMemory().reserveBytes(PlanCost.measurePlan(plan).estimateHeapBytes());
- fragment.runPlan(plan, cluster);
+                            fragment.tasks
+                                    .getMemory()
+                                    .reserveBytes(PlanCost.measurePlan(plan).estimateHeapBytes());
+                            fragment.runPlan(plan, cluster);
                             var _ = fragment.exchanges.getSendCompletion().thenRun(fragment.tasks::finishGroup);
                             return fragment;
                         }),

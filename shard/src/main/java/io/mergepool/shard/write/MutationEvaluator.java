@@ -1,6 +1,5 @@
 package io.mergepool.shard.write;
 
-import java.util.function.Supplier;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,8 @@ public final class MutationEvaluator {
     private final KeyCodec keyCodec;
     private final RowMutation mutation;
 
-    public MutationEvaluator(TableSchema schema, RowMutation mutation, Supplier<MemoryReservation> createScanReservation) {
+    public MutationEvaluator(
+            TableSchema schema, RowMutation mutation, Supplier<MemoryReservation> createScanReservation) {
         this.createScanReservation = createScanReservation;
         this.schema = schema;
         this.keyCodec = new KeyCodec(schema);
@@ -135,9 +136,11 @@ public final class MutationEvaluator {
             ShardSnapshot snapshot, ScanRequest request, boolean isChecked, Predicate<RowBatch> consumer) {
         int sliceRowCount =
                 Math.clamp(MAX_SLICE_BYTES / Math.max(1, mutation.getMaxAssignedBytes()), 1, Integer.MAX_VALUE);
-        try (BatchIterator candidates = Scans.scan(List.of(snapshot), request, mutation.createFilter()); MemoryReservation scanMemory = createScanReservation.get()) {
+        try (BatchIterator candidates = Scans.scan(List.of(snapshot), request, mutation.createFilter());
+                MemoryReservation scanMemory = createScanReservation.get()) {
             for (RowBatch batch = candidates.readBatch(); batch != null; batch = candidates.readBatch()) {
-                scanMemory.reserveBytes(Math.max(0, CANDIDATE_COPY_COUNT * RowBatches.estimateSizeBytes(batch) - scanMemory.getUsedBytes()));
+                scanMemory.reserveBytes(Math.max(
+                        0, CANDIDATE_COPY_COUNT * RowBatches.estimateSizeBytes(batch) - scanMemory.getUsedBytes()));
                 for (int start = 0; start < batch.rowCount(); start += sliceRowCount) {
                     if (!evaluateRows(
                             RowBatches.sliceRows(batch, start, Math.min(sliceRowCount, batch.rowCount() - start)),

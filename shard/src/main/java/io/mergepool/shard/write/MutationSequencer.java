@@ -126,10 +126,7 @@ public final class MutationSequencer {
             CompletableFuture<RequestOutcome> completion) {
         if (checkCapacity(completion)) {
             Statement statement = new Statement(
-                    mutation,
-                    request == null ? null : new RequestLookup(request),
-                    completion,
-                    createReservation());
+                    mutation, request == null ? null : new RequestLookup(request), completion, createReservation());
             statement.isChecked = isChecked;
             unansweredStatements.add(statement);
             var _ = completion.whenComplete((_, _) -> {

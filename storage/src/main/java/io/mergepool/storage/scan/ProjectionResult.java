@@ -1,7 +1,7 @@
 package io.mergepool.storage.scan;
 
-import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.vector.BytesVector;
