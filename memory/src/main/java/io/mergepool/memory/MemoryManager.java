@@ -5,13 +5,16 @@ import com.sun.management.VMOption;
 import io.mergepool.common.MergepoolException;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -41,30 +44,38 @@ public final class MemoryManager {
     /** The chunks that Netty keeps while no message is in transit. */
     private static final long PROCESS_DIRECT_BYTES = 32L << 20;
 
+    private static final long MIN_DELAYED_BYTES = 8L << 20;
+    private static final Duration HEADROOM_POLL_INTERVAL = Duration.ofMillis(20);
+    private static final int MAX_HEADROOM_POLL_COUNT = 100;
+
     record Cache(String name, long maxBytes, LongSupplier getUsedBytes, LongConsumer setLimitBytes) {}
 
     final MemoryPool heap;
     final MemoryPool direct;
     final List<Cache> caches;
 
+    private final DoubleSupplier measureHeapUsage;
     private final Executor arbitrationExecutor;
     private final @Nullable Consumer<MergepoolException> cancellationHandler;
     private final AtomicBoolean isArbitrationRequested = new AtomicBoolean();
 
     /** @param arbitrationExecutor resizes caches and calls cancellation handlers */
     public MemoryManager(long heapCapacityBytes, long directCapacityBytes, Executor arbitrationExecutor) {
-        this(heapCapacityBytes, directCapacityBytes, () -> 0, arbitrationExecutor);
+        this(heapCapacityBytes, directCapacityBytes, () -> 0, () -> 0, arbitrationExecutor);
     }
 
     /**
      * @param measureDirectBytes returns the allocated direct memory. A received frame keeps its whole read buffer
      *     allocated, so that can be several times the size of the messages
+     * @param measureHeapUsage returns the fraction of the heap limit that is in use, garbage included
      */
     MemoryManager(
             long heapCapacityBytes,
             long directCapacityBytes,
             LongSupplier measureDirectBytes,
+            DoubleSupplier measureHeapUsage,
             Executor arbitrationExecutor) {
+        this.measureHeapUsage = measureHeapUsage;
         this.heap = new MemoryPool("heap", heapCapacityBytes, () -> Long.MAX_VALUE, this::requestArbitration);
         this.direct = new MemoryPool(
                 "direct",
@@ -77,6 +88,7 @@ public final class MemoryManager {
     }
 
     private MemoryManager(MemoryManager original, Consumer<MergepoolException> cancellationHandler) {
+        this.measureHeapUsage = original.measureHeapUsage;
         this.heap = original.heap;
         this.direct = original.direct;
         this.arbitrationExecutor = original.arbitrationExecutor;
@@ -107,6 +119,9 @@ public final class MemoryManager {
                 // The JVM's default of 0 stands for the heap limit.
                 (long) (DIRECT_CAPACITY_FRACTION * (directBytes == 0 ? heapBytes : directBytes)),
                 directBuffers::getTotalCapacity,
+                () -> (double) (Runtime.getRuntime().totalMemory()
+                                - Runtime.getRuntime().freeMemory())
+                        / heapBytes,
                 Executors.newSingleThreadExecutor(
                         Thread.ofPlatform().name("memory-arbitrator").daemon().factory()));
         manager.createReservation(NO_TENANT, MemoryUse.METADATA).forceReserveBytes(PROCESS_HEAP_BYTES);
@@ -151,6 +166,20 @@ public final class MemoryManager {
         caches.removeIf(cache -> cache.name().equals(name));
         caches.add(new Cache(name, (long) (maxCapacityFraction * heap.capacityBytes), getUsedBytes, setLimitBytes));
         resizeCaches();
+    }
+
+    /**
+     * Call before work that allocates about {@code sizeBytes}, on a thread that may block. Large work waits briefly while
+     * garbage fills the heap, because the collector would otherwise stall every thread that allocates.
+     */
+    public void awaitHeapHeadroom(long sizeBytes) {
+        for (int pollCount = 0;
+                sizeBytes >= MIN_DELAYED_BYTES
+                        && pollCount < MAX_HEADROOM_POLL_COUNT
+                        && measureHeapUsage.getAsDouble() > SOFT_HEAP_LIMIT_FRACTION;
+                pollCount++) {
+            LockSupport.parkNanos(HEADROOM_POLL_INTERVAL.toNanos());
+        }
     }
 
     public long getHeapCapacityBytes() {

@@ -7,8 +7,10 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -71,7 +73,7 @@ class MemoryManagerTest {
 
     @Test
     void refusesDirectMemoryThatIsAllocatedWithoutReservation() {
-        MemoryReservation reservation = new MemoryManager(MIB, 96 * MIB, () -> 90 * MIB, Runnable::run)
+        MemoryReservation reservation = new MemoryManager(MIB, 96 * MIB, () -> 90 * MIB, () -> 0, Runnable::run)
                 .createReservation("a", MemoryUse.NETWORK);
         assertThat(reservation.tryReserveBytes(5 * MIB)).isFalse();
         assertThat(reservation.tryReserveBytes(4 * MIB)).isTrue();
@@ -127,6 +129,17 @@ class MemoryManagerTest {
         assertFails(() -> reservation.reserveBytes(256 * MIB), ErrorCode.RETRY_LATER, "Tenant small");
         assertThat(cancelledNames).hasSize(1);
         reservation.reserveBytes(256 * MIB);
+    }
+
+    @Test
+    void delaysOnlyLargeWorkUntilGarbageIsCollected() {
+        Queue<Double> heapUsages = new ArrayDeque<>(List.of(0.99, 0.9, 0.4, 0.99));
+        MemoryManager process = new MemoryManager(1 << 30, 1 << 30, () -> 0, heapUsages::remove, Runnable::run);
+
+        process.awaitHeapHeadroom(1 << 20);
+        assertThat(heapUsages).hasSize(4);
+        process.awaitHeapHeadroom(1 << 26);
+        assertThat(heapUsages).hasSize(1);
     }
 
     @Test

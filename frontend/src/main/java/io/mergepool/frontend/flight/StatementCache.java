@@ -53,6 +53,11 @@ public final class StatementCache {
 
     private static final int MAX_SMALL_SQL_LENGTH = 4096;
 
+    /** The plan of a longer statement has so many objects that each collection takes seconds while several are alive. */
+    private static final int MAX_CONCURRENT_SQL_LENGTH = 256 << 10;
+
+    private static final int MAX_LONG_STATEMENT_COUNT = 2;
+
     /** The result of an update that is run as a query. */
     private static final List<Column> ROW_COUNT_COLUMNS = List.of(new Column("row_count", ColumnType.BIGINT, true));
 
@@ -78,6 +83,8 @@ public final class StatementCache {
 
     private final TenantSemaphore planningPermits =
             new TenantSemaphore(Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
+
+    private final TenantSemaphore longStatementPermits = new TenantSemaphore(MAX_LONG_STATEMENT_COUNT);
 
     private record TemplateKey(String tenantName, String sql) {}
 
@@ -134,11 +141,19 @@ public final class StatementCache {
         return Instant.now().truncatedTo(ChronoUnit.MICROS);
     }
 
+    /** Runs a statement up to its first row. */
+    private <T> T startStatement(Session session, String sql, Supplier<T> start) {
+        return sql.length() <= MAX_CONCURRENT_SQL_LENGTH
+                ? start.get()
+                : longStatementPermits.callWithPermit(session.tenantName(), CompletableFuture::join, start);
+    }
+
     /** Parses or plans. A tenant's large statements take turns, because this thread is outside the query scheduler. */
     private <T> T runPlanningStep(Session session, String sql, Supplier<T> step) {
         return sql.length() <= MAX_SMALL_SQL_LENGTH
                 ? callWithMemory(session, sql, step)
                 : planningPermits.callWithPermit(session.tenantName(), CompletableFuture::join, () -> {
+                    session.memory().awaitHeapHeadroom(PLANNING_BYTES_PER_CHARACTER * sql.length());
                     session.checkNotCancelled();
                     return callWithMemory(session, sql, step);
                 });
@@ -156,7 +171,8 @@ public final class StatementCache {
     /** Applies {@code action} to the plan, and once more to a new plan if a table turns out to have been dropped. */
     <T> T runQuery(
             Session session, String sql, @Nullable Object[] parameters, Function<StatementPlan.Query, T> action) {
-        Supplier<T> attempt = () -> action.apply(planQuery(session, sql, parameters));
+        Supplier<T> attempt =
+                () -> startStatement(session, sql, () -> action.apply(planQuery(session, sql, parameters)));
         try {
             return attempt.get();
         } catch (RuntimeException error) {
@@ -198,8 +214,11 @@ public final class StatementCache {
                 session,
                 services,
                 requestId == null ? null : Fingerprints.identifyStatement(requestId, sql, parameterRows))) {
-            return execution.executeUpdate(() ->
-                    new UpdateEvaluator(session, sql).toPlannedUpdate(planStatement(session, sql, parameterRows)));
+            return startStatement(
+                    session,
+                    sql,
+                    () -> execution.executeUpdate(() -> new UpdateEvaluator(session, sql)
+                            .toPlannedUpdate(planStatement(session, sql, parameterRows))));
         }
     }
 

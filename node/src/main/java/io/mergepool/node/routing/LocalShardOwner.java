@@ -123,6 +123,7 @@ public final class LocalShardOwner implements ShardOwner {
                             MemoryReservation reservation =
                                     memory.createReservation(table.tenantName(), MemoryUse.STATEMENT);
                             reservation.forceReserveBytes(DECODED_BYTES_PER_BYTE * encodedMutation.size());
+                            memory.awaitHeapHeadroom(reservation.getUsedBytes());
                             return Futures.startOperation(() ->
                                             action.apply(mutationDecoder.apply(table, encodedMutation.toByteArray())))
                                     .whenComplete((_, _) -> reservation.close());

@@ -12,7 +12,9 @@ import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.vector.BytesVector;
+import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.KeyRange;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.storage.ShardSnapshot;
@@ -26,7 +28,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,13 +49,14 @@ public final class MutationEvaluator {
     private static final int CANDIDATE_COPY_COUNT = 5;
 
     private final TableSchema schema;
-    private final Supplier<MemoryReservation> createScanReservation;
+    private final MemoryManager memoryManager;
+    private final String tenantName;
     private final KeyCodec keyCodec;
     private final RowMutation mutation;
 
-    public MutationEvaluator(
-            TableSchema schema, RowMutation mutation, Supplier<MemoryReservation> createScanReservation) {
-        this.createScanReservation = createScanReservation;
+    public MutationEvaluator(TableSchema schema, RowMutation mutation, MemoryManager memoryManager, String tenantName) {
+        this.memoryManager = memoryManager;
+        this.tenantName = tenantName;
         this.schema = schema;
         this.keyCodec = new KeyCodec(schema);
         this.mutation = mutation;
@@ -137,10 +139,11 @@ public final class MutationEvaluator {
         int sliceRowCount =
                 Math.clamp(MAX_SLICE_BYTES / Math.max(1, mutation.getMaxAssignedBytes()), 1, Integer.MAX_VALUE);
         try (BatchIterator candidates = Scans.scan(List.of(snapshot), request, mutation.createFilter());
-                MemoryReservation scanMemory = createScanReservation.get()) {
+                MemoryReservation scanMemory = memoryManager.createReservation(tenantName, MemoryUse.STATEMENT)) {
             for (RowBatch batch = candidates.readBatch(); batch != null; batch = candidates.readBatch()) {
-                scanMemory.reserveBytes(Math.max(
-                        0, CANDIDATE_COPY_COUNT * RowBatches.estimateSizeBytes(batch) - scanMemory.getUsedBytes()));
+                long copyBytes = CANDIDATE_COPY_COUNT * RowBatches.estimateSizeBytes(batch);
+                scanMemory.reserveBytes(Math.max(0, copyBytes - scanMemory.getUsedBytes()));
+                memoryManager.awaitHeapHeadroom(copyBytes);
                 for (int start = 0; start < batch.rowCount(); start += sliceRowCount) {
                     if (!evaluateRows(
                             RowBatches.sliceRows(batch, start, Math.min(sliceRowCount, batch.rowCount() - start)),

@@ -126,7 +126,10 @@ public final class MutationSequencer {
             CompletableFuture<RequestOutcome> completion) {
         if (checkCapacity(completion)) {
             Statement statement = new Statement(
-                    mutation, request == null ? null : new RequestLookup(request), completion, createReservation());
+                    mutation,
+                    request == null ? null : new RequestLookup(request),
+                    completion,
+                    context.environment.memory().createReservation(shard.getTenantName(), MemoryUse.STATEMENT));
             statement.isChecked = isChecked;
             unansweredStatements.add(statement);
             var _ = completion.whenComplete((_, _) -> {
@@ -202,12 +205,8 @@ public final class MutationSequencer {
         }
     }
 
-    private MemoryReservation createReservation() {
-        return context.environment.memory().createReservation(shard.getTenantName(), MemoryUse.STATEMENT);
-    }
-
     private MutationEvaluator createEvaluator(RowMutation mutation) {
-        return new MutationEvaluator(shard.getSchema(), mutation, this::createReservation);
+        return new MutationEvaluator(shard.getSchema(), mutation, context.environment.memory(), shard.getTenantName());
     }
 
     private boolean checkCapacity(CompletableFuture<RequestOutcome> completion) {

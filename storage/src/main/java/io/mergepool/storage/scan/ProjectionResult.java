@@ -1,5 +1,7 @@
 package io.mergepool.storage.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import io.mergepool.format.batch.RowBatch;
@@ -48,7 +50,7 @@ final class ProjectionResult extends ResultIterator {
 
     /** The result shares no array with the window, whose buffers are reused or still being appended to. */
     private RowBatch copyPart(long maxRowCount) {
-        RowWindow window = windows.peek();
+        RowWindow window = requireNonNull(windows.peek());
         int count = (int) Math.min(window.selectedCount - copiedRowCount, maxRowCount);
         List<ColumnVector> columns = new ArrayList<>(columnIndexes.size());
         for (int columnIndex : columnIndexes) {
