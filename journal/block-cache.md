@@ -31,3 +31,53 @@ The commits record these faults. Their runs' reports were not kept, so the table
 | `7db73e2` | The JVM reports a fault in a truncated mapping late, outside the read's `try` block | Marker bytes detect a skipped copy, and a native call then raises the error |
 | `1d38b0d` | After a takeover, 512 range scans and a resolver for each shard took all processor time and filled the heap, so the node never became warm | `ConcurrencyLimit` |
 | `996c917`, `d5331e4` | Each waiting snapshot grew by 350 bytes for every write, so a few hundred exhausted the heap within seconds | A query that would queue for long is refused with a retry-after |
+
+## A node with 300M UUID rows
+
+The node had a 4-core virtual machine to itself, with half of its 16 GiB taken by a file in memory. Its files were 18 GB, of which
+4.4 GB are key indexes, so even the indexes exceed the page cache. Another machine ran the blob servers with 20 ms of latency, the
+executor and the generator. The network between them carried about 100 MB/s. Each row is one run of 120 s at 40,000 rows/s, 200
+lookups and 40 range scans a second, whose answers were not checked. Cells are p99 in ms.
+
+### With every file cached
+
+| Build | Whole-table aggregates a second | Write | Lookup | Range scan | Aggregate |
+|---|---|---|---|---|---|
+| Before, with a heap of 2.5 GiB | 0 | 119 | 22 | 119 | |
+| The same | 5 | 26,837 | 15,286 | 21,840 | 201,589 |
+| Queued aggregations, compact overlays and parallel column reads, with the default heap of 4 GiB | 5 | 139 | 60 | 598 | 25,887 |
+| And probing instead of searching, and overlapped index reads | 5 | 111 | 15 | 76 | 364 |
+
+The changes of a row were not timed separately.
+
+- **Aggregations piled up.** The first needs seconds, so dozens read the same blocks at once. They finished after the hidden row log had
+  lost their sequences, so no summary could be corrected. Their snapshots' overlays, at 104 bytes a write each, took the tenant's share of the
+  heap, and its writes were refused. Equal aggregations now run in turn, an overlay is two arrays and a hash table, and the newest
+  snapshots are revoked first. In the third row the queue needed 70 s to empty, and in the fourth 20 s.
+- **A range scan read its columns one after the other**, about 100 direct reads for 100 rows of 16 shards. They now run on one
+  thread for each file.
+- **Range scans searched other requests' writes.** A scan probed the memtable only for twice as many rows as there were unsearched
+  writes. Frequent aggregations keep that count low, so scans searched the rest inline, with a disk read for many keys.
+
+### With a cache of a quarter of the data
+
+Such a cache holds the indexes and almost nothing else.
+
+| Build | Write | Lookup | Range scan |
+|---|---|---|---|
+| Whole blocks | 5,706 | 1,700 | 24,084 |
+| Single pages, and whole blocks for one miss in 16 | 102 | 51 | 95 |
+
+The node took the write rate in both. With whole blocks, a range scan downloaded about 2 MB for 100 rows. That filled the network, which the
+log shares, and every block was written to the disk and evicted unused. `UncachedRanges` cut the downloads of queries from about 80 to 26 MB/s.
+
+Five whole-table aggregates a second do not work with this cache and network: the node still took its writes, with a p99 of 11 s, but
+finished no aggregate. Their two columns are 750 MB, which must come from the bucket.
+
+## Takeovers
+
+An install must first resolve every page of its shard, which needs the shard's whole index. So a new owner's backlog grows until the indexes have
+arrived. With a bound of 2M rows, the first build refused writes from 35 s until 150 s after the kill. One thread resolved the pages,
+and searched every deferred key in every run. Resolution now tests the Bloom filters first and may use three quarters of the processors,
+checkpoints are twice as frequent, and opening a file fetches its estimated metadata size instead of 256 KiB. With the default
+bound, the backlog has room for over three minutes at this rate.

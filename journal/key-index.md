@@ -115,4 +115,4 @@ Building indexes takes 16% of that time. The output of `string-key` grew from 26
 **The target of a tenth of the merges' CPU time is missed: it is 40 to 56% in this workload.** At 400,000 rows/s a node spends
 0.08 cores writing outputs to its cache, 0.04 receiving them, 0.04 on installs and 0.02 on jobs and requests, against 0.31
 for the executor. Transfers alone are four times the target.
-Downloading only the indexes, which we did not build, would remove most of them, but every first read of a merged page would then wait for the store.
+[Later measurements](pool-work-on-nodes.md#with-key-indexes-and-the-block-cache) separate the key searches, and try two alternatives.

@@ -125,3 +125,12 @@ are now 4 files with the key (meter, date), and 12 with (date, meter).
 
 Deltas under about 30,000 rows, spread uniformly over a shard of 6 GB, pass through a third tier and can exceed 5. That needs
 a rate so low that the bytes do not matter. Lookups in such a shard probe about 18 runs.
+
+## Tiny jobs near the bound
+
+In `flash-sale.json` at multiplier 5.7, 117 jobs queued while the executors used 1.7 of 8 cores: a job holds its slot for about 200 ms of round
+trips, whatever its size. The delta threshold fell to zero at 70% of the bound, so every flush of a quiet shard became a job just when slots were
+scarce. It now stays at a fifth of the shard's share, unless the tenant is about to be refused. The change was not timed by itself.
+
+Releasing a slot when the last upload starts would save an estimated quarter of a small job's time. It was not built, because the pool would no longer
+assign a job again whose upload fails.

@@ -53,3 +53,35 @@ first, and the three runs peaked at 1.68, 1.87 and 1.69.
 Replaced files are deleted within a second of their last pin, which we estimate at 0.1 times the live data. Deleting four times
 as often was rejected: one batch delete a second already takes 0.6% of a node's CPU. [write-latency.md](write-latency.md#flash-sale-results-as-published-at-d327972) has the peak at
 the highest rate.
+
+## With key indexes and the block cache
+
+The workload is a third of `flash-sale-large.json` at multiplier 6: one node, 50M rows and 238,000 rows/s, with all roles on one
+8-core virtual machine. async-profiler sampled the node for 120 s of the sale. Key searches are not counted, even when an install
+starts them, because every write needs one. No answer was wrong. Each column is one run.
+
+| CPU-seconds | Whole outputs, two runs | Indexes only, columns on demand | Columns written with direct I/O |
+|---|---|---|---|
+| Receiving | 4.2, 4.1 | 10.6 | 4.5 |
+| Writing to the cache | 4.8, 4.7 | 2.4 | 5.9 |
+| Installs, and decoding the pages that queries had cached | 2.4, 2.3 | 2.3 | 4.7 |
+| Visibility checkpoints | 0.7, 0.6 | 0.6 | 0.8 |
+| Jobs, collection and HEAD requests | 1.1, 1.1 | 1.1 | 1.2 |
+| **Sum** | **13.1, 12.7** | **16.9** | **17.1** |
+| Executors | 38.3, 34.8 | 34.4 | 37.7 |
+| **Ratio** | **34%, 37%** | **49%** | **45%** |
+| The whole node | 199, 197 | 201 | 229 |
+| Lookup p99, ms | 12.5, 12.8 | 33.7 | 18.0 |
+| Range scan p99, ms | 18.7, 18.4 | 46.6 | 42.9 |
+
+**The target of a tenth is missed, and both alternatives are worse.** Neither was kept.
+
+- **Indexes only** made `BlockCache.shouldLoadColumns` false and stopped the warm-up of columns. We expected it to remove
+  most of the transfers. The bytes that all roles read fell by only 17%, because queries read many blocks anyway, and they now
+  arrived in small requests.
+- **Direct I/O** for every column block of an install avoided the page allocations, but spent more in the disk driver, and
+  installs and queries then read from the disk.
+
+Of the writes, 2.8 s is the kernel's first touch of new page cache memory, which this virtual machine makes slow, while the data grows.
+Without it the ratio would be about 28%. The rows from installs down add up to 11% by themselves, so even free transfers would not
+meet the target: the executors spend only 1.3 µs on an ingested row, for 2.6 merges of it. The same work is 6.5% of the node's own CPU time.
