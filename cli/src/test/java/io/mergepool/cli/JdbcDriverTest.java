@@ -124,6 +124,17 @@ class JdbcDriverTest {
             }
         }
         assertThat(queryObject("SELECT concat(count(*), '|', sum(n)) FROM t")).isEqualTo("2|5");
+
+        try (PreparedStatement update = connection.prepareStatement(
+                "UPDATE t SET n = CASE WHEN EXISTS (SELECT 1 FROM t) THEN ? END WHERE k = ?")) {
+            for (int key : List.of(0, 1)) {
+                update.setObject(1, key == 0 ? null : 7);
+                update.setInt(2, key);
+                update.addBatch();
+            }
+            update.executeBatch();
+        }
+        assertThat(queryObject("SELECT concat(count(n), '|', sum(n)) FROM t")).isEqualTo("1|7");
     }
 
     @Test

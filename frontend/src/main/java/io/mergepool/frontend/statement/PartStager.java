@@ -5,7 +5,8 @@ import io.mergepool.protocol.StatementRecord;
 
 /** Writes the parts of one evaluation of a statement to the bucket. */
 final class PartStager {
-    private static final int MAX_INLINE_BYTES = 64 << 10;
+    /** A record stays for a day, while a staged part costs three more store requests. */
+    private static final int MAX_INLINE_BYTES = 256 << 10;
 
     private final StatementStore store;
     private final StatementDecision decision;

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.format.Column;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.Volatility;
@@ -80,7 +81,7 @@ final class MutationBinder {
                 .toList();
         if (!placeholders.isEmpty() || joinedTables != null) {
             if (parameterRows.size() > 1) {
-                throw createUnsupported("A batch of parameter rows for an UPDATE or DELETE that reads other rows");
+                throw createBatchError();
             }
             Supplier<StatementPlan.KeyedMutation> keyedPlanner =
                     () -> new KeyedMutationPlanner(context, table, scan.relation())
@@ -100,11 +101,23 @@ final class MutationBinder {
         Volatility volatility = hasTimeInCondition
                 ? Volatility.KEYS
                 : context.getTimeReadCount() > 0 ? Volatility.VALUES : Volatility.NONE;
-        List<RowChange> laterChanges = Lists.transform(
-                parameterRows.subList(1, parameterRows.size()),
-                parameters -> simplifyChange(bindChange(parameters), Map.of()));
+        List<RowChange> laterChanges =
+                Lists.transform(parameterRows.subList(1, parameterRows.size()), this::bindLaterChange);
         return new StatementPlan.Mutation(
                 table, volatility, isConstant, Iterables.concat(List.of(simplified), laterChanges));
+    }
+
+    /** The values of the first row may have removed a subquery that this one needs. */
+    private RowChange bindLaterChange(@Nullable Object[] parameters) {
+        RowChange change = bindChange(parameters);
+        if (!context.subqueries.isEmpty()) {
+            throw createBatchError();
+        }
+        return simplifyChange(change, Map.of());
+    }
+
+    private static MergepoolException createBatchError() {
+        return createUnsupported("A batch of parameter rows for an UPDATE or DELETE that reads other rows");
     }
 
     private boolean isCorrelated(ColumnReference placeholder) {
