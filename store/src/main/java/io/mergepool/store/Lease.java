@@ -215,8 +215,9 @@ public final class Lease {
         } else {
             lastRenewal = sendTime;
             Duration delay = configuration.renewalInterval().minusNanos(loop.getNanoTime() - sendTime.nanos());
+            boolean hasUnsentChange = !unsentUpdates.isEmpty() || written.getTimeoutMillis() != record.getTimeoutMillis();
             renewalTimer = loop.schedule(
-                    delay.isNegative() || !unsentUpdates.isEmpty() ? Duration.ZERO : delay, this::renewLease);
+                    delay.isNegative() || hasUnsentChange ? Duration.ZERO : delay, this::renewLease);
             acquisition.complete(null);
         }
     }

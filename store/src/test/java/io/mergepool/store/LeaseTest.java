@@ -58,6 +58,20 @@ class LeaseTest {
         assertThat(contender).isCompleted();
     }
 
+    @Test
+    void storesLongerTimeoutAtOnceAfterTheRenewalInFlight() {
+        Lease holder = acquireLease("holder");
+        CompletableFuture<Void> contender = createLease("contender").acquire();
+
+        var _ = holder.storeNodeState(NodeLeaseState.getDefaultInstance(), true);
+        holder.changeTiming(new LeaseConfiguration(
+                Duration.ofSeconds(20), Duration.ofSeconds(30), Duration.ofSeconds(30), Duration.ofSeconds(1)));
+        loop.advanceTime(Duration.ofMinutes(1));
+
+        assertThat(contender).isNotDone();
+        assertThat(holder.isValid()).isTrue();
+    }
+
     /** A lease without timeout_millis is from a version whose holders trust a renewal for 5 s. */
     @ParameterizedTest
     @CsvSource({"3000, 3500, 5500", "0, 5500, 5500", "8000, 8500, 8500"})
