@@ -27,6 +27,9 @@ final class StoreRetries implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(StoreRetries.class);
     private static final Duration WARNING_INTERVAL = Duration.ofSeconds(5);
     private static final int FAILURES_BEFORE_WARNING = 3;
+    // A store that replaces a server refuses requests quickly, and a long backoff would then outlast the failover.
+    private static final Duration FAILOVER_DURATION = Duration.ofSeconds(2);
+    private static final Backoff FAILOVER_BACKOFF = Backoff.ofMillis(10, 100);
 
     private final EventLoop loop;
     private final Executor completionExecutor;
@@ -186,7 +189,8 @@ final class StoreRetries implements AutoCloseable {
                     Backoff backoff =
                             (isUrgent && kind == FailureKind.THROTTLED ? FailureKind.TRANSIENT : kind).getBackoff();
                     health.recordRepeatedAttempt();
-                    loop.schedule(backoff.computeDelay(failureCount, random), this::sendAttempt);
+                    boolean mayBeFailover = kind == FailureKind.TRANSIENT && nowNanos - startNanos < FAILOVER_DURATION.toNanos();
+                    loop.schedule((mayBeFailover ? FAILOVER_BACKOFF : backoff).computeDelay(failureCount, random), this::sendAttempt);
                 }
                 if ((++failureCount >= FAILURES_BEFORE_WARNING || kind.isRefusal())
                         && nowNanos - nextWarningNanos >= 0) {

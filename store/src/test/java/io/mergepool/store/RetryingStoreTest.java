@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,6 +86,18 @@ final class RetryingStoreTest {
 
         assertThat(loop.runUntil(store.get("key")::isDone, Duration.ofMillis(500)))
                 .isTrue();
+    }
+
+    @Test
+    void resumesSoonAfterAShortOutage() {
+        writeError = new MergepoolException(ErrorCode.UNAVAILABLE, "No leader");
+        List<CompletableFuture<WriteResult>> writes = Stream.generate(this::startWrite).limit(16).toList();
+        loop.advanceTime(Duration.ofMillis(1400));
+
+        writeError = null;
+        loop.advanceTime(Duration.ofMillis(130));
+
+        assertThat(writes).allMatch(CompletableFuture::isDone);
     }
 
     @Test
