@@ -215,9 +215,10 @@ public final class Lease {
         } else {
             lastRenewal = sendTime;
             Duration delay = configuration.renewalInterval().minusNanos(loop.getNanoTime() - sendTime.nanos());
-            boolean hasUnsentChange = !unsentUpdates.isEmpty() || written.getTimeoutMillis() != record.getTimeoutMillis();
-            renewalTimer = loop.schedule(
-                    delay.isNegative() || hasUnsentChange ? Duration.ZERO : delay, this::renewLease);
+            boolean hasUnsentChange =
+                    !unsentUpdates.isEmpty() || written.getTimeoutMillis() != record.getTimeoutMillis();
+            renewalTimer =
+                    loop.schedule(delay.isNegative() || hasUnsentChange ? Duration.ZERO : delay, this::renewLease);
             acquisition.complete(null);
         }
     }

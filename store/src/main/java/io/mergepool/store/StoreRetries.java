@@ -189,8 +189,11 @@ final class StoreRetries implements AutoCloseable {
                     Backoff backoff =
                             (isUrgent && kind == FailureKind.THROTTLED ? FailureKind.TRANSIENT : kind).getBackoff();
                     health.recordRepeatedAttempt();
-                    boolean mayBeFailover = kind == FailureKind.TRANSIENT && nowNanos - startNanos < FAILOVER_DURATION.toNanos();
-                    loop.schedule((mayBeFailover ? FAILOVER_BACKOFF : backoff).computeDelay(failureCount, random), this::sendAttempt);
+                    boolean mayBeFailover =
+                            kind == FailureKind.TRANSIENT && nowNanos - startNanos < FAILOVER_DURATION.toNanos();
+                    loop.schedule(
+                            (mayBeFailover ? FAILOVER_BACKOFF : backoff).computeDelay(failureCount, random),
+                            this::sendAttempt);
                 }
                 if ((++failureCount >= FAILURES_BEFORE_WARNING || kind.isRefusal())
                         && nowNanos - nextWarningNanos >= 0) {

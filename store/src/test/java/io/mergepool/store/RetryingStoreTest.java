@@ -91,7 +91,8 @@ final class RetryingStoreTest {
     @Test
     void resumesSoonAfterAShortOutage() {
         writeError = new MergepoolException(ErrorCode.UNAVAILABLE, "No leader");
-        List<CompletableFuture<WriteResult>> writes = Stream.generate(this::startWrite).limit(16).toList();
+        List<CompletableFuture<WriteResult>> writes =
+                Stream.generate(this::startWrite).limit(16).toList();
         loop.advanceTime(Duration.ofMillis(1400));
 
         writeError = null;
