@@ -19,8 +19,6 @@ final class SlotBudget {
     private static final double LOAD_WINDOW_NANOS = 1e9;
     /** An idle log saves up this many seconds of its rate, which serves short bursts without any wait. */
     private static final int BURST_SECONDS = 20;
-    /** A write waits for all earlier slots, so more slots per PUT latency than this add more than they save. */
-    private static final int MAX_SLOTS_PER_PUT_LATENCY = 6;
 
     private static final long MIN_THROTTLED_INTERVAL_NANOS = 8_000_000;
     private static final long MAX_THROTTLED_INTERVAL_NANOS = 100_000_000;
@@ -66,8 +64,11 @@ final class SlotBudget {
         return Doubles.max(sizeBytes / BYTES_PER_TOKEN, rowCount / ROWS_PER_TOKEN, requestCount / REQUESTS_PER_TOKEN);
     }
 
-    /** @param load the result of {@link #computeLoad} */
-    void recordSlot(double load, int putCount, Duration medianPutLatency) {
+    /**
+     * @param load the result of {@link #computeLoad}
+     * @param storeInterval the shortest interval that the store's latency makes worthwhile
+     */
+    void recordSlot(double load, int putCount, Duration storeInterval) {
         long elapsedNanos = clock.getAsLong() - lastSlotNanos;
         lastSlotNanos += elapsedNanos;
         // An idle period fills the bucket at the base rate, whatever the load was before it.
@@ -81,7 +82,7 @@ final class SlotBudget {
         nextSlotNanos = lastSlotNanos
                 + Longs.max(
                         minIntervalNanos,
-                        medianPutLatency.toNanos() / MAX_SLOTS_PER_PUT_LATENCY,
+                        storeInterval.toNanos(),
                         throttledIntervalNanos,
                         (long) ((putCount - tokenCount) / getTokensPerNano()));
     }

@@ -23,6 +23,9 @@ final class SlotUploader {
     /** Each sample moves the estimate of the median by this factor. */
     private static final double MEDIAN_STEP = 1.03;
 
+    private static final int WIDE_SPREAD_SLOTS_PER_LATENCY = 6;
+    private static final int NARROW_SPREAD_SLOTS_PER_LATENCY = 8;
+
     private static final long TRANSFER_BYTES_PER_MILLI = 200_000;
 
     /** Under a higher load, a second copy of every slot would slow the store down. */
@@ -59,7 +62,7 @@ final class SlotUploader {
         long startNanos = loop.getNanoTime();
         boolean isDuplicated = shouldDuplicate();
         Duration median = Duration.ofNanos((long) medianNanos);
-        budget.recordSlot(load, isDuplicated ? 2 : 1, median);
+        budget.recordSlot(load, isDuplicated ? 2 : 1, computeStoreInterval());
         if (retryingStore.isThrottled()) {
             budget.recordThrottling();
         }
@@ -84,6 +87,12 @@ final class SlotUploader {
             timeout.cancel();
             medianNanos *= loop.getNanoTime() - startNanos > medianNanos ? MEDIAN_STEP : 1 / MEDIAN_STEP;
         });
+    }
+
+    /** A write waits for all earlier slots. If their latencies differ widely, more slots add more than they save. */
+    private Duration computeStoreInterval() {
+        double slotsPerLatency = spreadNanos > MIN_HEDGE_MARGIN.toNanos() / 2.0 ? WIDE_SPREAD_SLOTS_PER_LATENCY : NARROW_SPREAD_SLOTS_PER_LATENCY;
+        return Duration.ofNanos((long) (medianNanos / slotsPerLatency));
     }
 
     /** Two PUTs a slot halve the number of slots, so a write waits longer by half the budget's interval between PUTs. */

@@ -18,7 +18,7 @@ class SlotBudgetTest {
             budget.recordSlot(
                     SlotBudget.computeLoad(bytesPerSecond * delayNanos / 1_000_000_000, 0, 0),
                     1,
-                    Duration.ofMillis(20));
+                    Duration.ZERO);
             if (isThrottled) {
                 budget.recordThrottling();
             }
