@@ -86,12 +86,24 @@ public final class KeyCodec {
             }
             return new BytesVector(data, offsets, null, null);
         }
-        ByteOutput output = new ByteOutput(rowCount * 16);
+        ByteOutput output = new ByteOutput(estimateKeyBytes(keyColumns, rowCount));
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             appendKey(keyColumns, rowIndex, output);
             offsets[rowIndex + 1] = output.getSize();
         }
         return new BytesVector(output.getData(), offsets, null, null);
+    }
+
+    /** The estimate is enough for keys without dictionaries or zero bytes, so that their array need not grow. */
+    private static int estimateKeyBytes(List<ColumnVector> keyColumns, int rowCount) {
+        long sizeBytes = 0;
+        for (ColumnVector column : keyColumns) {
+            sizeBytes += (long) Long.BYTES * rowCount;
+            if (column instanceof BytesVector strings && strings.codes() == null) {
+                sizeBytes += strings.offsets()[rowCount] - strings.offsets()[0];
+            }
+        }
+        return Math.toIntExact(sizeBytes);
     }
 
     /**

@@ -80,11 +80,8 @@ final class SlotBudget {
         tokenCount = Math.max(-putCount, tokenCount);
         throttledIntervalNanos = Math.max(0, throttledIntervalNanos - (long) (THROTTLE_RECOVERY_RATE * elapsedNanos));
         nextSlotNanos = lastSlotNanos
-                + Longs.max(
-                        minIntervalNanos,
-                        storeInterval.toNanos(),
-                        throttledIntervalNanos,
-                        (long) ((putCount - tokenCount) / getTokensPerNano()));
+                + Longs.max(minIntervalNanos, storeInterval.toNanos(), throttledIntervalNanos, (long)
+                        ((putCount - tokenCount) / getTokensPerNano()));
     }
 
     /** The debt is limited to one token, so that a burst of hedges does not hold up the next slot. */

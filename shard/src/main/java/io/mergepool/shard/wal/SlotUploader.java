@@ -91,7 +91,9 @@ final class SlotUploader {
 
     /** A write waits for all earlier slots. If their latencies differ widely, more slots add more than they save. */
     private Duration computeStoreInterval() {
-        double slotsPerLatency = spreadNanos > MIN_HEDGE_MARGIN.toNanos() / 2.0 ? WIDE_SPREAD_SLOTS_PER_LATENCY : NARROW_SPREAD_SLOTS_PER_LATENCY;
+        double slotsPerLatency = spreadNanos > MIN_HEDGE_MARGIN.toNanos() / 2.0
+                ? WIDE_SPREAD_SLOTS_PER_LATENCY
+                : NARROW_SPREAD_SLOTS_PER_LATENCY;
         return Duration.ofNanos((long) (medianNanos / slotsPerLatency));
     }
 

@@ -16,9 +16,7 @@ class SlotBudgetTest {
             long delayNanos = budget.getDelay().toNanos();
             nowNanos += delayNanos;
             budget.recordSlot(
-                    SlotBudget.computeLoad(bytesPerSecond * delayNanos / 1_000_000_000, 0, 0),
-                    1,
-                    Duration.ZERO);
+                    SlotBudget.computeLoad(bytesPerSecond * delayNanos / 1_000_000_000, 0, 0), 1, Duration.ZERO);
             if (isThrottled) {
                 budget.recordThrottling();
             }

@@ -144,6 +144,16 @@ public final class Memtable {
         cursor.setKey(chunk.keyData, chunk.getKeyStart(rowIndex), chunk.getKeyStart(rowIndex + 1));
     }
 
+    public int sumKeyLengths(long[] rowSequences) {
+        int totalLength = 0;
+        for (long sequence : rowSequences) {
+            MemoryChunk chunk = getChunk(sequence);
+            int rowIndex = MemoryChunk.getRowIndex(sequence);
+            totalLength = Math.addExact(totalLength, chunk.getKeyStart(rowIndex + 1) - chunk.getKeyStart(rowIndex));
+        }
+        return totalLength;
+    }
+
     /** Compares the key of a row with {@code key[start, end)}. */
     public int compareKey(long sequence, byte[] key, int start, int end) {
         MemoryChunk chunk = getChunk(sequence);

@@ -172,7 +172,7 @@ public final class VisibilityResolver {
     }
 
     static BytesVector readKeys(Memtable rows, long[] sequences) {
-        ColumnBuilder keys = new ColumnBuilder(true, sequences.length);
+        ColumnBuilder keys = new ColumnBuilder(true, sequences.length, rows.sumKeyLengths(sequences));
         KeyCursor cursor = new KeyCursor() {
             private int index = -1;
 
