@@ -62,9 +62,24 @@ a partial effect that no repeat can complete, so the row is skipped and not coun
 statement first. Two concurrent `UPDATE`s that overflow only together are not serializable: each reports the rows that it
 won.
 
-The record is tested on real nodes with an intercepted store (`RetriesTest`), not in the simulation, which has no SQL.
+Statements above 16 MiB become visible in parts, but only after all their rows are checked, so neither that nor a skipped row
+leads to a final error after a change.
 
-With 20 ms of store latency and the group log, the median statement took 46 to 59 ms directly and 116 to 136 ms with a record.
+The record is tested on real nodes with an intercepted store (`RetriesTest`), and in the simulation.
+
+The record is now read while the statement is evaluated, and a first record is created without waiting for that read.
+Dropping the read would save a request, but an attempt must not replace an abort that was written after it started. Median
+of 41 statements from the Java client, in ms, with 20 ms of store latency on an 8-core virtual machine, in three alternating runs:
+
+| Statement | Before | After |
+|---|---|---|
+| `UPDATE` of one key, without a record | 80, 73, 73 | 72, 74, 61 |
+| `UPDATE` of 20 rows | 159, 159, 145 | 117, 128, 122 |
+| `DELETE` with a subquery | 157, 157, 155 | 130, 118, 124 |
+| `INSERT ... SELECT` | 118, 124, 119 | 120, 126, 120 |
+
+The `INSERT` gains nothing, because it now reads the catalog before it commits (see the wrong guesses). The builds were 50 minutes of
+other commits apart, of which the first row shows the effect.
 
 ### Large statements
 
@@ -89,5 +104,7 @@ Through `mergepool sql` on a default local cluster, on a shared 32-core machine;
 - The fingerprint then hashed columns by position, so a repeat after `DROP COLUMN` and `ADD COLUMN` was applied again. It now
   hashes them by name.
 - A committed record whose table was dropped could be evaluated again, so a late `TRUNCATE` emptied a new table of that name.
+- Its own commit still could be: an attempt that stalled after committing, while a repeat succeeded and the table was dropped and
+  created, ran again on the new table. The simulation found it in 4 seeds. A commit is now final, and the table is confirmed before it.
 - Parts were to be key ranges fixed during the check. Concurrent inserts can grow a range without bound, so each part logs
   where the next one starts instead.

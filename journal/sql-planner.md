@@ -63,6 +63,28 @@ All ran on a local cluster of two storage nodes, on a busy 32-core virtual machi
 | 5,826 generated scalar expressions on which PostgreSQL and DuckDB agree | 14 differ: quotients below about 10^-7 lose digits to the fixed scale, and `DATE + INTERVAL` stays a `DATE`. 30 are refused, mostly `extract` of years or months from an interval |
 | Parsing and planning, compiled code, three runs | A key lookup: 13 to 14 µs. The 22 TPC-H queries: 26 to 292 µs |
 
+## A second comparison
+
+295 hand-picked statements and 7,000 generated expressions, this time comparing `DATE` and `TIMESTAMP` strictly, found:
+
+| Wrong | Cause |
+|---|---|
+| `DATE + INTERVAL` and `date_trunc` of a `DATE` returned a `DATE` | Both references return a timestamp. The result is now a cast above the date operation, which grouping and comparisons remove again |
+| `SELECT 'a' AS z ... GROUP BY ROLLUP (z)` had no NULL | Constants were never replaced by their group column |
+| `extract(HOUR FROM INTERVAL '36 hours')` gave 12 | Only a difference of timestamps carries hours into days |
+| `floor(7) / 2` gave 3; `CAST(x AS TIMESTAMP(0))` kept its fraction; `ORDER BY +1` was a position | Types and syntax that were dropped too early |
+
+Of 6,812 expressions on which the references agreed, 140 differed and 62 were refused; afterwards 2 and none of 2,939. What remains
+are quotients below about 10^-9, which are exact to their 18 places but have few significant digits. Most divide a
+`DECIMAL(38, 18)`, which has no digit to spare, so only `DOUBLE` would fix them, at the price of every exact quotient. A large constant divisor
+and a cast to a larger scale now add digits.
+
+`TIMESTAMP '... +02'` still converts to UTC, where both references drop the offset: the type stands for `TIMESTAMPTZ` too.
+
+Generated joins, subqueries, windows and parameterized queries on tables of up to 200,000 rows, between ingests, mutations and
+merges on three nodes, and queries on the extreme values of every type, found no difference. An outer join without an equality
+between its sides is a nested loop even if its condition reads one side only, and took up to 45 s.
+
 ## Not done
 
 There are no distinct counts for text columns, so an equality on one is assumed to keep 5% of the rows. Aggregates are not

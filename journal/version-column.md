@@ -36,3 +36,7 @@ columns. Three alternating runs, in millions of rows a second:
 
 1.9M shuffled changes of 200,000 keys, with three node kills and requested merges, matched a model. So did a late row for every
 key after a full merge.
+
+A round of writes is filtered together and admitted one by one. The independent check found that a write that was refused at
+the backlog bound had already removed the rows of a later, smaller one, which was then acknowledged. The writes after a refused one
+are now filtered again.
