@@ -131,6 +131,17 @@ class LimitsTest {
     }
 
     @Test
+    void countsLongListTowardMemoryLimitWhileQueryRuns() throws Exception {
+        try (SqlServerFixture server = startServer(MEMORY_LIMIT_BYTES, LONG_TIMEOUT, LONG_TIMEOUT)) {
+            String values =
+                    IntStream.range(0, 50_000).mapToObj(Integer::toString).collect(Collectors.joining(","));
+
+            assertThatThrownBy(() -> server.queryRows("SELECT count(*) FROM t WHERE k / 2 IN (" + values + ")"))
+                    .hasMessageContaining("memory limit of " + MEMORY_LIMIT_BYTES + " bytes");
+        }
+    }
+
+    @Test
     void streamsResultLargerThanMemoryLimit() throws Exception {
         try (SqlServerFixture server = startServer(MEMORY_LIMIT_BYTES, LONG_TIMEOUT, LONG_TIMEOUT)) {
             List<List<Object>> rows = server.queryRows("SELECT k, s || k FROM t ORDER BY k");

@@ -306,6 +306,32 @@ class QueryLifecycleTest {
     }
 
     @Test
+    void queuesOneTenantsQueriesBeyond32AndServesAnother() {
+        List<CompletableFuture<List<Object[]>>> results;
+        try (Context.CancellableContext call = Context.ROOT.withCancellation()) {
+            results = Stream.generate(() -> startPlan(
+                            countRows(multiplyRows(
+                                    multiplyRows(
+                                            multiplyRows(multiplyRows(multiplyRows(scanIds(300), 300), 300), 300), 300),
+                                    300)),
+                            call))
+                    .limit(40)
+                    .toList();
+            EngineGroup.waitUntil(() -> GROUP.members.getFirst().countQueries() == 40
+                    && GROUP.members.getLast().countQueries() >= 32);
+
+            assertThat(GROUP.runPlan(
+                                    countRows(scanIds(77)),
+                                    0,
+                                    new QueryOptions("other", "", Long.MAX_VALUE, Duration.ofMinutes(1)))
+                            .getFirst())
+                    .containsExactly(77L);
+            EngineGroup.waitUntil(() -> GROUP.members.getLast().countQueries() == 32);
+        }
+        results.forEach(result -> checkFailure(result::join, ErrorCode.UNAVAILABLE, "client cancelled"));
+    }
+
+    @Test
     void overflowOnAnyNodeReachesTheClient() {
         Expression product = RandomPlans.createCall(
                 ScalarFunction.MULTIPLY,

@@ -31,7 +31,7 @@ public final class ElasticThreadPool implements AutoCloseable {
                 new ThreadPoolExecutor.DiscardPolicy());
         starterThreads = new ThreadPoolExecutor(
                 STARTER_THREAD_COUNT, STARTER_THREAD_COUNT, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory);
-        // A thread inherits the priority of the one that starts it, and a submitter may have ThreadScheduling.
+        // A thread inherits the priority of the one that starts it, and a submitter may have a low one.
         starterThreads.prestartAllCoreThreads();
     }
 
