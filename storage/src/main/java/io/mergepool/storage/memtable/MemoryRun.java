@@ -24,6 +24,9 @@ public final class MemoryRun {
 
     private static final int OFFSET_MASK = MAX_SEQUENCE_COUNT - 1;
 
+    /** Shorter remainders of keys are read a word at a time, even if they are equal. */
+    private static final int MIN_SKIPPED_KEY_BYTES = 32;
+
     /** Selects the rows of a run. */
     public interface RowSelector {
         /** Returns one bit for each row of {@code chunk} from {@code 64 * wordIndex} on. */
@@ -90,6 +93,9 @@ public final class MemoryRun {
                         Long.compress(words[index], varyingBits) >>> droppedBitCount << (freeBitCount + OFFSET_BITS);
             }
             keyOffset += droppedBitCount == 0 ? Long.BYTES : 0;
+            if (varyingBits == 0 && maxKeyLength - keyOffset > MIN_SKIPPED_KEY_BYTES) {
+                keyOffset = findCommonPrefixEnd(rows, startSequence, entries, range, keyOffset);
+            }
             hasMoreBits = keyOffset < maxKeyLength;
         }
         Arrays.sort(entries, range.start, range.end);
@@ -102,6 +108,27 @@ public final class MemoryRun {
                 ranges.add(new SortRange(start, end, keyOffset));
             }
         }
+    }
+
+    /** Returns an offset from {@code keyOffset} on before which all keys of {@code range} are equal, in one pass over them. */
+    private static int findCommonPrefixEnd(
+            Memtable rows, long startSequence, long[] entries, SortRange range, int keyOffset) {
+        byte[] prefix = null;
+        int prefixLength = Integer.MAX_VALUE;
+        for (int index = range.start; index < range.end && prefixLength > 0; index++) {
+            long sequence = startSequence + (entries[index] & OFFSET_MASK);
+            MemoryChunk chunk = rows.getChunk(sequence);
+            int rowIndex = MemoryChunk.getRowIndex(sequence);
+            int end = chunk.getKeyStart(rowIndex + 1);
+            int start = Math.min(end, chunk.getKeyStart(rowIndex) + keyOffset);
+            prefixLength = Math.min(prefixLength, end - start);
+            if (prefix == null) {
+                prefix = Arrays.copyOfRange(chunk.keyData, start, end);
+            }
+            int mismatch = Arrays.mismatch(prefix, 0, prefixLength, chunk.keyData, start, start + prefixLength);
+            prefixLength = mismatch < 0 ? prefixLength : mismatch;
+        }
+        return keyOffset + prefixLength;
     }
 
     /**

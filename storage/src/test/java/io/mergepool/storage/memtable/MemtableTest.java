@@ -53,6 +53,8 @@ final class MemtableTest {
         TIED_PREFIXES,
         /** Each name extends another, with characters that the normalized key escapes or pads with. */
         NESTED_NAMES,
+        /** Long equal parts before and between the varying ones, and a few keys that end within them. */
+        LONG_PREFIXES,
         EXTREME_INTEGERS
     }
 
@@ -63,6 +65,8 @@ final class MemtableTest {
                 Long.toString(new SplittableRandom(id % 97).nextLong(), 36)
                         + Long.toString(new SplittableRandom(id % 1009).nextLong(), 36);
             case NESTED_NAMES -> "\0".repeat(id % 40) + "a".repeat(id / 40 % 30);
+            case LONG_PREFIXES ->
+                "/".repeat(id % 5003 == 0 ? 21 : 101) + (id % 3) + "-".repeat(id % 4999 == 0 ? 9 : 70) + (id % 1009);
             case EXTREME_INTEGERS -> "";
         };
         long number = id % 2 == 0 ? keyRandom.nextLong() : Long.MAX_VALUE - 1000 + id;
