@@ -8,11 +8,6 @@ public interface BatchIterator extends AutoCloseable {
     @Nullable
     RowBatch readBatch();
 
-    /** Returns true only if {@link #readBatch} would return null at once. False promises nothing. */
-    default boolean isExhausted() {
-        return false;
-    }
-
     @Override
     void close();
 }

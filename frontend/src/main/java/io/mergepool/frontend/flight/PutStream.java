@@ -8,7 +8,6 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.frontend.arrow.ArrowStreamDecoder;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
-import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.arrow.flight.impl.Flight;
@@ -21,7 +20,6 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
     private final MemoryReservation memory;
     private final PutCommands commands;
     private final ServerCallStreamObserver<Flight.PutResult> responses;
-    private final FinalResponses<Flight.PutResult> finalResponses;
     private final IdleStreamMonitor idleMonitor;
     private @Nullable PutHandler handler;
     private long idleStartNanos = System.nanoTime();
@@ -33,7 +31,6 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
         this.memory = commands.session().createReservation(MemoryUse.INGEST);
         this.decoder = new ArrowStreamDecoder(memory);
         this.responses = responses;
-        this.finalResponses = new FinalResponses<>(responses);
         this.idleMonitor = idleMonitor;
         // With a handler, responding to a cancelled call does nothing instead of throwing.
         responses.setOnCancelHandler(() -> {});
@@ -114,9 +111,10 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
                 return;
             }
             finishedHandler.close();
-            finalResponses.completeCall(List.of(Flight.PutResult.newBuilder()
+            responses.onNext(Flight.PutResult.newBuilder()
                     .setAppMetadata(metadata.toByteString())
-                    .build()));
+                    .build());
+            responses.onCompleted();
         });
     }
 

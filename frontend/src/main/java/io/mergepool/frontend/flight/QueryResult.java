@@ -1,15 +1,12 @@
 package io.mergepool.frontend.flight;
 
-import com.google.common.collect.Lists;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowBatch;
-import io.mergepool.format.batch.RowBatches;
 import io.mergepool.frontend.arrow.ArrowResultEncoder;
 import java.util.Collections;
 import java.util.Iterator;
-import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.arrow.flight.impl.Flight;
 
@@ -18,9 +15,6 @@ import org.apache.arrow.flight.impl.Flight;
  * open, and holds no thread in between.
  */
 final class QueryResult implements IdleStreamMonitor.IdleStream {
-    /** A result of one batch up to this size is sent at once, without flow control. */
-    private static final long MAX_SMALL_RESULT_BYTES = 64 << 10;
-
     private final ReentrantLock lock = new ReentrantLock();
 
     private final BatchIterator batches;
@@ -30,7 +24,6 @@ final class QueryResult implements IdleStreamMonitor.IdleStream {
     private Iterator<Flight.FlightData> pendingMessages = Collections.emptyIterator();
     private long idleStartNanos = System.nanoTime();
     private boolean isSchemaSent;
-    private boolean isSmall;
     private boolean isAtEnd;
     private boolean isClosed;
 
@@ -65,16 +58,6 @@ final class QueryResult implements IdleStreamMonitor.IdleStream {
     /** Must be called from the gRPC handler. */
     void startStreaming() {
         responses.setOnCancelHandler(this::closeResult);
-        if (isSmall) {
-            List<Flight.FlightData> messages = Lists.newArrayList(encoder.getSchemaData());
-            try {
-                pendingMessages.forEachRemaining(messages::add);
-            } finally {
-                closeResult();
-            }
-            new FinalResponses<>(responses).completeCall(messages);
-            return;
-        }
         responses.setOnReadyHandler(this::sendMessages);
         idleMonitor.addStream(this);
         idleStartNanos = System.nanoTime();
@@ -86,8 +69,6 @@ final class QueryResult implements IdleStreamMonitor.IdleStream {
         if (batch != null) {
             pendingMessages = encoder.encodeBatch(batch);
         }
-        isSmall = batch == null
-                || (batches.isExhausted() && RowBatches.estimateSizeBytes(batch) <= MAX_SMALL_RESULT_BYTES);
         return batch != null;
     }
 

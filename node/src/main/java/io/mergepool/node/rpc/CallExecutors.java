@@ -3,7 +3,6 @@ package io.mergepool.node.rpc;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.Context;
-import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallExecutorSupplier;
@@ -17,7 +16,6 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.frontend.flight.CallMemory;
-import io.mergepool.frontend.flight.FinalResponses;
 import io.mergepool.frontend.flight.SmallIngestFilter;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.node.catalog.CatalogSnapshot;
@@ -60,16 +58,11 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
 
     /** Follows one call. gRPC creates it on the connection's network thread. */
     private static final class CallState extends ServerStreamTracer {
-        final @Nullable EventExecutor networkThread = ThreadExecutorMap.currentExecutor();
-
         /** Null if the call is refused, or never blocks. */
         @Nullable
         Executor blockingExecutor;
 
         boolean isRefused;
-
-        /** Whether the call has one request message, and that has been requested. */
-        boolean hasRequestedAll;
 
         /** Set for a DoPut call that starts on the network thread. */
         @Nullable
@@ -79,31 +72,13 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
 
         @Override
         public Context filterContext(Context context) {
-            return context.withValues(STATE_KEY, this, FinalResponses.NETWORK_THREAD_KEY, this::runOnNetworkThread);
-        }
-
-        private void runOnNetworkThread(Runnable task) {
-            if (networkThread == null || networkThread.inEventLoop()) {
-                task.run();
-            } else {
-                networkThread.execute(task);
-            }
+            return context.withValue(STATE_KEY, this);
         }
 
         @Override
         public void streamClosed(Status status) {
             hasSucceeded = status.isOk();
         }
-    }
-
-    /** Ignores the handler's request for messages, which would wake the network thread for nothing. */
-    private static final class RequestedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
-        RequestedCall(ServerCall<Q, R> call) {
-            super(call);
-        }
-
-        @Override
-        public void request(int messageCount) {}
     }
 
     public CallExecutors(RequestThreads threads, Supplier<CatalogSnapshot> catalog, IntSupplier waitingQueryCount) {
@@ -130,8 +105,7 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
         CallState state = STATE_KEY.get();
         if (!state.isRefused) {
-            ServerCall.Listener<Q> listener =
-                    next.startCall(state.hasRequestedAll ? new RequestedCall<>(call) : call, headers);
+            ServerCall.Listener<Q> listener = next.startCall(call, headers);
             return state.ingestFilter == null
                     ? listener
                     : new IngestListener<>(listener, state.ingestFilter, requireNonNull(state.blockingExecutor));
@@ -166,8 +140,7 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
         // Requesting the messages here, and starting the handler only after the network thread has read them, passes
         // a small call to its thread once instead of once per message.
         call.request(INITIAL_MESSAGE_COUNT);
-        state.hasRequestedAll = call.getMethodDescriptor().getType().clientSendsOneMessage();
-        EventExecutor networkThread = state.networkThread;
+        EventExecutor networkThread = ThreadExecutorMap.currentExecutor();
         return task -> {
             if (state.hasSucceeded) {
                 // Only gRPC's own cleanup remains, which is not worth waking a thread.
