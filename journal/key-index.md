@@ -86,6 +86,26 @@ against 75 to 123 ms before. Each tick started the searches of all shards at onc
 400,000 rows/s passed, with p99 of 166, 49 and 63 ms for writes, lookups and range scans. At 320,000 rows/s two runs passed,
 with 107 to 114, 22 to 25 and 29 to 33 ms.
 
+## Searching a sorted batch
+
+At 1.1M rows/s, searches were 35% of a node's Java samples. Nearly half of that went to the small runs, where each key
+searched the directory and read a filter block by itself, although hundreds of keys share a page. Now the first and the last
+key of a group bound the others' directory searches, and ten or more keys of one page read its whole filter.
+
+The table has nanoseconds of CPU time a UUID key, in four shards of six runs and 5.5M rows each. The versions ran side by side, once, and found the same rows.
+
+| Keys in a search | Before | After |
+|---|---|---|
+| 8,192, two passes | 2,126, 2,225 | 1,694, 1,748 |
+| 32,768 | 1,886 | 1,139 |
+
+A search now starts at 16,384 writes. Larger ones would hold up a scan or an install that waits for them. Reading and decoding one block a key
+is two thirds of what remains. An install also searches and carries over recent writes twice before its commit, for which the shard's reads wait; that was
+not timed by itself.
+
+The memtable now merges its sorted runs four at a time instead of two. In three pairs of runs, publishing a row took 83, 59 and 88% as long
+(medians of 578, 392 and 579 ns against 695, 663 and 655), and opening a range scan up to 15 µs more a shard.
+
 ## Opening a shard
 
 We first planned to restore the bitmaps and then resolve the later writes before serving. That fails: a few seconds of random
