@@ -3,6 +3,7 @@ package io.mergepool.sql.bind;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import io.mergepool.format.ColumnType;
+import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.Call;
 import io.mergepool.query.expression.Expression.ColumnReference;
@@ -130,14 +131,34 @@ final class Aggregation {
         if (column != null) {
             return column;
         }
-        return expression instanceof Call call
-                ? new Call(
+        if (!(expression instanceof Call call)) {
+            return expression;
+        }
+        ColumnReference convertedColumn = findConvertedKey(call, columnsByKey);
+        return convertedColumn != null
+                ? Calls.createCast(convertedColumn, call.type())
+                : new Call(
                         call.function(),
                         call.arguments().stream()
                                 .map(argument -> replaceKeys(argument, columnsByKey))
                                 .toList(),
-                        call.type())
-                : expression;
+                        call.type());
+    }
+
+    /** An enclosing expression removes the cast of a DATE to TIMESTAMP, and a cast changes the scale of a quotient. */
+    private static @Nullable ColumnReference findConvertedKey(
+            Call call, Map<Expression, ColumnReference> columnsByKey) {
+        if (call.type().kind() == TypeKind.DATE) {
+            return columnsByKey.get(Calls.createCast(call, ColumnType.TIMESTAMP));
+        }
+        return call.function() != ScalarFunction.DIVIDE
+                ? null
+                : columnsByKey.entrySet().stream()
+                        .filter(entry -> Calls.findArguments(entry.getKey(), ScalarFunction.DIVIDE)
+                                .equals(call.arguments()))
+                        .map(Map.Entry::getValue)
+                        .findFirst()
+                        .orElse(null);
     }
 
     void applyTo(RelationBuilder builder, BindContext context) {
