@@ -58,6 +58,11 @@ public final class BrokenLinks {
         return reports.containsEntry(firstNodeId, secondNodeId) || reports.containsEntry(secondNodeId, firstNodeId);
     }
 
+    /** Returns whether {@code nodeId} gets no shards. Otherwise its links to the owners will soon all work. */
+    public boolean isIsolated(String nodeId) {
+        return isolatedNodeIds.contains(nodeId);
+    }
+
     /** Returns the members that may own shards and lead log streams, at least one if there is any. */
     List<GroupMember> listConnectedMembers() {
         List<GroupMember> connectedMembers = members.stream()

@@ -5,6 +5,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogSnapshot;
+import io.mergepool.node.membership.BrokenLinks;
 import io.mergepool.node.routing.Peers;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.GroupMember;
@@ -147,11 +148,13 @@ public final class GroupQueryCluster implements QueryCluster {
 
     @Override
     public QueryLink getLink(QueryNode node, boolean isBulk) {
-        if (catalog.getSnapshot().getBrokenLinks().isBroken(localNode.getNodeId(), node.getNodeId())) {
-            throw new MergepoolException(
-                    ErrorCode.UNAVAILABLE,
-                    "This node's link to the shard's owner is broken; use another node: owner=" + node.getAddress(),
-                    new BrokenLinkException());
+        BrokenLinks brokenLinks = catalog.getSnapshot().getBrokenLinks();
+        if (brokenLinks.isBroken(localNode.getNodeId(), node.getNodeId())) {
+            String message = "This node's link to the shard's owner is broken; use another node: owner=" + node.getAddress();
+            // Until one end is isolated, the shard may yet move to this side.
+            throw brokenLinks.isIsolated(localNode.getNodeId())
+                    ? new MergepoolException(ErrorCode.UNAVAILABLE, message, new BrokenLinkException())
+                    : new MergepoolException(ErrorCode.UNAVAILABLE, message);
         }
         LinkId id = new LinkId(node.getNodeId(), isBulk);
         StreamLink link = links.computeIfAbsent(id, _ -> new StreamLink(engine, ended -> links.remove(id, ended)));

@@ -206,12 +206,16 @@ public final class ShardRouter {
         return groups;
     }
 
-    /** Fails the whole request if the link is broken. Every owner reaches all the others, so the client tries one. */
+    /** On an isolated node, a broken link fails the whole request, so that the client tries an owner. Others retry. */
     private ShardOwner getConnection(CatalogSnapshot snapshot, GroupMember owner) {
         if (snapshot.getBrokenLinks().isBroken(nodeId, owner.getNodeId())) {
-            throw new MergepoolException(
+            MergepoolException error = new MergepoolException(
                     ErrorCode.UNAVAILABLE,
                     "This node's link to the shard's owner is broken; use another node: owner=" + owner.getNodeName());
+            if (snapshot.getBrokenLinks().isIsolated(nodeId)) {
+                throw error;
+            }
+            return _ -> CompletableFuture.failedFuture(error);
         }
         return peers.getConnection(owner.getNodeId(), owner.getAddress());
     }
