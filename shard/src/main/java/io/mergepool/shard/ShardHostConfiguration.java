@@ -36,7 +36,7 @@ public record ShardHostConfiguration(
     public static final Duration DEFAULT_SWEEP_INTERVAL = Duration.ofHours(1);
     /** Short enough for the shards of a killed or paused node to be readable again within 4 s. */
     public static final LeaseConfiguration DEFAULT_LEASE = new LeaseConfiguration(
-            Duration.ofSeconds(1), Duration.ofMillis(2200), Duration.ofSeconds(5), Duration.ofMillis(200));
+            Duration.ofSeconds(1), Duration.ofMillis(2400), Duration.ofSeconds(5), Duration.ofMillis(200));
 
     public ShardHostConfiguration {
         Names.checkName("group", groupName);

@@ -150,7 +150,8 @@ public final class GroupQueryCluster implements QueryCluster {
     public QueryLink getLink(QueryNode node, boolean isBulk) {
         BrokenLinks brokenLinks = catalog.getSnapshot().getBrokenLinks();
         if (brokenLinks.isBroken(localNode.getNodeId(), node.getNodeId())) {
-            String message = "This node's link to the shard's owner is broken; use another node: owner=" + node.getAddress();
+            String message =
+                    "This node's link to the shard's owner is broken; use another node: owner=" + node.getAddress();
             // Until one end is isolated, the shard may yet move to this side.
             throw brokenLinks.isIsolated(localNode.getNodeId())
                     ? new MergepoolException(ErrorCode.UNAVAILABLE, message, new BrokenLinkException())
