@@ -115,6 +115,7 @@ class StatementTest {
             SELECT count(*) OVER (ORDER BY k RANGE -1 PRECEDING) FROM t => cannot be negative
             SELECT quantile_cont(k, 2) FROM t => expected 0 to 1
             SELECT now() - now() => An INTERVAL is not a value
+            SELECT TIMESTAMP '2026-07-01 00:00:00 CET' => cannot hold the value
             SELECT sqrt(k) FROM t => SQRT is not defined for -2.0
             SELECT 1 / 0 => Division of 1 by zero
             SELECT 2147483647 + k FROM t => Type INT cannot hold the value

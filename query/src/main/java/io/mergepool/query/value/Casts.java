@@ -244,7 +244,14 @@ public final class Casts {
         }
         TemporalAccessor fields = parseTimestampFields(value, type);
         LocalTime time = Objects.requireNonNullElse(fields.query(TemporalQueries.localTime()), LocalTime.MIDNIGHT);
-        ZoneId zone = Objects.requireNonNullElse(fields.query(TemporalQueries.zone()), ZoneOffset.UTC);
+        ZoneOffset offset = fields.query(TemporalQueries.offset());
+        ZoneId zone = offset != null
+                ? offset
+                : Objects.requireNonNullElse(fields.query(TemporalQueries.zoneId()), ZoneOffset.UTC);
+        // An abbreviation such as CET has no summer time, unlike the zone of that name.
+        if (!zone.getRules().isFixedOffset() && !zone.getId().contains("/")) {
+            throw createCastError(value, type);
+        }
         return toInstant(LocalDate.from(fields).atTime(time), zone).truncatedTo(ChronoUnit.MICROS);
     }
 
