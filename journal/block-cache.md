@@ -30,7 +30,7 @@ The commits record these faults. Their runs' reports were not kept, so the table
 | `6c8cead` | With 18 GB of files and 8 GiB of memory, range scans replaced the whole page cache every 30 s. Each written key then cost a serial disk read | Columns that are read once use direct I/O, and a batch announces its index pages together |
 | `7db73e2` | The JVM reports a fault in a truncated mapping late, outside the read's `try` block | Marker bytes detect a skipped copy, and a native call then raises the error |
 | `1d38b0d` | After a takeover, 512 range scans and a resolver for each shard took all processor time and filled the heap, so the node never became warm | `ConcurrencyLimit` |
-| `996c917`, `d5331e4` | Each waiting snapshot grew by 350 bytes for every write, so a few hundred exhausted the heap within seconds | A query that would queue for long is refused with a retry-after |
+| `996c917`, `d5331e4` | Each waiting snapshot grew by 350 bytes for every write, so a few hundred exhausted the heap within seconds | A query that would queue for long is refused with a retry-after. That also refused a lone scan on a slow node, so the first 16 in a queue now always wait |
 
 ## A node with 300M UUID rows
 

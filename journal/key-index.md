@@ -136,3 +136,21 @@ Building indexes takes 16% of that time. The output of `string-key` grew from 26
 0.08 cores writing outputs to its cache, 0.04 receiving them, 0.04 on installs and 0.02 on jobs and requests, against 0.31
 for the executor. Transfers alone are four times the target.
 [Later measurements](pool-work-on-nodes.md#with-key-indexes-and-the-block-cache) separate the key searches, and try two alternatives.
+
+## Key shapes that were not tuned for
+
+One node with 40M rows in 4 shards took 150,000 rows/s of the sale's mix for 75 s, with all roles on one 8-core virtual machine. Every
+answer was right. Each row is one run.
+
+| Key | Bytes a row | Node CPU-s per million rows | Executor | Lookup p99, ms | Range scan p99, ms |
+|---|---|---|---|---|---|
+| UUID | 62 | 8.6 | 1.2 | 9 | 12 |
+| Two UUIDs | 88 | 9.8 | 2.2 | 8 | 15 |
+| Integer, timestamp, text and negative integer, descending | 21 | 7.2 | 1.0 | 8 | 17 |
+| Meter and date, with 1,095 partitions | 11 | 6.9 | 0.7 | 9 | 16 |
+| Two strings, with a common prefix of 204 bytes | 18 | 14.5, 15.7 | 3.3, 3.9 | 56, 74 | 85, 111 |
+| The same, with the prefix skipped | 18 | 13.2 | 4.2 | 20 | 33 |
+
+The long prefix missed the lookup limit, and the index was not the cause. The memtable's sort read all keys once for each 8 equal bytes,
+on the thread that applies writes, for which reads wait. It now finds the end of a common prefix in one pass, which took that thread from
+0.62 to 0.29 cores. The second run of the fifth row and the last row used the same machine, but their builds differ in other changes too.

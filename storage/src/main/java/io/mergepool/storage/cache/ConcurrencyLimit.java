@@ -12,6 +12,9 @@ import java.util.concurrent.TimeUnit;
  * compiler no processor time, and the cache would stay cold. Callers are admitted in order.
  */
 public final class ConcurrencyLimit {
+    /** A query that finds fewer waiting is never refused: so few snapshots and threads cost little. */
+    static final int SHORT_QUEUE_LENGTH = 16;
+
     private static final int MAX_WAITING_QUERY_COUNT = 128;
     private static final Duration MAX_QUERY_WAIT = Duration.ofMillis(500);
     private static final Duration RETRY_AFTER = Duration.ofSeconds(2);
@@ -28,9 +31,12 @@ public final class ConcurrencyLimit {
         var _ = tryAcquirePermit(Long.MAX_VALUE);
     }
 
-    /** Throws RETRY_LATER instead of waiting for long, because a waiting query's snapshots grow with every write. */
+    /** Throws RETRY_LATER instead of waiting for long in a long queue, because a waiting query's snapshots grow with every write. */
     public void admitQuery() {
-        if (permits.getQueueLength() >= MAX_WAITING_QUERY_COUNT || !tryAcquirePermit(MAX_QUERY_WAIT.toNanos())) {
+        int queueLength = getQueueLength();
+        if (queueLength < SHORT_QUEUE_LENGTH) {
+            acquirePermit();
+        } else if (queueLength >= MAX_WAITING_QUERY_COUNT || !tryAcquirePermit(MAX_QUERY_WAIT.toNanos())) {
             throw new MergepoolException(
                     ErrorCode.RETRY_LATER,
                     "This node runs its limit of %d queries of this kind on files that it has not cached"
@@ -38,6 +44,10 @@ public final class ConcurrencyLimit {
                     null,
                     RETRY_AFTER);
         }
+    }
+
+    int getQueueLength() {
+        return permits.getQueueLength();
     }
 
     /** Blocks in a way that lets a ForkJoinPool replace the thread meanwhile. */
