@@ -95,9 +95,38 @@ A first pass on 16 virtual machines, with an upgrade from d327972, checked 222,0
 | Finding | Found by | Fix |
 |---|---|---|
 | A partitioned node resolved a reused table name from its stale catalog | `reused-names` | 9ec47d6 |
-| Retention trusted the clock of one node | The first pass | The earliest clock of a majority |
+| Retention trusted the clock of one node | The first pass | The earliest clock of a majority; its test came with 090da4d |
 | A group split in halves was unavailable for all 25 s, with 51 leader terms | The monitor | d1a98bc |
 | Stream leaders replaced each other without a fault under statements of 40 MB, with gaps of 11 to 16 s | The monitor | e404b62 |
+
+The later runs had 24 machines and one schedule of 16 minutes, which [the results](../docs/results.md#faults) describe. Store
+latency and throttling came from a proxy in front of each blob server, because the servers have no flag for throttling.
+
+| Run | Heaps | Checked answers | Wrong | Other violations |
+|---|---|---|---|---|
+| 1, before 2e6d878 | Default, then 2 GB | 623,528 | 0 | Queries stalled for 15.3 s in the split, and three times without a fault, for up to 8.0 s. Writes stalled for 2.0 and 2.1 s on a silent blob leader. Three repeats were refused at the bound |
+| 2, at 090da4d and three later commits | 4 GB, pre-touched on half of the nodes | 678,315 | 0 | Queries stalled three times without a fault, for up to 6.1 s, and writes once, for 2.1 s. One query was refused on a cold cache |
+
+In the first run, token files had the wrong mode. The tenant deletions, the requested merges and the samples of files therefore
+ran only in its second half, and the report's merge gap of 530 s and one failed thread say nothing about the product.
+
+| Finding | Found by | Fix |
+|---|---|---|
+| **A lost write.** With a version column, one filter served a whole round of writes before any was admitted. A large write could then be refused at the bound, after a small one had lost its row to it and was acknowledged | Reading; a scripted test reproduced it | 090da4d |
+| **A repeat changed a new table.** An attempt committed its record and stalled. Another completed the statement, and the client replaced the table. The first then found its table dropped, evaluated the statement again and applied it to the new one | Reading; then 4 of 3,000 simulated seeds | 090da4d |
+| The repeat of an `UPDATE` from before the upgrade had no record, so it was refused at the bound, and otherwise stayed `UNAVAILABLE` | Run 1 | 090da4d |
+| In a split, all shards moved to one half and 2 s later to the other, because the choice changed while the reports arrived | Run 1 | 49777bb; the gap fell to 13.6 s |
+| Writes resumed 0.5 s after queries when the blob leader fell silent | Runs 1 and 2 | 8fc399d caps the backoff; the cause was inferred from the timing, not traced |
+| The catalog poll compared the CRC32C of an object that ends with its own big-endian CRC32C. That has only 65,536 values | Reading; 2M random bodies gave exactly that many | 9be290a |
+| A delayed tenant deletion could delete a later tenant of that name, because it compared wall-clock versions | Reading; not reproduced | 9be290a |
+| One node froze for seconds within two minutes of its start. In run 2 the collector logged no allocation stall, and in each gap only nodes without a pre-touched heap missed a metrics sample | Runs 1 and 2 | None. The deployment guide prescribes a pre-touched heap |
+
+The two losses of data needed no fault of a server, and no black-box run met them: the checker repeats every refused write,
+which hides the first, and the second needs a stall between two particular steps.
+
+Read without a finding: the request ledger and its runs, the plan cache, the read barrier, stream changes, the block cache's
+read path, and partition drops against flushes and merges. Tables of 0.1.0 also took partition drops, added columns and
+swapped key column names before their first merge, with 1,377 comparisons against SQLite and no difference.
 
 ## Tests that changed since d327972
 
@@ -113,5 +142,6 @@ A first pass on 16 virtual machines, with an upgrade from d327972, checked 222,0
 
 - Checking a copy of a live record reported 51 wrong answers, with the examples in its last 2 s. A write is recorded when it
   ends, so the copy lacked the writes in flight. The finished record had none.
+- The freezes after a start were first blamed on allocation stalls in a small heap. They remained with twice the heap.
 - A `DELETE` that matches no row was expected to leave no producer state, so that its delayed duplicate would delete a later
   insert. It did not, in 2,173 trials.
