@@ -37,7 +37,13 @@ The catalog is the one thing that both sides still share, and its compare-and-sw
 - A link breaks after 8 rounds of probes without an answer. The first sketch had 4, but then a killed node is reported before its lease ends (up to 7.5 s), and every crash would take both paths. In a tie the reported member is left out, not the reporter: otherwise the survivor of two nodes could hand its shards to the dead one.
 - Rounds are counted, not timed, so a node that was itself paused reports nobody.
 - A probe is answered on the network thread and may take 5 s, so a slow member is not reported.
-- Not covered: the side that keeps the shards is chosen without knowing which side the clients reach, and shards may move twice while the members' reports arrive.
+- Not covered: the side that keeps the shards is chosen without knowing which side the clients reach.
+
+On 16 nodes the reports of a split took 2.4 s to arrive, and each could select the other side: the shards moved to one half,
+then to the other, and three more times after the partition ended. Queries failed for 15.3 s. The catalog now stores the isolated
+members, and a member changes them only when the reports have been the same for a round. A link breaks after 6 rounds, since a
+silent node's lease now ends in 3 s. Together these gave 13.6 s, in one run. A tie-break for the current owners alone would not do: a
+partial set of reports is not a tie.
 
 ## A node joins in steps
 

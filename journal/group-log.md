@@ -27,7 +27,10 @@ designs and say little about real hardware. The group log's build also had a new
 | The same, sale; neither passed | Write p50 / p99, ms | 2,002 / 10,330 | 490 / 6,513 |
 | | Lookup p50 / p99, ms | 25 / 259 | 36 / 281 |
 
-The price is a call to the leader before each read, and a second log write for the first `UPDATE` or `DELETE` in half a second.
+The price is a call to the leader before each read, and a second log write for the first `UPDATE` or `DELETE` in half a second
+(89 against 51 ms). A statement must see every earlier entry of its shard, and on a busy shard some are always in flight, so that
+wait stays. On an idle shard the leader could log the statement on condition that the shard is unchanged. That was not built: a
+refused entry would leave a gap in the attachment's numbers. [large-groups.md](large-groups.md) has the later runs on 48 and 100 machines.
 
 ## Decisions
 
@@ -57,3 +60,38 @@ Every node listed the leases and read up to 16 each second. It now reads one twi
 In the simulation an idle node costs under $18.50 a month in groups of 8 and of 48, and the catalog's poll adds $1.05.
 The lease went from 3 s, or 5 s for a silent node, to 2.4 s for both. A node that pauses for 1.7 s can now lose its
 shards, which matters less since a takeover stops no writer.
+
+## A slow store
+
+With `--store-latency 70,200`, the tenants of `flash-sale.json` with few writers had a write p99 of 312 to 359 ms at normal load. A
+writer waits for its own previous batch, so only a lower mean helps it, and a late hedge lowers only the tail. A queueing model,
+with log-normal PUTs and 2.5 batches a second for each writer, compared the ways to spend a budget (simulated, write p50 / p99 in ms):
+
+| PUTs a second | Hedge at 1.5 times the median | At the median | Two at once | Three at once |
+|---|---|---|---|---|
+| 32, store 70,200 | 117 / 344 | 118 / 339 | 104 / 286 | 113 / 277 |
+| 50 | 117 / 343 | 112 / 315 | 91 / 248 | 92 / 241 |
+| 100 | 126 / 364 | 115 / 321 | 84 / 223 | 77 / 192 |
+| 32, store 30,90 | 60 / 150 | 66 / 160 | 67 / 154 | 83 / 224 |
+
+The guess had been that long slots were the cause. But more slots gain nothing on a slow store, because a write waits for all
+earlier ones. A leader now measures the mean difference between two PUTs, and sends each slot twice when that exceeds the interval
+between PUTs. Both copies are charged to the budget, so the cost does not depend on the store's latency. The budget also follows
+rows, which gives that workload 58 PUTs a second instead of 36. The two changes were measured only together, one run each on 32 cores:
+
+| | Write p50, ms | Write p99 by tenant group, ms | Dollars a node-month |
+|---|---|---|---|
+| `c864c92` | 107 to 116 | 203 to 359 | 154 |
+| `873ba1f` | 84 to 88 | 147 to 235 | 189 |
+
+At the lower load of `request-cost.json` the budget is 27, and the same store gave 108 / 254 ms for $73.
+
+## The idle cost on real processes
+
+The simulation's $18.50 became $23.20 in `bench run`. It has no scheduler and no dashboard.
+
+| Cause | Dollars a node-month in a group of 8, from request counts | Change |
+|---|---|---|
+| The scheduler's lease, renewed every 0.4 s | 4.10 | Every 4 s while no job is assigned. The first version kept the old timeout stored if a renewal was in flight, and lost the lease |
+| Status requests counted as reads, so the leader kept renewing its lease | 0.50, and 1.20 with the shorter lease below | They fetch without the lease |
+| The collector listed drop markers every 2.4 s | 0.70 | Every 12 s while there are none |
