@@ -4,7 +4,6 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Context;
-import io.mergepool.common.Backoff;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchIterator;
@@ -25,14 +24,10 @@ import java.util.function.Supplier;
  * repeats a query that has returned no row, for up to {@link Futures#REQUEST_TIMEOUT}.
  */
 public final class GroupQueryRunner implements QueryRunner {
-    private static final Backoff BACKOFF = Backoff.ofMillis(5, 200);
     /** Queries that resume together would hold up the writes. */
     private static final Duration RESUME_INTERVAL = Duration.ofMillis(1);
 
-    /** Each attempt runs on every owner, so the waiting queries together make only about 50 a second. */
-    private static final Duration BACKOFF_PER_WAITING_QUERY = Duration.ofMillis(20);
-
-    private static final int MAX_BACKOFF_QUERY_COUNT = 200;
+    private static final int MAX_RESUME_INTERVAL_COUNT = 200;
 
     private static final int MAX_CACHED_TABLE_COUNT = 1000;
 
@@ -111,12 +106,13 @@ public final class GroupQueryRunner implements QueryRunner {
                 }
                 // The refresh is not awaited, so the deadline applies even while the store is unreachable.
                 var _ = catalog.refreshSnapshot();
-                int waiterCount = Math.min(MAX_BACKOFF_QUERY_COUNT, catalog.getWaiterCount());
+                int waiterCount = Math.min(MAX_RESUME_INTERVAL_COUNT, catalog.getWaiterCount());
                 // Some of the waiting queries are due soon, and the first to succeed wakes the others.
-                Duration delay = BACKOFF.computeDelay(retryIndex, ThreadLocalRandom.current())
-                        .plus(BACKOFF_PER_WAITING_QUERY.multipliedBy(
-                                ThreadLocalRandom.current().nextInt(waiterCount + 1)));
-                hasWaitedInFull = !catalog.awaitChange(delay).join();
+                hasWaitedInFull = !QueryBackoff.awaitAttempt(
+                        retryIndex,
+                        delay -> catalog.awaitChange(delay).join(),
+                        catalog::getWaiterCount,
+                        ThreadLocalRandom.current());
                 if (!hasWaitedInFull) {
                     Uninterruptibles.sleepUninterruptibly(RESUME_INTERVAL.multipliedBy(
                             ThreadLocalRandom.current().nextInt(waiterCount + 1)));
