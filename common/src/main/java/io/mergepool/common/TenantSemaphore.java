@@ -29,14 +29,15 @@ public final class TenantSemaphore {
     }
 
     /** @param awaitPermit blocks until its argument completes, or throws */
-    public <T> T callWithPermit(String tenantName, Consumer<CompletableFuture<Void>> awaitPermit, Supplier<T> action) {
-        CompletableFuture<Void> permit = acquirePermits(tenantName, 1);
+    public <T> T callWithPermits(
+            String tenantName, int permitCount, Consumer<CompletableFuture<Void>> awaitPermit, Supplier<T> action) {
+        CompletableFuture<Void> permit = acquirePermits(tenantName, permitCount);
         try {
             awaitPermit.accept(permit.copy());
             return action.get();
         } finally {
             if (!permit.cancel(false)) {
-                releasePermits(tenantName, 1);
+                releasePermits(tenantName, permitCount);
             }
         }
     }

@@ -44,9 +44,10 @@ public final class MemoryManager {
     /** The chunks that Netty keeps while no message is in transit. */
     private static final long PROCESS_DIRECT_BYTES = 32L << 20;
 
+    private static final double NEARLY_FULL_FRACTION = 0.92;
     private static final long MIN_DELAYED_BYTES = 8L << 20;
     private static final Duration HEADROOM_POLL_INTERVAL = Duration.ofMillis(20);
-    private static final int MAX_HEADROOM_POLL_COUNT = 100;
+    private static final int MAX_HEADROOM_POLL_COUNT = 200;
 
     record Cache(String name, long maxBytes, LongSupplier getUsedBytes, LongConsumer setLimitBytes) {}
 
@@ -180,6 +181,11 @@ public final class MemoryManager {
                 pollCount++) {
             LockSupport.parkNanos(HEADROOM_POLL_INTERVAL.toNanos());
         }
+    }
+
+    /** Returns whether so little of the heap is free, garbage included, that allocations are about to stall. */
+    public boolean isHeapNearlyFull() {
+        return measureHeapUsage.getAsDouble() > NEARLY_FULL_FRACTION;
     }
 
     public long getHeapCapacityBytes() {

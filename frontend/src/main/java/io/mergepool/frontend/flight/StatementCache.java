@@ -56,7 +56,7 @@ public final class StatementCache {
     /** The plan of a longer statement has so many objects that each collection takes seconds while several are alive. */
     private static final int MAX_CONCURRENT_SQL_LENGTH = 256 << 10;
 
-    private static final int MAX_LONG_STATEMENT_COUNT = 2;
+    private static final int MAX_RUNNING_SQL_LENGTH = 1 << 20;
 
     /** The result of an update that is run as a query. */
     private static final List<Column> ROW_COUNT_COLUMNS = List.of(new Column("row_count", ColumnType.BIGINT, true));
@@ -84,7 +84,7 @@ public final class StatementCache {
     private final TenantSemaphore planningPermits =
             new TenantSemaphore(Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
 
-    private final TenantSemaphore longStatementPermits = new TenantSemaphore(MAX_LONG_STATEMENT_COUNT);
+    private final TenantSemaphore longStatementPermits = new TenantSemaphore(MAX_RUNNING_SQL_LENGTH);
 
     private record TemplateKey(String tenantName, String sql) {}
 
@@ -145,14 +145,15 @@ public final class StatementCache {
     private <T> T startStatement(Session session, String sql, Supplier<T> start) {
         return sql.length() <= MAX_CONCURRENT_SQL_LENGTH
                 ? start.get()
-                : longStatementPermits.callWithPermit(session.tenantName(), CompletableFuture::join, start);
+                : longStatementPermits.callWithPermits(
+                        session.tenantName(), sql.length(), CompletableFuture::join, start);
     }
 
     /** Parses or plans. A tenant's large statements take turns, because this thread is outside the query scheduler. */
     private <T> T runPlanningStep(Session session, String sql, Supplier<T> step) {
         return sql.length() <= MAX_SMALL_SQL_LENGTH
                 ? callWithMemory(session, sql, step)
-                : planningPermits.callWithPermit(session.tenantName(), CompletableFuture::join, () -> {
+                : planningPermits.callWithPermits(session.tenantName(), 1, CompletableFuture::join, () -> {
                     session.memory().awaitHeapHeadroom(PLANNING_BYTES_PER_CHARACTER * sql.length());
                     session.checkNotCancelled();
                     return callWithMemory(session, sql, step);

@@ -57,10 +57,14 @@ public final class BatchRouter {
     /** For each tenant. At a write latency of 60 ms, this allows 68,000 pieces a second. */
     private static final int MAX_RUNNING_PIECE_COUNT = 4096;
 
+    /** For each tenant. Owners and the leader hold several copies of a batch in flight, without reserving them. */
+    private static final int MAX_RUNNING_LARGE_BATCH_BYTES = 48 << 20;
+
     private final Catalog catalog;
     private final ShardHost host;
     private final ShardRouter ownerRouter;
-    private final OperationWindows windows;
+    private final OperationWindows pieceWindows;
+    private final OperationWindows byteWindows;
     /**
      * By table id, the stream of each shard: at first that of its owner, and then what the owner has last reported. A
      * shard keeps its stream for a while after its owner changes.
@@ -68,7 +72,8 @@ public final class BatchRouter {
     private final Map<Long, AtomicIntegerArray> streamIndexesByTable = new ConcurrentHashMap<>();
 
     public BatchRouter(Catalog catalog, ShardHost host, ShardRouter ownerRouter, Executor executor) {
-        this.windows = new OperationWindows(MAX_RUNNING_PIECE_COUNT, executor);
+        this.byteWindows = new OperationWindows(MAX_RUNNING_LARGE_BATCH_BYTES, executor);
+        this.pieceWindows = new OperationWindows(MAX_RUNNING_PIECE_COUNT, executor);
         this.catalog = catalog;
         this.host = host;
         this.ownerRouter = ownerRouter;
@@ -80,17 +85,22 @@ public final class BatchRouter {
     /** Completes when all pieces are stored. If any fails, the future fails, but only after every piece has ended. */
     CompletableFuture<Void> writeBatch(
             TableDefinition table, SortedMap<Integer, byte[]> rowsByShard, RequestId requestId) {
-        return windows.runRequest(
-                table.tenantName(), rowsByShard.size(), () -> sendBatch(table, rowsByShard, requestId));
+        int sizeBytes = 0;
+        for (byte[] rows : rowsByShard.values()) {
+            sizeBytes += rows.length;
+        }
+        return sizeBytes > MAX_DIRECT_BYTES
+                ? byteWindows.runRequest(
+                        table.tenantName(), sizeBytes, () -> sendBatch(table, rowsByShard, requestId, true))
+                : pieceWindows.runRequest(
+                        table.tenantName(), rowsByShard.size(), () -> sendBatch(table, rowsByShard, requestId, false));
     }
 
     private CompletableFuture<Void> sendBatch(
-            TableDefinition table, SortedMap<Integer, byte[]> rowsByShard, RequestId requestId) {
+            TableDefinition table, SortedMap<Integer, byte[]> rowsByShard, RequestId requestId, boolean isLarge) {
         AtomicIntegerArray streamIndexes =
                 streamIndexesByTable.computeIfAbsent(table.tableId(), _ -> listOwnerStreams(table));
         ProducerState request = LedgerStates.createRequest(requestId);
-        boolean isLarge =
-                rowsByShard.values().stream().mapToLong(rows -> rows.length).sum() > MAX_DIRECT_BYTES;
         Map<Integer, List<BatchPiece>> piecesByStream = new TreeMap<>();
         rowsByShard.forEach((shardIndex, rows) -> piecesByStream
                 .computeIfAbsent(isLarge ? THROUGH_OWNER : streamIndexes.get(shardIndex), _ -> new ArrayList<>())

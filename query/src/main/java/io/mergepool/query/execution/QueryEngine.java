@@ -60,6 +60,8 @@ public final class QueryEngine implements AutoCloseable {
     /** For each tenant. Each holds a thread on every owner, and more would only share the same CPUs. A permit ends with the first batch. */
     private static final int MAX_STARTING_BULK_QUERY_COUNT = 32;
 
+    private static final long DECODED_BYTES_PER_PLAN_BYTE = 16;
+
     private record Registration(Fragment fragment, @Nullable QueryOptions options, long startNanos) {}
 
     private final QueryCluster cluster;
@@ -93,7 +95,7 @@ public final class QueryEngine implements AutoCloseable {
         this.planExecutors = planExecutors;
         this.lookupPool = TaskScheduler.createPool("lookup", threadCount, MAX_BLOCKED_LOOKUP_COUNT, false);
         this.costlyLookupPermits = new TenantSemaphore(threadCount);
-        this.scheduler = new TaskScheduler(threadCount);
+        this.scheduler = new TaskScheduler(threadCount, memory::isHeapNearlyFull);
         this.caches = new QueryCaches(new ColumnPageCache(memory), new SummaryCache(memory));
         this.metrics = new QueryMetrics(registry, registrationsByQueryId::size);
     }
@@ -205,7 +207,7 @@ public final class QueryEngine implements AutoCloseable {
             return message.getReadsStatistics() || !(isBulk || cost.isCostly())
                     ? start.get()
                     : (isBulk ? bulkQueryPermits : costlyLookupPermits)
-                            .callWithPermit(options.tenantName(), tasks::awaitFuture, start);
+                            .callWithPermits(options.tenantName(), 1, tasks::awaitFuture, start);
         });
     }
 
@@ -278,6 +280,7 @@ public final class QueryEngine implements AutoCloseable {
         var _ = fragment.awaitWrites(cluster)
                 .thenRunAsync(
                         () -> fragment.tasks.callInside(() -> {
+                            memory.awaitHeapHeadroom(DECODED_BYTES_PER_PLAN_BYTE * message.getSerializedSize());
                             PlanNode plan = PlanDecoder.decodePlan(message.getPlan(), cluster::getTable);
                             fragment.tasks
                                     .getMemory()

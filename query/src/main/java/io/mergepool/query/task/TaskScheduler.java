@@ -13,6 +13,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ public final class TaskScheduler implements AutoCloseable {
     private static final int MAX_BLOCKED_THREAD_COUNT = 64;
 
     private static final long STALL_NANOS = 20_000_000;
+    private static final long PAUSE_POLL_NANOS = 5_000_000;
 
     /** The schedulable form of a task. */
     interface SlicedTask {
@@ -57,6 +59,7 @@ public final class TaskScheduler implements AutoCloseable {
     }
 
     private final ForkJoinPool pool;
+    private final BooleanSupplier shouldPause;
     private final Map<String, TenantQueue> queuesByTenantName = new ConcurrentHashMap<>();
     private final List<TenantQueue> runnableQueues = new ArrayList<>();
 
@@ -65,7 +68,9 @@ public final class TaskScheduler implements AutoCloseable {
 
     private volatile long lastPoolSliceNanos = System.nanoTime();
 
-    public TaskScheduler(int threadCount) {
+    /** @param shouldPause while true, only the spare thread runs slices, so that the collector can catch up */
+    public TaskScheduler(int threadCount, BooleanSupplier shouldPause) {
+        this.shouldPause = shouldPause;
         pool = createPool("query", threadCount, MAX_BLOCKED_THREAD_COUNT, true);
         Thread.ofPlatform().name("query-spare").daemon().start(this::runSpareThread);
     }
@@ -120,6 +125,9 @@ public final class TaskScheduler implements AutoCloseable {
         addTask(queue, task);
         // The pool holds at least one anonymous entry for each runnable task.
         pool.execute(() -> {
+            while (shouldPause.getAsBoolean() && !pool.isShutdown()) {
+                LockSupport.parkNanos(PAUSE_POLL_NANOS);
+            }
             lastPoolSliceNanos = System.nanoTime();
             var _ = runNextSlice(_ -> true);
         });

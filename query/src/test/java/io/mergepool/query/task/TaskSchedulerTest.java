@@ -14,7 +14,7 @@ class TaskSchedulerTest {
     void servesAnotherTenantWhileLongSlicesHoldEveryThread() {
         CompletableFuture<Void> start = new CompletableFuture<>();
         CountDownLatch end = new CountDownLatch(1);
-        try (TaskScheduler scheduler = new TaskScheduler(1)) {
+        try (TaskScheduler scheduler = new TaskScheduler(1, () -> false)) {
             scheduler.scheduleTask(scheduler.getQueue("slow", 1), new SingleSlice(() -> {
                 start.complete(null);
                 Uninterruptibles.awaitUninterruptibly(end);
@@ -42,11 +42,24 @@ class TaskSchedulerTest {
     }
 
     @Test
+    void runsSlicesOnlyOnTheSpareThreadWhilePaused() {
+        CompletableFuture<String> threadName = new CompletableFuture<>();
+        try (TaskScheduler scheduler = new TaskScheduler(4, () -> true)) {
+            scheduler.scheduleTask(
+                    scheduler.getQueue("tenant", 1),
+                    new SingleSlice(
+                            () -> threadName.complete(Thread.currentThread().getName())));
+
+            assertThat(threadName.join()).isEqualTo("query-spare");
+        }
+    }
+
+    @Test
     void sharesCpuTimeByWeightAndNotByTaskCount() throws InterruptedException {
         CountDownLatch remainingSlices = new CountDownLatch(1000);
         AtomicLong lightNanos = new AtomicLong();
         AtomicLong heavyNanos = new AtomicLong();
-        try (TaskScheduler scheduler = new TaskScheduler(1)) {
+        try (TaskScheduler scheduler = new TaskScheduler(1, () -> false)) {
             CountDownLatch start = new CountDownLatch(1);
             for (int index = 0; index < 9; index++) {
                 AtomicLong cpuNanos = index == 0 ? heavyNanos : lightNanos;

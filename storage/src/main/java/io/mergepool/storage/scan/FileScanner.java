@@ -20,6 +20,9 @@ final class FileScanner implements RowSource {
     /** A window of at most this many rows decodes only those rows, and bypasses the {@link ColumnPageCache}. */
     private static final int MAX_SPARSE_ROW_COUNT = 64;
 
+    /** A page whose values add up to more than this has a dictionary, which is not expanded, or one large row. */
+    private static final int MAX_PAGE_BYTES = 4 << 20;
+
     final BaseFile file;
     private final ShardSnapshot snapshot;
     private final ScanContext context;
@@ -149,9 +152,16 @@ final class FileScanner implements RowSource {
             this.shouldCache = !isSparse && context.shouldCacheColumn(columnIndex);
         }
 
+        /** A large row is held both as its cursors decoded it and as it was returned. */
+        private void reservePage() {
+            long logicalBytes = file.reader.getPageLogicalBytes(pageIndex);
+            context.reservePageBytes(Math.max(
+                    Math.min(MAX_PAGE_BYTES, logicalBytes), 2 * logicalBytes / file.getPageRowCount(pageIndex)));
+        }
+
         private ColumnPage getWholePage() {
             if (wholePage == null) {
-                context.reservePageBytes(file.reader.getPageLogicalBytes(pageIndex));
+                reservePage();
                 wholePage = loader.getPage(columnIndex, pageIndex, shouldCache ? context.pageCache : null);
             }
             return wholePage;
@@ -170,6 +180,9 @@ final class FileScanner implements RowSource {
             }
             if (!isSparse) {
                 return getWholePage().gatherRows(selection, count, target);
+            }
+            if (file.reader.getPageLogicalBytes(pageIndex) > MAX_PAGE_BYTES) {
+                reservePage();
             }
             int pageStartRow = getPageStartRow(pageIndex);
             int[] rowIndexes = new int[count];

@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The filter and the buffers of one thread's part of a scan. */
 public final class ScanContext {
-    /** A page whose values add up to more than this has a dictionary, and is not expanded. */
-    private static final int MAX_PAGE_BYTES = 4 << 20;
-
     final ScanRequest request;
     final PageFilter filter;
 
@@ -53,7 +50,7 @@ public final class ScanContext {
 
     /** Reserves for the largest page or batch that the scan has held. */
     void reservePageBytes(long sizeBytes) {
-        long addedBytes = Math.min(MAX_PAGE_BYTES, sizeBytes) - reservedPageBytes;
+        long addedBytes = sizeBytes - reservedPageBytes;
         if (addedBytes > 0) {
             reserveBytes.accept(addedBytes);
             reservedPageBytes += addedBytes;
