@@ -94,6 +94,22 @@ class GroupLogTest {
     }
 
     @Test
+    void countsAShardOnlyOnceItsLoggedRowsAreInTheBacklog() {
+        appendRows(second, 1, 1, 2, 3);
+        first.process.kill();
+        simulator.waitUntil(
+                () -> second.host.getLiveNodes().size() == 1, Duration.ofSeconds(8), () -> "the lease is revoked");
+
+        var _ = second.host.acquireShard(SHARD);
+        simulator.waitUntil(
+                () -> second.host.getStatus().getOwnedShardCount() == 1,
+                Duration.ofSeconds(8),
+                () -> "the shard is counted");
+
+        assertThat(second.host.getStatus().getBacklogRowCount()).isEqualTo(3);
+    }
+
+    @Test
     void deposedLeaderConfirmsNoRead() {
         moveShard("third");
         followStream(second, 1);

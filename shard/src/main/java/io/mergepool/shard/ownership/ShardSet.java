@@ -360,7 +360,8 @@ public final class ShardSet {
     }
 
     public void fillStatus(NodeStatus.Builder status) {
-        status.setIsDraining(lease.isDraining()).setOwnedShardCount(orderedShards.size());
+        status.setIsDraining(lease.isDraining())
+                .setOwnedShardCount(getServingShardIds().size());
         backlog.fillStatus(status);
         orderedShards.forEach(shard -> shard.getJobs().getJobs().forEach(job -> status.addJobs(job.getStatus())));
         jobDirectory.getSyntheticJobs().fillStatus(status);
