@@ -59,6 +59,9 @@ final class EngineGroup implements AutoCloseable {
     /** Runs on a node after it has taken its snapshots. */
     volatile Runnable snapshotListener = () -> {};
 
+    /** Runs before a query's first message to a node. */
+    volatile Runnable linkListener = () -> {};
+
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final List<TableDefinition> tables = new CopyOnWriteArrayList<>();
     private final List<List<TestShard>> shardsByTable = new CopyOnWriteArrayList<>();
@@ -234,6 +237,7 @@ final class EngineGroup implements AutoCloseable {
 
         @Override
         public QueryLink getLink(QueryNode target, boolean isBulk) {
+            linkListener.run();
             return links.computeIfAbsent(Integer.parseInt(target.getNodeId()), index -> {
                 Link link = new Link(this);
                 link.otherEnd = new Link(members.get(index));

@@ -63,6 +63,7 @@ class QueryLifecycleTest {
     @AfterEach
     void waitUntilIdle() {
         GROUP.snapshotListener = () -> {};
+        GROUP.linkListener = () -> {};
         GROUP.waitUntilIdle();
     }
 
@@ -121,6 +122,18 @@ class QueryLifecycleTest {
         CompletableFuture<?> result = startEndlessPlan(call);
         call.close();
         checkFailure(result::join, ErrorCode.UNAVAILABLE, "client cancelled");
+    }
+
+    @Test
+    void cancellationBeforeTheFragmentsAreSentStopsEveryNode() {
+        Context.CancellableContext call = Context.ROOT.withCancellation();
+        GROUP.linkListener = call::close;
+
+        checkFailure(startPlan(createEndlessPlan(), call)::join, ErrorCode.UNAVAILABLE, "client cancelled");
+
+        // The links keep their order, so every node has received the first query's messages after this one.
+        assertThat(GROUP.runPlan(countRows(scanIds(77))).getFirst()).containsExactly(77L);
+        GROUP.waitUntilIdle();
     }
 
     @Test

@@ -190,6 +190,7 @@ public final class QueryEngine implements AutoCloseable {
             if (nodes.size() > 1) {
                 message.setPlan(PlanEncoder.encodePlan(plan));
             }
+try {
             for (int index = 1; index < nodes.size(); index++) {
                 fragment.mailboxes.sendMessage(
                         index,
@@ -198,6 +199,12 @@ public final class QueryEngine implements AutoCloseable {
                                         .clearShards()
                                         .addAllShards(shards.get(index))));
             }
+} finally {
+// A node ignores an end that precedes its fragment, so an end during this loop is announced again.
+if (tasks.getOutcome().isDone()) {
+fragment.announceEnd(tasks.getOutcome().join());
+}
+}
             tasks.awaitFuture(fragment.awaitWrites(cluster));
             return new ResultBatches(fragment, fragment.exchanges.openResult(fragment.runPlan(plan, cluster)));
         };
