@@ -49,6 +49,7 @@ what had piled up.
 Idle priority gained 3 to 19 ms of WAL p99, about the spread between runs, and at least doubled the p99 of files. On a busy
 host it had starved flushes until writes were refused. The follower delay is lost in its machine's drift. Both are in commit
 `28d55a9`. The leader's wait for a burst of requests stays: without it, one of three runs had a p99 of 364 ms.
+[thread-scheduling.md](thread-scheduling.md) later adapted that wait to one leader's slots, and gave transfers a nice value.
 
 ## Capacity
 

@@ -64,15 +64,16 @@ Each node of a local run had its own options, so the host's speed affected all a
 
 ## What remains
 
-Lookups limit `flash-sale-large.json`. Mean stages in a local run, in ms, from the arrival on the receiving node:
+Lookups limit `flash-sale-large.json`. The table has their mean stages in ms, from the arrival on the receiving node, in one
+shortened run on 32 cores at multiplier 12.
 
 | Lookups | Planning | To the owner | Waiting for the log | Reading the row | Back | Total |
 |---|---|---|---|---|---|---|
-| Middle half | 0.9 | 1.1 | 1.8 | 0.7 | 1.0 | 5.5 |
-| Slowest 2% | 5.6 | 7.3 | 16.4 | 2.5 | 8.2 | 40.1 |
+| Middle half | 0.7 | 0.7 | 1.9 | 0.6 | 0.8 | 4.7 |
+| Slowest 2% | 4.1 | 4.0 | 13.2 | 1.5 | 3.4 | 26.1 |
 
-Every stage grows, so no single queue is the cause. Waiting for locks on these threads was negligible, and installs and sorts held a shard up
-for under 0.1% of the time each. Two candidates are untested:
+The clients' p99 was 51 ms, because the load generator itself paused for about 28 ms each second. Inside the nodes every stage
+grows, so no single queue is the cause, and a local profile showed little waiting for locks. Two candidates are untested:
 
 - **ZGC's entry barriers.** After each phase of a collection, the first call of every compiled method enters the JVM.
   That took 2% of a node's CPU, or about 100 ms a collection, mostly on the threads of requests. We suspect the `cpuid`
@@ -80,6 +81,15 @@ for under 0.1% of the time each. Two candidates are untested:
   addresses a tenth of that, and was not timed.
 - **The read index.** Leases on the owners would remove four of a lookup's thread activations, at the price that
   [group-log.md](group-log.md) describes.
+
+Short queries still cost more than in d327972. Two nodes on 4 local cores served 1,560 queries/s and 17,500 rows/s, in
+three alternating pairs of runs with no wrong answer. The new engine no longer falls behind, but it uses about a quarter more CPU,
+nearly all of it on network and lookup threads.
+
+| Version | Node cores | Lookup p99, ms | Range scan p99 | Aggregate p99 | Write p99 |
+|---|---|---|---|---|---|
+| d327972 | 2.50, 2.24, 2.40 | 21, 17, 17 | 29, 25, 24 | 31, 24, 23 | 59, 56, 57 |
+| `47c5c6b` | 3.00, 3.34, 2.72 | 24, 38, 25 | 33, 50, 33 | 58, 141, 72 | 79, 94, 81 |
 
 ## Wrong guesses
 

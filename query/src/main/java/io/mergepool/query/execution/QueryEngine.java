@@ -190,21 +190,21 @@ public final class QueryEngine implements AutoCloseable {
             if (nodes.size() > 1) {
                 message.setPlan(PlanEncoder.encodePlan(plan));
             }
-try {
-            for (int index = 1; index < nodes.size(); index++) {
-                fragment.mailboxes.sendMessage(
-                        index,
-                        QueryMessage.newBuilder()
-                                .setFragment(message.setNodeIndex(index)
-                                        .clearShards()
-                                        .addAllShards(shards.get(index))));
+            try {
+                for (int index = 1; index < nodes.size(); index++) {
+                    fragment.mailboxes.sendMessage(
+                            index,
+                            QueryMessage.newBuilder()
+                                    .setFragment(message.setNodeIndex(index)
+                                            .clearShards()
+                                            .addAllShards(shards.get(index))));
+                }
+            } finally {
+                // A node ignores an end that precedes its fragment, so an end during this loop is announced again.
+                if (tasks.getOutcome().isDone()) {
+                    fragment.announceEnd(tasks.getOutcome().join());
+                }
             }
-} finally {
-// A node ignores an end that precedes its fragment, so an end during this loop is announced again.
-if (tasks.getOutcome().isDone()) {
-fragment.announceEnd(tasks.getOutcome().join());
-}
-}
             tasks.awaitFuture(fragment.awaitWrites(cluster));
             return new ResultBatches(fragment, fragment.exchanges.openResult(fragment.runPlan(plan, cluster)));
         };
