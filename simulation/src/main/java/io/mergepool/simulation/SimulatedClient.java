@@ -12,6 +12,7 @@ import io.mergepool.protocol.DirectAppend;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
+import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.ShardHost;
 import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.ledger.RequestOutcome;
@@ -70,6 +71,13 @@ final class SimulatedClient implements Client {
     static boolean isRetriable(Throwable error) {
         return error instanceof MergepoolException exception
                 && exception.getCode().isRetriable();
+    }
+
+    /** A request that opens its shard again finds it missing if, and only if, a drop has marked the manifest meanwhile. */
+    static boolean isExpectedError(SimulatedCluster cluster, ShardId shard, Throwable error) {
+        return isRetriable(error)
+                || (MergepoolException.hasCode(error, ErrorCode.NOT_FOUND)
+                        && cluster.bucketChecker.getManifest(shard).getIsDropped());
     }
 
     @Override
@@ -289,7 +297,7 @@ final class SimulatedClient implements Client {
                     }
                     mutationTable = readTable();
                     simulator.checkInvariant(
-                            isRetriable(error) || !node.isProtected(),
+                            isExpectedError(cluster, reference.id, error) || !node.isProtected(),
                             Invariant.NO_UNEXPECTED_ERROR,
                             () -> Throwables.getStackTraceAsString(error));
                     simulator.recordEvent(

@@ -92,7 +92,7 @@ record SimulatedWarehouse(SimulatedCluster cluster, Coroutine coroutine, Supplie
                         throw error;
                     }
                     simulator.checkInvariant(
-                            SimulatedClient.isRetriable(error) || !owner.isProtected(),
+                            SimulatedClient.isExpectedError(cluster, shard, error) || !owner.isProtected(),
                             Invariant.NO_UNEXPECTED_ERROR,
                             () -> Throwables.getStackTraceAsString(error));
                 }
