@@ -25,6 +25,12 @@ files, which a takeover would have to read and every manifest write would list.
 **An unloaded shard reopens by releasing itself.** Loading in place would have made the table of an owned shard
 replaceable. A release and a claim cost two manifest writes in a rare case.
 
+**The node sets its own soft heap limit.** The flag takes bytes, so an options file cannot hold it, and only the local cluster
+passed it. It can be changed at run time. Pre-touching stays a deployment's choice: by default it would take half of a
+developer's machine for each node.
+
+[tenant-concurrency.md](tenant-concurrency.md) continues with threads, event loops and garbage.
+
 ## Wrong guesses
 
 | Guess | What `bench extremes` showed | Change |

@@ -10,15 +10,42 @@ scenario at its largest size, with three nodes and the generator on one 8-core v
 |---|---|---|---|---|
 | 2,000 slow queries | 41 of the neighbor's requests refused | The limit of 512 calls was per node | Beyond it, only a tenant with an equal share is refused | None refused for that limit |
 | The same | 8,500 threads on the machine; the neighbor made 35 rounds in 40 s | Each query holds a thread on each owner. Network threads and the shard loop were found in `Thread.start` | Three threads start all others, and 32 bulk queries start at a time | 405 rounds |
-| `CREATE TABLE` with up to 1,024 shards on cold nodes | A lease lapsed | A renewal passed the shard loop's queue several times | Its tasks run ahead of the queue | |
+| `CREATE TABLE` with up to 1,024 shards on cold nodes | A lease lapsed | A renewal passed the shard loop's queue several times | Its tasks run ahead of the queue | Not seen again in a 30-minute run |
 | 512 writers on 256 shards | The neighbor waited 12 s, and was refused; 9,417 batches | 131,000 pieces in flight. Owners seemed silent, so their logs were read for a takeover | Windows of 4,096 pieces and 1,024 owner operations | 2.2 s; 22,109 batches. With windows of 8,192: 8.4 s and a failed probe |
 | `replace` and `concat` that multiply a value by 10,000 | Failed probes | Slices were sized by their input | They are sized by a bound on their output, conditions too | None; the neighbor waited 0.9 s |
-| `UPDATE` of rows of 58 MiB | `OutOfMemoryError` | The scan copied a whole chunk, without a reservation | It copies 8 MiB or one row, and reserves | |
-| 100 statements with 190,000 constants | Allocation stalls of 2.9 s | Plans were reserved only while planning | They stay reserved, and planning takes turns | |
-| 600 lookups that each compute 30 MB of text | 21,824 allocation stalls | Lookups bypass the query scheduler | Costly ones take a permit | |
+| 100 statements with 190,000 constants | 10,912 allocation stalls, up to 2.9 s | Plans were reserved only while planning | They stay reserved, and planning takes turns | 1,119 stalls, up to 1.9 s, with 256 shards instead of 4; see below |
+| 600 lookups that each compute 30 MB of text | 21,824 allocation stalls | Lookups bypass the query scheduler | Costly ones take a permit | No stall |
 
 Lower priorities for query and background threads arrived in the same build as the bulk query permits and the smaller
 windows, so those three gains are not separated.
+
+## Garbage
+
+Reservations bound what is alive, and not how fast it is replaced. A node of the benchmark has one collector thread. With
+millions of small objects alive, a young collection took 2 to 4 s, and the heap filled meanwhile. ZGC then stalls every thread
+that allocates, the one that renews the lease included. With arrays of 1 MiB and more it gave up early: one heap dump after
+`OutOfMemoryError` held 1,485 MiB of 2,200.
+
+| Step | Long lists | Rows of 58 MiB |
+|---|---|---|
+| At first | See above | `OutOfMemoryError`: the scan of an `UPDATE` copied a whole chunk, unreserved |
+| It copies 8 MiB or one row, and reserves | | No exit; 1,127 stalls, up to 1 s |
+| Two long statements at a time; large steps wait while the heap is above 80% | No stall alone; one failed probe beside 2,000 queries on restarted nodes | Two exits in four runs with the default heap, one of them beside unread queries |
+| Pages of large rows are reserved in full; 48 MiB of large batches and 1 Mi characters of long statements at a time; queries use one thread above 92% | No stall beside 2,000 queries | No exit in seven runs, six of them beside another load or with a heap of 2,200 MiB. Stalls of up to 1.1 s remain |
+
+The parts of the last step were not measured separately. More collector threads were not tried, because they would change
+every workload.
+
+## Reserved against measured memory
+
+The median ratio is 0.90 to 0.94 in every 30-minute run, but only 55 to 70% of single samples are within 20%.
+
+| Deviation | Cause |
+|---|---|
+| Idle nodes, 0.4 to 0.7 | Netty keeps 50 to 160 MiB of chunks after a burst, and 32 MiB are reserved. Admission reads the JVM's counter, so nothing relies on that number. Trimming its caches lowered the maximum to 125 MiB |
+| Writes of large rows, 0.3 to 0.7 | Copies on the way through the log, presumably. The collector also counts what dies while it marks |
+| Unread queries, up to 2 | Received batches were reserved at their decoded size. That is fixed |
+| Starting nodes, up to 3.7 | The fixed 64 MiB are reserved before they are used |
 
 ## Options
 
