@@ -67,6 +67,32 @@ Three alternating pairs on the same six virtual machines, in the layout of [the 
 Each move of a busy shard still stops its writes for a flush and two manifest swaps, which puts that second above the
 limit. Flushing before the release, while the shard still serves, was not tried. Clients other than the Java one have no ramp.
 
+## With the group log
+
+`flash-sale.json` on 32 cores, with faults of 8 s. Each cell is one fault: the longest write and the longest read, in seconds,
+against targets of 1.5 and 4. No write was refused and no answer was wrong.
+
+| Fault | `c864c92`, multiplier 3.5 | `0f67d1d`, multiplier 3.8 |
+|---|---|---|
+| Stream leader paused | 1.65, 4.45 | 1.56, 4.33 |
+| Stream leader killed | 1.25, 3.85 | 1.06, 5.86 |
+| Another node killed | 0.66, 4.48 | 1.09, 3.58 |
+| Blob leader paused | 0.63, 0.41 | 0.61, 0.54 |
+| Blob leader killed | 0.33, under 0.25 | 0.27, under 0.25 |
+| Blob follower paused | 0.65, under 0.25 | 0.30, under 0.25 |
+
+The second build has a stream lease of 0.4 s instead of 0.6, resumes waiting queries 1 ms apart instead of 3, and has a node
+lease of 2.2 s. They were not timed separately. The node lease went back to 2.4 s, because reads then stopped in a store outage of 2 s.
+
+- A paused leader costs 0.5 s to detect, 0.06 s to claim and 0.44 s for its lease. The rest is the queued writes, on nodes that
+  are then at 12 of 12 cores. A shorter detection was not tried, because leaders already change during a cold start.
+  Storing the queued writes during the wait for the lease would hide most of that rest, and was not built.
+- A read waits up to 3.1 s for the revocation, about 0.45 s for the catalog and the claims, and then for the replay.
+- The 5.86 s was a range scan, while lookups took 3.5 s. A waiting query drew a delay of up to 4 s while many waited, and could
+  sleep on after the others had resumed. That is fixed; whether it was this scan's cause is not known.
+- In the 20 to 27 s after a node's return, write p99 was at most 115 ms, but range scans had 113 to 201 ms while shards moved.
+  After a blob server's restart, write p99 was 515 ms: the cold process shares three cores with the other two.
+
 ## Fault runs and recovery times, as published at d327972
 
 #### Results
