@@ -30,6 +30,9 @@ drifted by 15% between runs.
 | `DISTRIBUTED BY`, joins that keep a distribution, ranked join tables | 259 and 263 | 160 and 188 | 1.6 and 1.4 |
 | And fewer hops | 256 | 165 | 1.5 |
 | And statistics without a round trip, and local key filters from 4,096 words | 294 | 150 | 2.0 |
+| The same, twice more | 305 and 253 | 133 and 130 | 2.3 and 1.9 |
+
+`bench queries` itself, run on one group after the other at `cce21cc`, gave 271 and 162 ms, or 1.7 times. The target of 3 is missed.
 
 - **`DISTRIBUTED BY`** is explicit. Hashing the first key column by default would send a whole day of `(order_date, id)` to one shard.
 - **A join takes the distribution of its larger input** and moves only the other. That needs no rule in placement: if the two

@@ -38,12 +38,27 @@ The nodes at 60M had a heap of 10 GiB and `--query-memory-bytes 3500000000`.
 
 Four nodes were only 1.3 times as fast as one. [distributed-joins.md](distributed-joins.md) continues from there.
 
-Beside eight heavy queries of another tenant (`--interference-seconds 10`, 6M rows), a tenant's p99 went from 62 to 73 ms for
-lookups, and from 134 to 150 ms for writes. An earlier build with G1, and all roles on the node's 4 CPUs, went from 51 to 135 ms
-for lookups.
-
 Fifty concurrent `GROUP BY`s of 42M groups, and twelve half-read sorts, ran on a heap of 3 GiB. In three runs, those that did not
 fit failed with a memory error, and no request of another tenant failed.
+
+### Beside eight heavy queries of another tenant
+
+`--interference-seconds 10`. The target is at most twice the idle p99. An early run went from 62 to 73 ms for lookups and from 134 to
+150 ms for writes; one with G1, and all roles on the node's 4 CPUs, from 51 to 135 ms for lookups. Those idle figures hid the following, measured at `5601b0c`
+(the last row at `19d9c6b`):
+
+| Rows | Heap | Lookup p99, idle → loaded, ms | Write p99, ms |
+|---|---|---|---|
+| 6M | 3 GiB, the local cluster's default | 5.9 → 12.1, 4.6 → 11.1, 4.3 → 12.4 | 46 → 49, 44 → 46, 43 → 47 |
+| 60M | 8 GiB | 3.3 → 10.3 | 41 → 44 |
+| 6M, run after those misses | 8 GiB | 4.6 → 6.0, 9.0 → 10.0, 7.2 → 8.0 | 43 → 42, 49 → 53, 47 → 47 |
+
+Lookups miss the target when little heap is free. The heavy queries allocate about 2 GB/s, so ZGC runs two young collections a second, and 65 to 95% of the
+slowest lookups fall within one. A profile shows about 11 ms per collection in the entry barriers of compiled methods, on the network and log threads.
+Two diagnostic runs at 3 GiB gave 10.6 → 13.1 on a busy host, and 3.5 → 10.6 after `eb0741f`.
+
+Three attempts did not help and were never committed: throttling query threads during a collection (3.9 → 11.1 and 7.1 → 13.5), changing the
+priority of the collector's threads (4.2 → 12.9), and extra lookups to warm the code (3.4 → 9.9). Allocating less is untried; percentiles account for 30%, and the rest is spread widely.
 
 ### Queries that the engine was not tuned for
 
@@ -51,6 +66,9 @@ Forty-four further queries on the tables of 6M rows were written after the engin
 windows, several `DISTINCT`s, `CUBE`, self, range and outer joins, text sorts and a result of 490,000 rows. Regular expressions are not
 supported. The other 43 gave DuckDB's answers. The worst time ratios were 2.7 (a window's sum without an order, which still sorts),
 2.4 (`split_part`) and 2.1 (decimal division). Nothing was changed for them.
+
+Those ran through Flight SQL. Large results were also timed from another machine: 2M rows of 9 columns took 4.1 to 5.7 s through JDBC, and 5.3 to 8.2 s
+as CSV through the CLI, which takes 1.3 s for a trivial query.
 
 ## What failed
 

@@ -26,6 +26,31 @@ The four changes were timed together. By the profile of the query threads, which
 | Cached pages are found through an array for each file | The cache's hash table took 7% of the samples, and now 4% |
 | Wide lanes are tested without finding the candidates first | 15% of the samples, and now 13% of the former total |
 
+## First evaluation
+
+Commit `fc4a5c6`, default options, ten pairs, each on its own virtual machine with 8 AMD EPYC cores.
+
+| Class | Baseline p99, ms | Pool killed | Unresponsive | Saturated | Continuous installs | Control: second baseline |
+|---|---|---|---|---|---|---|
+| Write | 64 | 1.00 (1.01) | 1.00 (1.01) | 1.01 (1.02) | 1.01 (1.01) | 1.00 (1.01) |
+| Lookup | 6.4 | 1.01 (1.04) | 1.04 (1.08) | 1.01 (1.04) | 1.00 (1.05) | 1.00 (1.05) |
+| Range scan | 7.2 | 1.03 (1.07) | 1.06 (1.08) | 1.02 (1.04) | **1.05 (1.1003)** | 0.99 (1.03) |
+| Aggregate | 7.7 | **1.09 (1.13)** | 1.04 (1.099) | 1.03 (1.07) | **1.07 (1.13)** | 1.02 (1.06) |
+| Group-by | 7.6 | **1.05 (1.11)** | **1.06 (1.12)** | 1.05 (1.07) | **1.06 (1.11)** | 1.00 (1.03) |
+| Unrepeated aggregate | 12.9 | **1.15 (1.23)** | **1.11 (1.23)** | **1.05 (1.11)** | **1.11 (1.19)** | **1.03 (1.17)** |
+| Unrepeated group-by | 22.4 | **1.15 (1.23)** | **1.16 (1.36)** | **1.02 (1.10)** | **1.13 (1.25)** | **1.01 (1.16)** |
+
+Cells are the ratio of the treatment's p99 to the baseline's, with the upper limit of its 95% interval. A cell passes if that limit is at most 1.10; bold cells
+are inconclusive. The baseline's p99 is that of "pool killed".
+
+**The benchmark did not pass.** Of 28 comparisons, 14 passed, 14 were inconclusive and none failed. The second baseline, which must pass, was
+inconclusive for the unrepeated classes. The control with a 20% slowdown failed in all seven classes, as it must. None of 1.97M checked answers was wrong.
+
+The method calls for ten more pairs after an undecided result. They were started, and stopped before any had finished: six ratios were already above 1.10, so a pass
+was unlikely, and the time and machine budget were nearly spent.
+
+The medians' ratios were at most 1.08. `eb0741f` changed the scheduling of threads afterwards, and was not evaluated.
+
 ## Where the difference comes from
 
 - **Hidden rows.** A table with a backlog has 6 to 14% more rows in the partitions that queries read. Its scans take 5 to 9% more CPU
