@@ -38,7 +38,7 @@ Commit `fc4a5c6`, default options, ten pairs, each on its own virtual machine wi
 | Aggregate | 7.7 | **1.09 (1.13)** | 1.04 (1.099) | 1.03 (1.07) | **1.07 (1.13)** | 1.02 (1.06) |
 | Group-by | 7.6 | **1.05 (1.11)** | **1.06 (1.12)** | 1.05 (1.07) | **1.06 (1.11)** | 1.00 (1.03) |
 | Unrepeated aggregate | 12.9 | **1.15 (1.23)** | **1.11 (1.23)** | **1.05 (1.11)** | **1.11 (1.19)** | **1.03 (1.17)** |
-| Unrepeated group-by | 22.4 | **1.15 (1.23)** | **1.16 (1.36)** | **1.02 (1.10)** | **1.13 (1.25)** | **1.01 (1.16)** |
+| Unrepeated group-by | 22.4 | **1.15 (1.23)** | **1.16 (1.36)** | **1.02 (1.102)** | **1.13 (1.25)** | **1.01 (1.16)** |
 
 Cells are the ratio of the treatment's p99 to the baseline's, with the upper limit of its 95% interval. A cell passes if that limit is at most 1.10; bold cells
 are inconclusive. The baseline's p99 is that of "pool killed".
