@@ -83,6 +83,11 @@ start of the sale and touched the pages inside one pause of 3 s, which looked li
 not prevent that, because G1 replaces 0 with its default. The heap is now fixed at 6 GiB on machines of 16 CPUs or more,
 and the report has the generator's longest pause. The final check was left as it was: it takes 10 to 35 s.
 
+G1's pauses of 5 ms did not hold on `flash-sale-large.json`. A probe in every process at multiplier 12 found 93 pauses of
+the generator in one run, with a median of 28 ms. The nodes' slowest lookups took 26 ms, and the report's p99 was 51 ms.
+The generator now uses ZGC with a fixed, pre-touched heap of 8 GiB. At multiplier 11.25 its longest pause was 8 ms, lookup
+p99 in the sale was 19 ms, and it used the same 2.4 cores. Those are single runs on different machines and commits.
+
 ## The search on a real cluster
 
 `bench search workloads/smoke.json --seeds 2` ran eight trials on 8 cores without a fault of its own and ended at 0.95,
