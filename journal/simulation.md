@@ -99,3 +99,24 @@ Some rules have no row of their own:
 `simulation/run --first-seed 300000 --seed-count 24000` passed at commit e257eac, run as four ranges on 4-core virtual
 machines. Those seeds made 0.66M process, network and operator faults, 2.2M acknowledged writes, 0.33M installs and 9.4M
 checked answers. Another run of 120,000 seeds passed at commit a63ae15, before the engine and the write path were reworked.
+
+## Statement records and retention
+
+The statement layer blocks on futures, and the simulation has one thread. Rewriting that layer as a state machine would have
+simulated other code than runs. Each attempt therefore gets its own thread, and a pair of semaphores lets exactly one of that
+thread and the simulator's run. The store and the shard calls return futures that are already done. Traces stay equal for
+equal seeds, once the trace leaves out the body of a record, which has a random attempt id.
+
+The first 3,000 seeds failed four times, all through one bug: an attempt whose own committed record named a dropped table
+evaluated the statement again, on the table that had replaced it. Three new rules guard the records.
+
+Aborted records are not simulated. An attempt that starts after an abort may replace it by design, so the reference cannot
+say what a failed statement leaves. Nor are staged parts, which need more rows than the tiny backlog bounds admit.
+
+**A removal that seemed detected.** Without the rule that a revoked lease is never taken again, the first failing seed was
+1402, which was the bug above. The rule needs a first lease write that lands and loses its response. As a fault of its own,
+that fails at seed 4. A removal counts only if the unchanged code passes the same seeds.
+
+**A wrong expectation.** 3 of 102,000 seeds failed with `NO_UNEXPECTED_ERROR` at 74e7caa. A partition drop or an added column
+opens its shard again, and the table had been dropped in between, so `NOT_FOUND` was right. The client now accepts that code
+only if the stored manifest is dropped, and the same seeds were run again.
