@@ -36,9 +36,24 @@ that allocates, the one that renews the lease included. With arrays of 1 MiB and
 The parts of the last step were not measured separately. More collector threads were not tried, because they would change
 every workload.
 
+## Open: an exit during unread queries and a takeover
+
+On 52f25e2, seed 51 passed and seed 41 failed: a node ran out of heap in minute 26. `idle_queries` and `costly_lookups` were
+running, right after `paused_compaction`, and another node had been killed 13 s earlier. Three seconds before the exit the node
+had 2,601 MiB live and about 1,210 MiB reserved, of which 1,135 MiB for statements. The other nodes were within 15%.
+
+The cause is not confirmed. There are two candidates:
+
+- Received batches are reserved at their encoded size since 924567c. That admits more unread queries, and their workers may
+  hold more than they reserve.
+- The takeover may have read the killed node's backlog of about 1.2 GB without a reservation.
+
+Next, run those three scenarios with a kill and take a heap dump at the exit.
+
 ## Reserved against measured memory
 
-The median ratio is 0.90 to 0.94 in every 30-minute run, but only 55 to 70% of single samples are within 20%.
+The median ratio is 0.90 to 0.96 in every 30-minute run, but only 55 to 70% of single samples are within 20%.
+On seed 51 they range from 0.18 to 9.2. The table explains ratios from 0.3 to 3.7; the others were not examined.
 
 | Deviation | Cause |
 |---|---|
