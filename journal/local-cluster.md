@@ -27,3 +27,18 @@ Users, tests and benchmarks need ten real JVMs on one machine, possibly with two
 The first run pays for the archive: 3.8 s for that `load`. The JVM disables Flight Recorder while it may write an archive, so setting `MERGEPOOL_JAVA_OPTIONS` turns the archive off.
 
 Roles have no archive. Writing one at exit would slow `cluster stop` and help only a restart; a training run at build time would lengthen the first `demo`. Neither was measured.
+
+## The smoke workload on two CPUs
+
+`smoke.json` saturates two CPUs from start to end, and must drain within 20 s of its last phase. After the group log and the new engine it
+needed about 95 CPU-seconds instead of 72 to 85, and missed that timeout in three of three runs with default options. A third of the time goes to the three blob servers, at
+about 12 ms a request in code that is still interpreted. Up to six runs shared one machine, each on its own two CPUs, so these counts are rough.
+
+| Change | Runs that passed |
+|---|---|
+| No thread priorities | 2 of 2, both in the last 5 s |
+| 10 instead of 27 log PUTs a second | 4 of 7, some with other changes |
+| Nodes and blob servers compile a method after 50 calls instead of 200 | 1 of 5, some with other changes |
+| The same after 16 calls. Kept for short-lived clusters | 7 of 8, some with other changes |
+
+The margin is 5 to 10 s, against 10 to 15 s at d327972. Class archives for the roles, which would shorten the pool's restart, were not tried.

@@ -42,6 +42,14 @@ final class JvmOptions {
             overrideOptions(
                     options,
                     List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xms128m", "-XX:-UseTransparentHugePages"));
+            if (role == Role.STORAGE_NODE || role == Role.BLOB_SERVER) {
+                // Most of their methods run once per request, and a short run would otherwise interpret them.
+                options.addAll(List.of(
+                        "-XX:Tier3InvocationThreshold=16",
+                        "-XX:Tier3MinInvocationThreshold=8",
+                        "-XX:Tier3CompileThreshold=200",
+                        "-XX:Tier0InvokeNotifyFreqLog=3"));
+            }
         } else if (isSmallMachine && role == Role.STORAGE_NODE) {
             // Ten processes on so few CPUs have none to spare for a concurrent collector.
             overrideOptions(options, List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"));
