@@ -312,3 +312,16 @@ threads that serve reads and writes share the slot's one CPU, so the first colum
 | `long-string` | 86 to 90% | 80% | 49 to 55% |
 
 The `long-string` job lasts under half a second and mostly copies bytes. With a second CPU for the store's threads, its merge thread is 57 to 71% busy.
+
+## With the key index
+
+Two series of three alternating rounds, with seeds 601 and 603, on one 8-core virtual machine that ran four cases at once. Every output was
+verified. The cells are the ratio to the fastest peer.
+
+| | `deltas` | `runs` | `base` | `string-key` | `order-lines` | `inventory` | `narrow` | `wide` | `long-string` |
+|---|---|---|---|---|---|---|---|---|---|
+| Medians | 3.48, 3.64 | 4.67, 4.94 | 4.73, 4.80 | 3.74, 3.47 | 3.99, 3.00 | 6.32, 3.16 | 7.74, 9.54 | 4.93, 5.77 | 6.43, 5.45 |
+| Worst round | 2.67 | 3.64 | 2.91 | 2.96 | 2.32 | 2.83 | 6.75 | 3.89 | 4.12 |
+
+Three times holds for every median, and five times for none of the four reference cases. Nothing new was tried for it. At ten times the size, the
+median time per row was 1.13 times for `deltas` and 1.00 times for `runs`, in three pairs each. The input generator ran out of memory for `string-key`.

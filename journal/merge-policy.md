@@ -134,3 +134,15 @@ scarce. It now stays at a fifth of the shard's share, unless the tenant is about
 
 Releasing a slot when the last upload starts would save an estimated quarter of a small job's time. It was not built, because the pool would no longer
 assign a job again whose upload fails.
+
+## A shard of 6 GB on real processes
+
+One shard of 100M UUID rows took uniform updates, with 5% deletes and 5% reinserts, for 20 minutes on an 8-core virtual machine. Every answer
+was right. Both runs start without dead rows and end with a fifth, which understates the write amplification by 0.15 to 0.25.
+
+| Backlog bound | Rows/s | Merges of the whole shard | Write amplification | Peak of the bucket over the live data |
+|---|---|---|---|---|
+| 1,250,000 | 200,000 | 3 | 4.24 | 1.59 |
+| 250,000 | 120,000 | 2 | 4.13 | 1.63 |
+
+The model had predicted 3.9 to 4.5. The ranges of a uniformly updated shard come due together, so the stored bytes follow a sawtooth from 1.1 to 1.6.
