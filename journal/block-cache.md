@@ -81,3 +81,17 @@ arrived. With a bound of 2M rows, the first build refused writes from 35 s until
 and searched every deferred key in every run. Resolution now tests the Bloom filters first and may use three quarters of the processors,
 checkpoints are twice as frequent, and opening a file fetches its estimated metadata size instead of 256 KiB. With the default
 bound, the backlog has room for over three minutes at this rate.
+
+At `2cd65ad`, after 30 minutes of load, a new node with an empty cache served all 16 shards 8.3 s after the kill. It had caught up with the overdue writes after about
+40 s and with the lookups after about 60 s, and had its indexes after about 75 s. Its first install came after about 140 s, at a backlog of 7M rows. Range scans and
+aggregates lagged for over three minutes. This is one run, and its answers were not checked.
+
+## The 30-minute runs have no report
+
+The kernel killed the generator in the final check of both runs. It held over 16 GB, on a machine that also kept a blob server's files in memory. So the
+latencies over 30 minutes are unknown, and no answer at 300M rows has been checked. Next time, give the generator its own machine.
+
+The progress logs show that the node with a full cache kept up with the writes and the queries. With a cache of 4.9 GB and no aggregates, queries fell 2% behind near
+the end, when the indexes had grown to 5.2 GB.
+
+A restarted node with a full cache then ran for 120 s on the aged files. Its p99 was 64 ms for writes, 14 ms for lookups, 28 ms for range scans and 656 ms for aggregates.

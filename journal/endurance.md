@@ -105,3 +105,32 @@ first p99 includes the warm-up.
 Memory, open files, garbage and p99 level off, and the live files' bytes peak and fall again. Threads vary between 85 and 153.
 **The file count and the manifests had slowed but not clearly stopped**: they grew by 2 to 4% in the last 30 minutes. At five
 times the write rate, an earlier version kept them within a band for 45 minutes ([journal](endurance.md#why-files-and-bytes-grew)).
+
+## Two hours of the sale's mix
+
+`bench run workloads/flash-sale-endurance.json`, with `tools/sample_resources.py` beside it. One run on an 8-core virtual machine, at `19f05bf` plus one change, **which
+is older than the final code**. It wrote 41,108 rows/s while the tables grew from 100M to 127M rows. Each of two nodes owned 3.5 to 5.5 GiB of files against a memory limit
+of 2.5 GiB, and a file in memory held the machine's available memory near 3.5 GiB.
+
+All 2,813,755 answers were right. Write amplification was 3.3, and the bucket peaked at 1.35 times the live data. **The run failed the range scan limit of 100 ms**, with a
+p99 of 122 ms for the orders and 164 ms for the stock.
+
+Each cell is the highest sample, or the highest window of five minutes.
+
+| Minutes | 5 to 20 | 20 to 40 | 40 to 60 | 60 to 80 | 80 to 100 | 100 to 120 |
+|---|---|---|---|---|---|---|
+| Node: resident memory with mapped files, MiB | 4,787 | 3,606 | 3,707 | 3,628 | 3,638 | 3,637 |
+| Node: anonymous memory, MiB | 394 | 400 | 415 | 417 | 416 | 434 |
+| Node: threads | 123 | 193 | 142 | 134 | 261 | 229 |
+| Node: open files | 263 | 283 | 275 | 276 | 379 | 375 |
+| Executor: resident memory, MiB | 1,690 | 1,526 | 1,545 | 1,459 | 1,583 | 1,463 |
+| Live files | 706 | 861 | 902 | 901 | 1,008 | 1,051 |
+| Live files, MiB | 8,047 | 9,310 | 9,898 | 9,316 | 10,407 | 10,941 |
+| All 44 manifests, KiB | 725 | 647 | 681 | 734 | 692 | 766 |
+| WAL, MiB | 75 | 74 | 74 | 73 | 74 | 74 |
+| Write p99, ms | 72 | 82 | 76 | 77 | 83 | 79 |
+| Lookup p99, ms | 18 | 34 | 27 | 26 | 35 | 63 |
+| Range scan p99, ms | 108 | 185 | 130 | 120 | 141 | 317 |
+
+Resident memory, manifests, the log and write p99 level off. **The file count and query p99 were not shown to.** The files rose with the data, and numbered 948 at the end. In the last
+40 minutes the caches had filled the disk, which probably explains the higher p99, threads and open files. The nodes had at most 65 threads once the load had ended.
