@@ -104,8 +104,9 @@ latency and throttling came from a proxy in front of each blob server, because t
 
 | Run | Heaps | Checked answers | Wrong | Other violations |
 |---|---|---|---|---|
-| 1, before 2e6d878 | Default, then 2 GB | 623,528 | 0 | Queries stalled for 15.3 s in the split, and three times without a fault, for up to 8.0 s. Writes stalled for 2.0 and 2.1 s on a silent blob leader. Three repeats were refused at the bound |
-| 2, at 090da4d and three later commits | 4 GB, pre-touched on half of the nodes | 678,315 | 0 | Queries stalled three times without a fault, for up to 6.1 s, and writes once, for 2.1 s. One query was refused on a cold cache |
+| 1, at 19f05bf | Default, then 2 GB | 623,528 | 0 | Queries stalled for 15.3 s in the split, and three times without a fault, for up to 8.0 s. Writes stalled for 2.0 and 2.1 s on a silent blob leader. Three repeats were refused at the bound |
+| 2, at 1fc901c | 4 GB, pre-touched on half of the nodes | 678,315 | 0 | Queries stalled three times without a fault, for up to 6.1 s, and writes once, for 2.1 s. One query was refused on a cold cache |
+| 3, at ab93ccb | Pre-touched on every node and blob server | 642,178 | 0 | A partitioned blob leader stalled writes for 2.9 and 3.1 s, and queries for 4.0 s. A rejoin stalled writes for 4.7 s and queries for 5.3 s |
 
 In the first run, token files had the wrong mode. The tenant deletions, the requested merges and the samples of files therefore
 ran only in its second half, and the report's merge gap of 530 s and one failed thread say nothing about the product.
@@ -119,7 +120,11 @@ ran only in its second half, and the report's merge gap of 530 s and one failed 
 | Writes resumed 0.5 s after queries when the blob leader fell silent | Runs 1 and 2 | 8fc399d caps the backoff; the cause was inferred from the timing, not traced |
 | The catalog poll compared the CRC32C of an object that ends with its own big-endian CRC32C. That has only 65,536 values | Reading; 2M random bodies gave exactly that many | 9be290a |
 | A delayed tenant deletion could delete a later tenant of that name, because it compared wall-clock versions | Reading; not reproduced | 9be290a |
-| One node froze for seconds within two minutes of its start. In run 2 the collector logged no allocation stall, and in each gap only nodes without a pre-touched heap missed a metrics sample | Runs 1 and 2 | None. The deployment guide prescribes a pre-touched heap |
+| One node froze for seconds within two minutes of its start. In run 2 the collector logged no allocation stall, and in each gap only nodes without a pre-touched heap missed a metrics sample | Runs 1 and 2 | None. The deployment guide prescribes a pre-touched heap, and run 3 had no such gap with it |
+| A small range scan was refused on a cold cache | Run 2 | 2137340 refuses only behind a long queue |
+| Nodes reported less backlog than the manifests, just after a restart, because shards that were still replaying counted as owned | `bench faults` | b1825a2 |
+| With the blob leader partitioned, the new leader was elected after about 1.3 s, but answered that it reached no majority, and clients took it for silent | Run 3 | **Open.** The immediate 503 of 37bb0f9 is suspected, and was not traced |
+| A shard that moved to a rejoining node was unserved for 3.5 s. Two killed nodes needed 15 s to start, longer than their recorded fault, so the limit without a fault applied. The run was not scored again | Run 3 | **Open** |
 
 The two losses of data needed no fault of a server, and no black-box run met them: the checker repeats every refused write,
 which hides the first, and the second needs a stall between two particular steps.
