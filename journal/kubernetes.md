@@ -14,6 +14,9 @@ pass could create it twice. A pass runs every second while the pool changes size
 The first run of `tools/kubernetes-check` grew the pool to 20 in 9 s and failed on its own condition: it took the largest pool size
 before the sale, which was 4 after the preload's merges. It now takes the last sample before the sale.
 
+The second run, while builds kept the machine's 20 CPUs at a load average of 37, needed 39 s and failed. The third, at `7840d86` with
+those CPUs free, needed 13 s and passed. Starting 18 JVMs on one machine takes most of that time.
+
 ## A tenant in several groups
 
 The scheduler kept one policy per tenant, that of the latest change in any group, so a pause in one group stopped the others. Copying

@@ -31,7 +31,7 @@ Roles have no archive. Writing one at exit would slow `cluster stop` and help on
 ## The smoke workload on two CPUs
 
 `smoke.json` saturates two CPUs from start to end, and must drain within 20 s of its last phase. After the group log and the new engine it
-needed about 95 CPU-seconds instead of 72 to 85, and missed that timeout in three of three runs with default options. A third of the time goes to the three blob servers, at
+needed about 95 CPU-seconds instead of 72 to 85, and missed that timeout in three of four runs with default options. A third of the time goes to the three blob servers, at
 about 12 ms a request in code that is still interpreted. Up to six runs shared one machine, each on its own two CPUs, so these counts are rough.
 
 | Change | Runs that passed |
