@@ -81,3 +81,12 @@ The last column is the worst group's p99 from the end of the fault to the next o
 In the first run the nodes used all 12 cores for about 3 s after a leader's fault. Writes are slow 7 s after a blob server
 restarts, when the blob servers use 2.8 of their 3 cores. The bucket peaked at 2.07 and 2.20 times the live data.
 `0f67d1d` had a node lease of 2.2 s; it is now 2.4 s.
+
+## A full-length pair on a slower machine
+
+`flash-sale.json` at multiplier 5.2, seed 8801, one run each, in this order, on a 32-core machine without steady CPU. Both failed, and the first had no wrong answer.
+
+| Commit | First refused write | Write p99 | Lookup p99 | Node CPU-s per million rows |
+|---|---|---|---|---|
+| `7840d86` | 130 s | 6.9 s | 107 ms | 11.7 |
+| `d327972` | 65 s | 14.5 s | 78 ms | 11.6 |
