@@ -12,6 +12,7 @@ import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.TableReference;
 import io.mergepool.store.ObjectStore.ObjectSummary;
 import io.mergepool.store.S3ObjectStore;
+import io.mergepool.store.StoredMessages;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -23,13 +24,14 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /**
- * Opens the committed bucket of a cluster that wrote format version 1 and then crashed. It holds a catalog, leases,
- * manifests, base files, delta files with tombstones, and rows that are only in the WAL.
+ * Opens the committed bucket of a cluster of each released format version, which crashed. It holds a catalog, leases,
+ * manifests, base files, delta files with tombstones, and rows that are only in the WAL. From version 2 on it also holds
+ * an altered table with a version column, a dropped partition, statement records and request ledgers.
  */
 class StoredClusterTest {
-    private static final Path ARCHIVE = Path.of("src/test/resources/stored-cluster-v1.zip");
     private static final String BUCKET_PREFIX = "bucket/";
     private static final String TOKEN_ENTRY = "tenant-token.txt";
     private static final String ORDERS_ENTRY = "expected-orders.csv";
@@ -44,17 +46,57 @@ class StoredClusterTest {
     private static final String SAMPLE_VALUES =
             ",true,-2147483648,9223372036854775807,NaN,-1234567890123456789012345678.0123456789,1969-12-31,2026-11-11T01:02:03.000004Z\n";
 
+    private static final String CREATE_ACCOUNTS = """
+            CREATE TABLE staging (day DATE, id INT, lsn BIGINT, note VARCHAR, amount BIGINT, PRIMARY KEY (day, id))
+              PARTITION BY (day) WITH (version_column = lsn, shard_count = 2);
+            INSERT INTO staging VALUES
+              ('2026-01-01', 1, 5, 'a', 10), ('2026-01-02', 2, 5, 'b', 20), ('2026-01-02', 3, 5, 'c', 30);
+            DELETE FROM staging WHERE id = 3;
+            ALTER TABLE staging DROP COLUMN note;
+            ALTER TABLE staging RENAME COLUMN amount TO balance;
+            ALTER TABLE staging ADD COLUMN note VARCHAR;
+            ALTER TABLE staging DROP PARTITION (day = DATE '2026-01-01');
+            ALTER TABLE staging RENAME TO accounts""";
+
+    /** A statement without a record, one with a record, and one with staged rows. Adds 3 to the balance of id 2. */
+    private static final String CHANGE_ACCOUNTS = """
+            UPDATE accounts SET balance = balance + 1 WHERE day = '2026-01-02' AND id = 2;
+            UPDATE accounts SET balance = balance + (SELECT max(id) FROM accounts);
+            INSERT INTO accounts (day, id, lsn, balance) SELECT day, id, lsn + 1, balance FROM accounts""";
+
+    @Test
+    @EnabledIfSystemProperty(named = "mergepool.createStoredCluster", matches = "true")
+    void createsArchiveOfCurrentFormatVersion() throws Exception {
+        writeArchive(createEntries());
+    }
+
+    @Test
+    void opensBucketOfFormatVersion2() throws Exception {
+        Map<String, byte[]> entries = readArchive(2);
+        try (TestCluster cluster = createCluster()) {
+            startFromArchive(cluster, entries);
+            String expectedOrders = new String(entries.get(ORDERS_ENTRY), StandardCharsets.UTF_8);
+            String expectedAccounts = "day,id,lsn,balance,note\n2026-01-02,2,7,26,\n";
+
+            assertTables(cluster, expectedOrders);
+            assertThat(cluster.runSql(TENANT_NAME, "SELECT * FROM accounts")).isEqualTo(expectedAccounts);
+
+            cluster.runSql(TENANT_NAME, "INSERT INTO accounts VALUES ('2026-01-02', 3, 4, 30, 'late')");
+            cluster.runCommand("tenant", "resume-compaction", TENANT_NAME).requireOutput();
+            cluster.compactOrders(TENANT_NAME);
+            cluster.runCommand("compact", "--tenant", TENANT_NAME, "--table=accounts", "--wait")
+                    .requireOutput();
+
+            assertTables(cluster, expectedOrders);
+            assertThat(cluster.runSql(TENANT_NAME, "SELECT * FROM accounts")).isEqualTo(expectedAccounts);
+        }
+    }
+
     @Test
     void opensBucketOfFormatVersion1() throws Exception {
-        if (Boolean.getBoolean("mergepool.createStoredCluster")) {
-            writeArchive(createEntries());
-        }
-        Map<String, byte[]> entries = readArchive();
+        Map<String, byte[]> entries = readArchive(1);
         try (TestCluster cluster = createCluster()) {
-            uploadBucket(cluster, entries);
-            cluster.getLocalCluster()
-                    .saveTenantToken(TENANT_NAME, new String(entries.get(TOKEN_ENTRY), StandardCharsets.UTF_8));
-            cluster.runCommand("cluster", "start").requireOutput();
+            startFromArchive(cluster, entries);
             String expectedOrders = new String(entries.get(ORDERS_ENTRY), StandardCharsets.UTF_8);
 
             assertTables(cluster, expectedOrders);
@@ -71,6 +113,18 @@ class StoredClusterTest {
                     .requireOutput();
             assertTables(cluster, expectedOrders);
         }
+    }
+
+    private static void startFromArchive(TestCluster cluster, Map<String, byte[]> entries) throws Exception {
+        uploadBucket(cluster, entries);
+        cluster.getLocalCluster()
+                .saveTenantToken(TENANT_NAME, new String(entries.get(TOKEN_ENTRY), StandardCharsets.UTF_8));
+        cluster.runCommand("cluster", "start").requireOutput();
+    }
+
+    private static void changeAccounts(TestCluster cluster, String producerId) {
+        cluster.runCommand("sql", "--tenant", TENANT_NAME, "--producer-id", producerId, CHANGE_ACCOUNTS)
+                .requireOutput();
     }
 
     private static long countUnindexedFiles(TestCluster cluster) throws IOException {
@@ -108,9 +162,12 @@ class StoredClusterTest {
             cluster.runCommand("compact", "--tenant", TENANT_NAME, "--table=samples", "--wait")
                     .requireOutput();
             cluster.runCommand("tenant", "pause-compaction", TENANT_NAME).requireOutput();
+            cluster.runSql(TENANT_NAME, CREATE_ACCOUNTS);
+            changeAccounts(cluster, "flushed");
             writeRows(cluster, model, "delta");
             processes.stop();
             processes.start();
+            changeAccounts(cluster, "unflushed");
             writeRows(cluster, model, "wal");
             for (ProcessStatus process : processes.listProcesses()) {
                 if (process.role() != Role.BLOB_SERVER) {
@@ -167,8 +224,13 @@ class StoredClusterTest {
         }
     }
 
+    private static Path getArchivePath(int formatVersion) {
+        return Path.of("src/test/resources/stored-cluster-v" + formatVersion + ".zip");
+    }
+
     private static void writeArchive(Map<String, byte[]> entries) throws IOException {
-        try (ZipOutputStream archive = new ZipOutputStream(Files.newOutputStream(ARCHIVE))) {
+        try (ZipOutputStream archive =
+                new ZipOutputStream(Files.newOutputStream(getArchivePath(StoredMessages.FORMAT_VERSION)))) {
             for (Map.Entry<String, byte[]> entry : entries.entrySet()) {
                 archive.putNextEntry(new ZipEntry(entry.getKey()));
                 archive.write(entry.getValue());
@@ -176,9 +238,9 @@ class StoredClusterTest {
         }
     }
 
-    private static Map<String, byte[]> readArchive() throws IOException {
+    private static Map<String, byte[]> readArchive(int formatVersion) throws IOException {
         Map<String, byte[]> entries = new TreeMap<>();
-        try (ZipInputStream archive = new ZipInputStream(Files.newInputStream(ARCHIVE))) {
+        try (ZipInputStream archive = new ZipInputStream(Files.newInputStream(getArchivePath(formatVersion)))) {
             for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
                 entries.put(entry.getName(), archive.readAllBytes());
             }
