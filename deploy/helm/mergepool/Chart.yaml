@@ -2,5 +2,5 @@ apiVersion: v2
 name: mergepool
 description: A multi-tenant analytics store whose merges run in a shared, autoscaled pool
 type: application
-version: 0.2.0
+version: 0.3.0
 kubeVersion: ">=1.27.0-0"

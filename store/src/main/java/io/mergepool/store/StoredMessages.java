@@ -14,7 +14,7 @@ import java.util.zip.CRC32C;
 
 /** The envelope of stored metadata: a format version byte, a protobuf message, and the big-endian CRC32C of both. */
 public final class StoredMessages {
-    public static final byte FORMAT_VERSION = 2;
+    public static final byte FORMAT_VERSION = 3;
     public static final int ENVELOPE_BYTES = 1 + Integer.BYTES;
 
     private StoredMessages() {}
