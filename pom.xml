@@ -13,6 +13,7 @@
   </licenses>
 
   <modules>
+    <module>test-support</module>
     <module>protocol</module>
     <module>common</module>
     <module>memory</module>
@@ -237,6 +238,12 @@
         <groupId>com.tngtech.archunit</groupId>
         <artifactId>archunit</artifactId>
         <version>1.5.1</version>
+      </dependency>
+      <dependency>
+        <groupId>io.mergepool</groupId>
+        <artifactId>mergepool-test-support</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>io.mergepool</groupId>
