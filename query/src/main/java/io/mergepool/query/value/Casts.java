@@ -2,6 +2,7 @@ package io.mergepool.query.value;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
+import com.google.common.base.CharMatcher;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.vector.Values;
@@ -58,6 +59,8 @@ public final class Casts {
             .toFormatter(Locale.ROOT)
             .withZone(ZoneOffset.UTC);
 
+    private static final double MAX_EXACT_DOUBLE_INTEGER = 0x1p53;
+
     private Casts() {}
 
     /**
@@ -83,13 +86,23 @@ public final class Casts {
         Object result = castValue(source, type);
         boolean isComparable = (source instanceof Number && result instanceof Number)
                 || (source instanceof Temporal && result instanceof Temporal);
-        boolean isRoundedInteger = source instanceof Long integer
-                && result instanceof Double number
-                && new BigDecimal(number).compareTo(BigDecimal.valueOf(integer)) != 0;
+        boolean isRoundedInteger = result instanceof Double number && isRoundedInteger(source, number);
         if (isRoundedInteger || (isComparable && SqlValues.compareValues(source, result) != 0)) {
             throw createCastError(value, type);
         }
         return result;
+    }
+
+    /** Text with an exponent is in floating-point notation, which stands for the nearest DOUBLE. */
+    private static boolean isRoundedInteger(Object source, double result) {
+        if (source instanceof Double
+                || Math.abs(result) < MAX_EXACT_DOUBLE_INTEGER
+                || !Double.isFinite(result)
+                || (source instanceof String text && CharMatcher.anyOf("eE").matchesAnyOf(text))) {
+            return false;
+        }
+        BigDecimal exact = parseExactNumber(source, ColumnType.DOUBLE);
+        return exact.stripTrailingZeros().scale() <= 0 && new BigDecimal(result).compareTo(exact) != 0;
     }
 
     public static boolean isExactNumeric(ColumnType type) {
@@ -152,7 +165,7 @@ public final class Casts {
         if (isExactNumeric(type)) {
             return SqlValues.parseDecimal(text.strip());
         }
-        return isTemporal(type) ? castToTimestamp(text, type) : text;
+        return isTemporal(type) ? parseTimestamp(text, type) : text;
     }
 
     public static String formatValue(Object value) {
@@ -239,9 +252,12 @@ public final class Casts {
     }
 
     private static Instant castToTimestamp(Object value, ColumnType type) {
-        if (value instanceof Temporal) {
-            return SqlValues.toInstant(value);
-        }
+        return (value instanceof Temporal ? SqlValues.toInstant(value) : parseTimestamp(value, type))
+                .truncatedTo(ChronoUnit.MICROS);
+    }
+
+    /** Keeps nanoseconds. */
+    private static Instant parseTimestamp(Object value, ColumnType type) {
         TemporalAccessor fields = parseTimestampFields(value, type);
         LocalTime time = Objects.requireNonNullElse(fields.query(TemporalQueries.localTime()), LocalTime.MIDNIGHT);
         ZoneOffset offset = fields.query(TemporalQueries.offset());
@@ -252,7 +268,7 @@ public final class Casts {
         if (!zone.getRules().isFixedOffset() && !zone.getId().contains("/")) {
             throw createCastError(value, type);
         }
-        return toInstant(LocalDate.from(fields).atTime(time), zone).truncatedTo(ChronoUnit.MICROS);
+        return toInstant(LocalDate.from(fields).atTime(time), zone);
     }
 
     /** A time that {@code zone} skips has the offset before the transition, and a repeated one the offset after it. */
