@@ -1,6 +1,7 @@
 package io.mergepool.client;
 
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.RequestId;
 import java.util.ArrayList;
@@ -113,7 +114,7 @@ public final class BatchWriter implements AutoCloseable {
 
     private int findColumnIndex(String columnName) {
         for (int index = 0; index < columns.size(); index++) {
-            if (columns.get(index).getName().equalsIgnoreCase(columnName)) {
+            if (Identifiers.isSameName(columns.get(index).getName(), columnName)) {
                 return index;
             }
         }

@@ -5,6 +5,7 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.mergepool.common.BearerTokens;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.TlsSettings;
 import io.mergepool.protocol.AdminServiceGrpc;
@@ -198,7 +199,7 @@ public final class MergepoolClient implements AutoCloseable {
         try (QueryResult tables = retries.runRequest(connection -> new QueryResult(
                 startCall(connection, FlightServiceGrpc.getDoGetMethod(), List.of(ticket)), getAllocator()))) {
             return tables.readRows().stream()
-                    .filter(row -> tableName.equalsIgnoreCase((String) row.get(FlightMessages.TABLE_NAME_INDEX)))
+                    .filter(row -> Identifiers.isSameName(tableName, (String) row.get(FlightMessages.TABLE_NAME_INDEX)))
                     .findFirst()
                     .map(row -> FlightMessages.parseTableSchema((byte[]) Objects.requireNonNull(row.getLast())))
                     .orElseThrow(() ->

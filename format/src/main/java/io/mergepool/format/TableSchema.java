@@ -4,6 +4,7 @@ import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Lists;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.ColumnMessage;
 import io.mergepool.protocol.SchemaMessage;
@@ -11,7 +12,6 @@ import io.mergepool.protocol.TypeKind;
 import io.mergepool.protocol.Versioning;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -43,7 +43,7 @@ public record TableSchema(
         Set<String> names = new HashSet<>(List.of(SEQUENCE_COLUMN_NAME, DELETED_COLUMN_NAME));
         for (Column column : columns) {
             checkValid(
-                    names.add(column.name().toLowerCase(Locale.ROOT)),
+                    names.add(Identifiers.normalizeName(column.name())),
                     "Column name " + column.name() + " is repeated or reserved");
         }
         checkValid(!keyColumnIndexes.isEmpty(), "The table needs a PRIMARY KEY");

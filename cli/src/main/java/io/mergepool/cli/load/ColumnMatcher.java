@@ -1,5 +1,6 @@
 package io.mergepool.cli.load;
 
+import io.mergepool.common.Identifiers;
 import java.text.Normalizer;
 import java.util.BitSet;
 import java.util.List;
@@ -31,7 +32,7 @@ final class ColumnMatcher {
 
     /** Returns the index of the table column for {@code name}, or NO_COLUMN. */
     int findColumn(String name) {
-        int columnIndex = findUniqueColumn(name, text -> text.toLowerCase(Locale.ROOT));
+        int columnIndex = findUniqueColumn(name, Identifiers::normalizeName);
         return columnIndex == NO_COLUMN ? findUniqueColumn(name, ColumnMatcher::normalizeName) : columnIndex;
     }
 

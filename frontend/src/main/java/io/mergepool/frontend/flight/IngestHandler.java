@@ -5,6 +5,7 @@ import static io.mergepool.query.value.SqlErrors.createUnsupported;
 
 import com.google.common.math.LongMath;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
@@ -100,7 +101,7 @@ final class IngestHandler implements PutHandler {
         boolean hasDeletedColumn = false;
         for (int sourceIndex = 0; sourceIndex < batch.names().size(); sourceIndex++) {
             String name = batch.names().get(sourceIndex);
-            if (!hasDeletedColumn && name.equalsIgnoreCase(TableSchema.DELETED_COLUMN_NAME)) {
+            if (!hasDeletedColumn && Identifiers.isSameName(name, TableSchema.DELETED_COLUMN_NAME)) {
                 hasDeletedColumn = true;
                 tombstones = readTombstones(convertColumn(batch, sourceIndex, ColumnType.BOOLEAN), rowCount);
             } else {

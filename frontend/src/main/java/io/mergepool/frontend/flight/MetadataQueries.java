@@ -2,6 +2,7 @@ package io.mergepool.frontend.flight;
 
 import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
+import io.mergepool.common.Identifiers;
 import io.mergepool.format.Column;
 import io.mergepool.frontend.arrow.ArrowSchemas;
 import io.mergepool.query.Session;
@@ -11,7 +12,6 @@ import io.mergepool.sql.parse.TableNames;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.flight.sql.FlightSqlProducer.Schemas;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandGetDbSchemas;
@@ -68,10 +68,9 @@ final class MetadataQueries {
             case "CommandGetTableTypes" -> collector.addRows(schema, List.of(List.of(TABLE_TYPE)));
             case "CommandGetDbSchemas" -> {
                 CommandGetDbSchemas request = FlightMessages.parseMessage(CommandGetDbSchemas.parser(), body);
-                boolean isSelected =
-                        (!request.hasCatalog() || request.getCatalog().equalsIgnoreCase(CATALOG))
-                                && (!request.hasDbSchemaFilterPattern()
-                                        || matchesPattern(SCHEMA, request.getDbSchemaFilterPattern()));
+                boolean isSelected = (!request.hasCatalog() || Identifiers.isSameName(request.getCatalog(), CATALOG))
+                        && (!request.hasDbSchemaFilterPattern()
+                                || matchesPattern(SCHEMA, request.getDbSchemaFilterPattern()));
                 collector.addRows(schema, isSelected ? List.of(List.of(CATALOG, SCHEMA)) : List.of());
             }
             case "CommandGetTables" ->
@@ -88,7 +87,7 @@ final class MetadataQueries {
     }
 
     private static List<List<?>> listTables(CommandGetTables request, Session session) {
-        if ((request.hasCatalog() && !request.getCatalog().equalsIgnoreCase(CATALOG))
+        if ((request.hasCatalog() && !Identifiers.isSameName(request.getCatalog(), CATALOG))
                 || (request.hasDbSchemaFilterPattern() && !matchesPattern(SCHEMA, request.getDbSchemaFilterPattern()))
                 || (request.getTableTypesCount() > 0
                         && !request.getTableTypesList().contains(TABLE_TYPE))) {
@@ -114,8 +113,8 @@ final class MetadataQueries {
 
     private static List<List<?>> listKeyColumns(CommandGetPrimaryKeys request, Session session) {
         List<List<?>> rows = new ArrayList<>();
-        if ((!request.hasCatalog() || request.getCatalog().equalsIgnoreCase(CATALOG))
-                && (!request.hasDbSchema() || request.getDbSchema().equalsIgnoreCase(SCHEMA))) {
+        if ((!request.hasCatalog() || Identifiers.isSameName(request.getCatalog(), CATALOG))
+                && (!request.hasDbSchema() || Identifiers.isSameName(request.getDbSchema(), SCHEMA))) {
             session.warehouse()
                     .findTable(session.tenantName(), request.getTable())
                     .ifPresent(table -> {
@@ -136,6 +135,6 @@ final class MetadataQueries {
     }
 
     private static boolean matchesPattern(String name, String pattern) {
-        return LikePattern.compile(pattern.toLowerCase(Locale.ROOT), "\\").matches(name.toLowerCase(Locale.ROOT));
+        return LikePattern.compile(Identifiers.normalizeName(pattern), "\\").matches(Identifiers.normalizeName(name));
     }
 }

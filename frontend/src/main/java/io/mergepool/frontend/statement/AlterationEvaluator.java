@@ -2,6 +2,7 @@ package io.mergepool.frontend.statement;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
+import io.mergepool.common.Identifiers;
 import io.mergepool.protocol.ColumnMessage;
 import io.mergepool.protocol.StatementRecord;
 import io.mergepool.protocol.TableAlteration;
@@ -21,7 +22,7 @@ final class AlterationEvaluator {
     static StatementRecord.Builder evaluateAlteration(Session session, StatementSyntax.AlterTable statement) {
         StatementRecord.Builder record = StatementDecision.createRecord().setCompletedRowCount(0);
         TableDefinition table = session.warehouse().listTables(session.tenantName()).stream()
-                .filter(candidate -> candidate.name().equalsIgnoreCase(statement.tableName()))
+                .filter(candidate -> Identifiers.isSameName(candidate.name(), statement.tableName()))
                 .findAny()
                 .orElse(null);
         if (table == null) {

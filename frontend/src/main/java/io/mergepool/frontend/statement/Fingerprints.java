@@ -2,6 +2,7 @@ package io.mergepool.frontend.statement;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import io.mergepool.common.Identifiers;
 import io.mergepool.format.Column;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
@@ -13,7 +14,6 @@ import io.mergepool.protocol.RequestId;
 import io.mergepool.query.value.SqlValues;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,8 +44,8 @@ public final class Fingerprints {
         for (int columnIndex = 0; columnIndex < rows.columns().size(); columnIndex++) {
             ColumnVector column = rows.columns().get(columnIndex);
             if (RowBatches.countFlags(column.nulls(), rows.rowCount()) < rows.rowCount()) {
-                byte[] name =
-                        columns.get(columnIndex).name().toLowerCase(Locale.ROOT).getBytes(StandardCharsets.UTF_8);
+                byte[] name = Identifiers.normalizeName(columns.get(columnIndex).name())
+                        .getBytes(StandardCharsets.UTF_8);
                 long seed = addBytes(SEED, name, 0, name.length);
                 hash += addWord(
                         SEED,

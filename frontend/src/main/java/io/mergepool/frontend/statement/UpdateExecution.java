@@ -3,6 +3,7 @@ package io.mergepool.frontend.statement;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
+import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.key.KeyCodec;
@@ -230,7 +231,7 @@ public final class UpdateExecution implements AutoCloseable {
         StatementRecord.Builder record = createRecord(creation.tableName(), TABLE_IDS.nextLong(1, Long.MAX_VALUE));
         if (creation.ignoresExisting()
                 && session.warehouse().listTables(session.tenantName()).stream()
-                        .anyMatch(table -> table.name().equalsIgnoreCase(creation.tableName()))) {
+                        .anyMatch(table -> Identifiers.isSameName(table.name(), creation.tableName()))) {
             return record.setCompletedRowCount(0);
         }
         StatementRecord.CreateTable.Builder definition = record.getCreateTableBuilder()

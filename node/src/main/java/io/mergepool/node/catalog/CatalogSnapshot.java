@@ -2,6 +2,7 @@ package io.mergepool.node.catalog;
 
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.key.KeyCodec;
@@ -14,7 +15,6 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.query.TableDefinition;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -79,7 +79,7 @@ public final class CatalogSnapshot {
     }
 
     private static TableName createTableName(String tenantName, String tableName) {
-        return new TableName(tenantName, tableName.toLowerCase(Locale.ROOT));
+        return new TableName(tenantName, Identifiers.normalizeName(tableName));
     }
 
     public GroupCatalog getMessage() {

@@ -3,6 +3,7 @@ package io.mergepool.node.catalog;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.Column;
 import io.mergepool.format.TableSchema;
@@ -118,7 +119,8 @@ final class TableAlterations {
 
     /** Returns whether no column has the new name. If one has, that is an error without IF NOT EXISTS. */
     private static boolean checkNewName(CatalogTable.Builder entry, TableAlteration alteration) {
-        boolean isFree = listNames(entry).stream().noneMatch(alteration.getNewName()::equalsIgnoreCase);
+        boolean isFree =
+                listNames(entry).stream().noneMatch(name -> Identifiers.isSameName(name, alteration.getNewName()));
         if (!isFree && !alteration.getIgnoresExisting()) {
             throw new MergepoolException(
                     ErrorCode.ALREADY_EXISTS,

@@ -2,6 +2,7 @@ package io.mergepool.query.value;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
+import io.mergepool.common.Identifiers;
 import io.mergepool.format.Column;
 import io.mergepool.query.TableDefinition;
 import java.util.ArrayList;
@@ -14,8 +15,9 @@ public final class ColumnNames {
 
     /** Returns the index of the column {@code name}, or -1. */
     public static int findColumn(List<Column> columns, String name) {
+        String normalizedName = Identifiers.normalizeName(name);
         for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
-            if (columns.get(columnIndex).name().equalsIgnoreCase(name)
+            if (Identifiers.normalizeName(columns.get(columnIndex).name()).equals(normalizedName)
                     && columns.get(columnIndex).isVisible()) {
                 return columnIndex;
             }

@@ -2,6 +2,7 @@ package io.mergepool.sql.bind;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
+import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.ColumnType;
 import io.mergepool.query.SqlLimits;
@@ -39,7 +40,7 @@ final class BindContext {
     final Coercions coercions = new Coercions();
     final Subqueries subqueries = new Subqueries(allocator);
 
-    private final Map<String, TableDefinition> tablesByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    private final Map<String, TableDefinition> tablesByName = new TreeMap<>(Identifiers.ORDER);
     private final Set<Long> scannedTableIds = new HashSet<>();
     private final BitSet untypedNullIds = new BitSet();
     private final Instant startTime;

@@ -3,6 +3,7 @@ package io.mergepool.sql.bind;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import com.google.common.collect.Lists;
+import io.mergepool.common.Identifiers;
 import io.mergepool.format.ColumnType;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.Call;
@@ -70,7 +71,7 @@ final class ExpressionBinder {
         return switch (syntax) {
             case ExpressionSyntax.ColumnName name
             when name.parts().size() == 1
-                    && name.parts().getFirst().equalsIgnoreCase("DEFAULT")
+                    && Identifiers.isSameName(name.parts().getFirst(), "DEFAULT")
                     && scope.findField(name.parts()) == null -> Operand.NULL;
             case ExpressionSyntax.Cast cast
             when cast.operand() instanceof ExpressionSyntax.UntypedLiteral ->

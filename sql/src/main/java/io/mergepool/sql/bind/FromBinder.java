@@ -4,6 +4,7 @@ import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 import static io.mergepool.query.value.SqlErrors.createUnsupported;
 
 import com.google.common.collect.Lists;
+import io.mergepool.common.Identifiers;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expressions;
 import io.mergepool.query.expression.ScalarFunction;
@@ -32,7 +33,7 @@ final class FromBinder {
     private final BindContext context;
     private final @Nullable Scope outerScope;
     private final NamedQueries namedQueries;
-    private final Set<String> tableNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    private final Set<String> tableNames = new TreeSet<>(Identifiers.ORDER);
 
     record Source(Relation relation, List<Field> fields) {}
 

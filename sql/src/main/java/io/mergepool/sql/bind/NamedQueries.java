@@ -2,6 +2,7 @@ package io.mergepool.sql.bind;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
+import io.mergepool.common.Identifiers;
 import io.mergepool.query.expression.Expression.ColumnReference;
 import io.mergepool.sql.parse.QuerySyntax;
 import io.mergepool.sql.relation.Relation;
@@ -28,7 +29,7 @@ final class NamedQueries {
     }
 
     NamedQueries addQueries(List<QuerySyntax.NamedQuery> queries, @Nullable Scope outerScope) {
-        Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        Set<String> names = new TreeSet<>(Identifiers.ORDER);
         NamedQueries result = this;
         for (QuerySyntax.NamedQuery query : queries) {
             if (!names.add(query.name())) {
@@ -43,7 +44,7 @@ final class NamedQueries {
     @Nullable
     BoundTable bindUse(String name, BindContext context) {
         for (NamedQueries queries = this; queries.definition != null; queries = queries.definition.earlier()) {
-            if (queries.definition.syntax().name().equalsIgnoreCase(name)) {
+            if (Identifiers.isSameName(queries.definition.syntax().name(), name)) {
                 return queries.bindInnermost(queries.definition, context);
             }
         }

@@ -3,6 +3,7 @@ package io.mergepool.sql.bind;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 import static io.mergepool.query.value.SqlErrors.createUnsupported;
 
+import io.mergepool.common.Identifiers;
 import io.mergepool.format.Column;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.key.PartitionRanges;
@@ -26,7 +27,7 @@ record PartitionBinder(BindContext context) {
         }
         TableDefinition table = context.requireTable(drop.tableName());
         Column column = findPartitionColumn(table.schema())
-                .filter(candidate -> candidate.name().equalsIgnoreCase(drop.columnName()))
+                .filter(candidate -> Identifiers.isSameName(candidate.name(), drop.columnName()))
                 .orElseThrow(() -> createInvalidArgument(
                         "Table %s is not partitioned by %s; use DELETE".formatted(table.name(), drop.columnName())));
         Operand operand = new ExpressionBinder(

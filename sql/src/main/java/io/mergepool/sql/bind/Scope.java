@@ -2,6 +2,7 @@ package io.mergepool.sql.bind;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
+import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.query.expression.Expression.ColumnReference;
 import io.mergepool.query.value.SqlErrors;
@@ -29,7 +30,9 @@ final class Scope {
     /** @param needsQualifier whether USING has merged the column, so that its bare name means the merged one */
     record Field(@Nullable String tableName, String name, ColumnReference column, boolean needsQualifier) {
         boolean isSelectedBy(List<String> qualifier) {
-            return qualifier.isEmpty() ? !needsQualifier : qualifier.getLast().equalsIgnoreCase(tableName);
+            return qualifier.isEmpty()
+                    ? !needsQualifier
+                    : tableName != null && Identifiers.isSameName(qualifier.getLast(), tableName);
         }
     }
 
@@ -90,7 +93,7 @@ final class Scope {
     int findOutput(String name) {
         int foundIndex = -1;
         for (int index = 0; index < outputs.size(); index++) {
-            if (outputNames.get(index).equalsIgnoreCase(name)) {
+            if (Identifiers.isSameName(outputNames.get(index), name)) {
                 if (foundIndex >= 0 && !outputs.get(foundIndex).equals(outputs.get(index))) {
                     throw createAmbiguityError(name);
                 }
@@ -131,7 +134,7 @@ final class Scope {
         List<String> qualifier = checkQualifier(parts.subList(0, parts.size() - 1));
         Field found = null;
         for (Field field : fields) {
-            if (field.name().equalsIgnoreCase(parts.getLast()) && field.isSelectedBy(qualifier)) {
+            if (Identifiers.isSameName(field.name(), parts.getLast()) && field.isSelectedBy(qualifier)) {
                 if (found != null) {
                     throw createAmbiguityError(String.join(".", parts));
                 }

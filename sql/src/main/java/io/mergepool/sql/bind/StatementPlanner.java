@@ -3,6 +3,7 @@ package io.mergepool.sql.bind;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
@@ -112,7 +113,7 @@ public final class StatementPlanner {
                         List.of("name"),
                         context.catalog.listTables().stream()
                                 .map(TableDefinition::name)
-                                .sorted(String.CASE_INSENSITIVE_ORDER)
+                                .sorted(Identifiers.ORDER)
                                 .map(List::of));
             case StatementSyntax.DescribeTable table ->
                 describeTable(context.requireTable(table.tableName()).schema());

@@ -5,6 +5,7 @@ import static io.mergepool.query.value.SqlErrors.createUnsupported;
 
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
+import io.mergepool.common.Identifiers;
 import io.mergepool.sql.parse.QuerySyntax.SetOperator;
 import io.mergepool.sql.parse.TableSyntax.JoinType;
 import java.util.List;
@@ -149,7 +150,7 @@ final class QueryParser {
     }
 
     private Map<String, WindowSyntax> parseNamedWindows() {
-        Map<String, WindowSyntax> windowsByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        Map<String, WindowSyntax> windowsByName = new TreeMap<>(Identifiers.ORDER);
         do {
             String name = tokens.parseName();
             tokens.expectText("AS");
