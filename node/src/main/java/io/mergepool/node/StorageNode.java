@@ -2,7 +2,9 @@ package io.mergepool.node;
 
 import io.grpc.ManagedChannel;
 import io.grpc.Server;
+import io.grpc.ServerInterceptor;
 import io.grpc.ServerInterceptors;
+import io.mergepool.common.BearerTokens;
 import io.mergepool.common.GrpcChannels;
 import io.mergepool.common.GrpcServers;
 import io.mergepool.common.MergepoolException;
@@ -34,6 +36,7 @@ import io.mergepool.node.rpc.ElasticThreadPool;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.node.rpc.JobGrpcService;
 import io.mergepool.node.rpc.NetworkThreads;
+import io.mergepool.node.rpc.PeerIdentity;
 import io.mergepool.node.rpc.RequestThreads;
 import io.mergepool.node.rpc.StoreFailureInterceptor;
 import io.mergepool.poolclient.PoolJobQueue;
@@ -160,8 +163,11 @@ final class StorageNode implements AutoCloseable {
         catalog.addChangeListener(snapshot -> snapshot.getMessage()
                 .getTenantsList()
                 .forEach(tenant -> jobQueue.updateTenantPolicy(tenant.getPolicy())));
+        PeerIdentity identity = new PeerIdentity(host.getNodeId(), host::checkLeaseExists);
         peers = new Peers(
-                peerAddress -> new RemoteShardOwner(channels.createBuilder(peerAddress), networkThreads),
+                (peerId, peerAddress) -> new RemoteShardOwner(
+                        channels.createBuilder(peerAddress).intercept(identity.createClientInterceptor(peerId)),
+                        networkThreads),
                 catalog,
                 host);
         GroupMember self = GroupMember.newBuilder()
@@ -209,6 +215,8 @@ final class StorageNode implements AutoCloseable {
                 host,
                 settings.listener().isFaultInjectionEnabled());
         peerService = new PeerGrpcService(localOwner, host, catalog, membership, requestThreads);
+        // The last interceptor of a service runs first.
+        ServerInterceptor secretCheck = BearerTokens.createServerInterceptor(settings.secrets()::acceptsClusterSecret);
         server = new CallExecutors(tenantThreads, catalog::getSnapshot, catalog::getWaiterCount)
                 .configureBuilder(GrpcServers.configureBuilder(
                         networkThreads.createServerBuilder(bindAddress), settings.listener(), settings.tls()))
@@ -219,8 +227,8 @@ final class StorageNode implements AutoCloseable {
                 .addService(ServerInterceptors.intercept(admin, new AdminAuthorization(settings.secrets(), tenants)))
                 .addService(
                         GrpcServers.requireToken(new JobGrpcService(host), settings.secrets()::acceptsClusterSecret))
-                .addService(GrpcServers.requireToken(queryService, settings.secrets()::acceptsClusterSecret))
-                .addService(GrpcServers.requireToken(peerService, settings.secrets()::acceptsClusterSecret))
+                .addService(ServerInterceptors.intercept(queryService, identity, secretCheck))
+                .addService(ServerInterceptors.intercept(peerService, identity, secretCheck))
                 .build();
     }
 

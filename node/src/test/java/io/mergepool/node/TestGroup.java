@@ -46,7 +46,7 @@ final class TestGroup implements AutoCloseable {
     /** The nodes whose requests the store denies, as with a 403. */
     final Set<String> deniedNodeNames = ConcurrentHashMap.newKeySet();
 
-    private final Secrets secrets = Secrets.generate();
+    final Secrets secrets;
     private final List<AutoCloseable> resources = new ArrayList<>();
     private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
 
@@ -55,7 +55,12 @@ final class TestGroup implements AutoCloseable {
     private MergepoolClient admin;
 
     TestGroup(Path directory) {
+        this(directory, Secrets.generate());
+    }
+
+    TestGroup(Path directory, Secrets secrets) {
         this.directory = directory;
+        this.secrets = secrets;
     }
 
     /** Returns an operator's client of the first node. */

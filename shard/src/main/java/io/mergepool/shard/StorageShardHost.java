@@ -195,6 +195,13 @@ public final class StorageShardHost implements ShardHost {
         return callAsync(() -> shards.membership.checkLease(nodeId, isStopped).thenAccept(_ -> {}));
     }
 
+    /** Returns whether {@code nodeId} has a lease, revoked or not, in this group. Only an unknown id takes a store request. */
+    public CompletableFuture<Boolean> checkLeaseExists(String nodeId) {
+        return getLiveNodes().stream().anyMatch(node -> node.nodeId().equals(nodeId))
+                ? CompletableFuture.completedFuture(true)
+                : callAsync(() -> shards.membership.checkLeaseExists(nodeId));
+    }
+
     @Override
     public CompletableFuture<Void> prefetchShard(ShardId shard) {
         return callAsync(() -> shards.prefetchShard(shard));

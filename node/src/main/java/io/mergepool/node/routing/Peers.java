@@ -25,7 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -35,22 +35,22 @@ public final class Peers implements AutoCloseable {
     private static final Duration NOTIFICATION_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration NOTIFICATION_RETRY_INTERVAL = Duration.ofMillis(500);
 
-    private final Function<String, RemoteShardOwner> connector;
+    private final BiFunction<String, String, RemoteShardOwner> connector;
     private final Catalog catalog;
     private final ShardHost host;
     private final Map<String, RemoteShardOwner> connectionsByNodeId = new ConcurrentHashMap<>();
     /** The links that the previous call of pruneConnections saw. */
     private BrokenLinks knownLinks = CatalogSnapshot.EMPTY.getBrokenLinks();
 
-    /** @param connector creates a connection to an address */
-    public Peers(Function<String, RemoteShardOwner> connector, Catalog catalog, ShardHost host) {
+    /** @param connector creates a connection from a node id and its address */
+    public Peers(BiFunction<String, String, RemoteShardOwner> connector, Catalog catalog, ShardHost host) {
         this.connector = connector;
         this.catalog = catalog;
         this.host = host;
     }
 
     public RemoteShardOwner getConnection(String nodeId, String address) {
-        return connectionsByNodeId.computeIfAbsent(nodeId, _ -> connector.apply(address));
+        return connectionsByNodeId.computeIfAbsent(nodeId, _ -> connector.apply(nodeId, address));
     }
 
     /** Returns connections to every node with a live lease, this one and draining ones included. */
@@ -70,7 +70,7 @@ public final class Peers implements AutoCloseable {
                         .toList())
                 .thenApply(statuses -> statuses.stream()
                         .flatMap(Optional::stream)
-                        // A restarted node also answers at the address of its previous incarnation.
+                        // Two processes may have one name.
                         .collect(Collectors.toMap(
                                 NodeStatus::getNodeName, status -> status, (first, _) -> first, TreeMap::new))
                         .values());

@@ -130,6 +130,10 @@ public final class GroupLeases {
                 .thenApply(_ -> Optional.ofNullable(unrevokedLeases.get(nodeId)).map(Observation::lease));
     }
 
+    public CompletableFuture<Boolean> checkLeaseExists(String nodeId) {
+        return context.store.get(leasePrefix + nodeId).thenApply(Optional::isPresent);
+    }
+
     private CompletableFuture<Void> readDueLeases() {
         Set<String> nodeIds = new LinkedHashSet<>();
         List<String> otherIds = liveNodes.stream()

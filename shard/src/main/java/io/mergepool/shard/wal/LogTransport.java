@@ -6,6 +6,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Carries calls to the leaders of a group's log streams. Thread-safe; does not block. */
 public interface LogTransport {
-    /** If the future fails, the outcome is unknown. A call may be delayed, reordered or delivered twice. */
+    /**
+     * Delivers {@code request} only to the incarnation {@code nodeId}, and only if that uses the caller's bucket. If the future
+     * fails, the outcome is unknown. A call may be delayed, reordered or delivered twice.
+     */
     CompletableFuture<LogResponse> callLeader(String nodeId, String address, LogRequest request);
 }

@@ -1,0 +1,114 @@
+package io.mergepool.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.grpc.ManagedChannel;
+import io.mergepool.client.MergepoolClient;
+import io.mergepool.common.GrpcChannels;
+import io.mergepool.common.ListenerOptions;
+import io.mergepool.common.LoopbackPorts;
+import io.mergepool.common.TlsSettings;
+import io.mergepool.node.rpc.PeerIdentity;
+import io.mergepool.protocol.Empty;
+import io.mergepool.protocol.PeerServiceGrpc;
+import io.mergepool.shard.BucketLayout;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** Two clusters with the same secrets and group name, and separate buckets. */
+class PeerIdentityTest {
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(90);
+
+    private final ListenerOptions listener =
+            CommandLine.populateCommand(new ListenerOptions(), "--port=" + LoopbackPorts.allocatePort(Set.of()));
+    private TestGroup original;
+    private TestGroup other;
+    private StorageNode node;
+    private String token;
+
+    @BeforeEach
+    void startOriginal(@TempDir Path directory) throws IOException {
+        original = new TestGroup(directory.resolve("original"));
+        other = new TestGroup(directory.resolve("other"), original.secrets);
+        node = original.startNode("a", listener, 1_000_000);
+        token = original.createTenant("shop");
+        MergepoolClient client = connect(original, node);
+        client.execute("CREATE TABLE items (id BIGINT PRIMARY KEY) WITH (shard_count = 1)");
+        client.execute("INSERT INTO items VALUES (1), (2)");
+    }
+
+    @AfterEach
+    void closeGroups() throws Exception {
+        other.close();
+        original.close();
+    }
+
+    private MergepoolClient connect(TestGroup group, StorageNode target) {
+        return group.connect(target, token).withRetryTimeout(RETRY_TIMEOUT);
+    }
+
+    @Test
+    void leavesRunningOriginalUnchangedByWritesToCopyOfItsBucket() throws IOException {
+        for (String key : original.listKeys()) {
+            original.store
+                    .get(key)
+                    .join()
+                    .ifPresent(object ->
+                            other.store.put(key, ByteBuffer.wrap(object.body())).join());
+        }
+        MergepoolClient copy = connect(other, other.startNode("b"));
+
+        copy.execute("DELETE FROM items WHERE id = 1");
+
+        assertThat(connect(original, node).queryRows("SELECT count(*) FROM items"))
+                .containsExactly(List.of(2L));
+        assertThat(copy.queryRows("SELECT id FROM items")).containsExactly(List.of(2L));
+    }
+
+    @Test
+    void replacesLeaderWhoseAddressBelongsToAnotherCluster() throws IOException {
+        node.close();
+        StorageNode foreignNode = other.startNode("b", listener, 1_000_000);
+        MergepoolClient foreign =
+                other.connect(foreignNode, other.createTenant("shop")).withRetryTimeout(RETRY_TIMEOUT);
+        foreign.execute("CREATE TABLE items (id BIGINT PRIMARY KEY) WITH (shard_count = 1)");
+        foreign.execute("INSERT INTO items VALUES (3)");
+
+        assertThat(connect(original, original.startNode("c")).queryRows("SELECT id FROM items ORDER BY id"))
+                .containsExactly(List.of(1L), List.of(2L));
+    }
+
+    @Test
+    void admitsOnlyCallsForThisIncarnationFromNodesWithLease() {
+        String leasePrefix = BucketLayout.getLeasePrefix("default");
+        String nodeId = original.store.list(leasePrefix).join().getFirst().key().substring(leasePrefix.length());
+
+        assertThat(sendProbe(nodeId, nodeId)).isEqualTo(Empty.getDefaultInstance());
+        assertThatThrownBy(() -> sendProbe(nodeId, "a-0")).hasMessageContainingAll("UNAVAILABLE", "now belongs to");
+        assertThatThrownBy(() -> sendProbe("b-0", nodeId)).hasMessageContainingAll("UNAVAILABLE", "has no lease");
+    }
+
+    private Empty sendProbe(String senderId, String recipientId) {
+        ManagedChannel channel = new GrpcChannels(TlsSettings.DISABLED, original.secrets.clusterSecret())
+                .createBuilder(node.getAddress())
+                .intercept(
+                        new PeerIdentity(senderId, _ -> new CompletableFuture<>()).createClientInterceptor(recipientId))
+                .build();
+        try {
+            return PeerServiceGrpc.newBlockingStub(channel).probe(Empty.getDefaultInstance());
+        } finally {
+            channel.shutdownNow();
+        }
+    }
+}
