@@ -20,6 +20,8 @@ public enum ErrorCode {
     QUERY_LIMIT_EXCEEDED,
     /** Stored bytes failed validation. */
     CORRUPT_DATA,
+    /** A concurrent change stopped a statement after it had changed rows. The message says how many. Do not repeat it. */
+    PARTLY_APPLIED,
     INTERNAL;
 
     /** Returns whether a repeat of the request may succeed. */

@@ -104,6 +104,7 @@ public final class GrpcErrors {
             case FENCED -> Status.Code.FAILED_PRECONDITION;
             case QUERY_LIMIT_EXCEEDED -> Status.Code.OUT_OF_RANGE;
             case CORRUPT_DATA -> Status.Code.DATA_LOSS;
+            case PARTLY_APPLIED -> Status.Code.ABORTED;
             case INTERNAL -> Status.Code.INTERNAL;
         };
     }

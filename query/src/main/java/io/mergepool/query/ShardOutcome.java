@@ -32,7 +32,9 @@ public record ShardOutcome(
 
     /** Returns the error for a request that failed with {@code error} after some of it may have been applied. */
     public static MergepoolException requireRepeat(MergepoolException error) {
-        return error.getCode().isRetriable() || error.getCode() == ErrorCode.NOT_FOUND
+        return error.getCode().isRetriable()
+                        || error.getCode() == ErrorCode.NOT_FOUND
+                        || error.getCode() == ErrorCode.PARTLY_APPLIED
                 ? error
                 : new MergepoolException(
                         ErrorCode.UNAVAILABLE, "The request may be partly applied: " + error.getMessage(), error);
