@@ -121,9 +121,17 @@ public final class HashJoin {
         }
         long pairCount =
                 LongMath.saturatedMultiply(probe.workRowCount(), table.hasChains() ? table.rows.rowCount() : 1);
-        Pipeline result = probe.addOperator(
-                        outputTypes, (input, worker) -> new ProbeOperator(this, input, worker, pairTypes, outputTypes))
-                .withWorkRowCount(LongMath.saturatedAdd(pairCount, isBuildRowMatched.length));
+        Pipeline result = new Pipeline(
+                outputTypes,
+                probe.maxWorkerCount(),
+                LongMath.saturatedAdd(pairCount, isBuildRowMatched.length),
+                worker -> {
+                    // A worker that finds the source's slots taken ends at once, so their holders must be counted by
+                    // then.
+                    addWorker();
+                    return new ProbeOperator(this, probe.createOperator(worker), worker, pairTypes, outputTypes);
+                },
+                probe.closeAction());
         return buildsLeft && returnsPairs
                 ? result.selectColumns(IntStream.range(0, pairTypes.size())
                         .map(index -> (index + probe.types().size()) % pairTypes.size())
@@ -132,7 +140,7 @@ public final class HashJoin {
                 : result;
     }
 
-    synchronized void addWorker() {
+    private synchronized void addWorker() {
         activeWorkerCount++;
     }
 

@@ -62,7 +62,6 @@ final class ProbeOperator implements Operator {
         pairBuffers = worker.createBuffers();
         scratch = worker.createBuffers();
         pairTypes.forEach(type -> nullColumns.add(compiler.compileExpression(new Expression.Constant(null, type))));
-        join.addWorker();
     }
 
     @Override
