@@ -7,6 +7,7 @@ import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
 import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.plan.AggregateCall;
 import io.mergepool.query.plan.JoinKind;
 import io.mergepool.query.plan.PlanNode;
@@ -78,6 +79,39 @@ class AggregationTest {
             writeRows(random.longs(changeCount, 0, 160_000), changeCount == 50);
             reference.checkPlan(createAggregate(table));
         }
+    }
+
+    /** One long value makes the projection return each batch in slices. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 20_000})
+    void abandonedSummaryLeavesNoSlicesOfItsBatch(int groupCount) {
+        TableDefinition texts = createTable(ColumnType.VARCHAR, 1);
+        List<Object[]> rows = LongStream.range(0, 20_000)
+                .mapToObj(id -> new Object[] {id, id % groupCount, "X".repeat(id % 100 == 0 ? 50_000 : 1)})
+                .toList();
+        group.writeRows(texts, rows, false);
+        group.getShards(texts).getFirst().mergeDeltaFiles();
+        PlanNode plan = new PlanNode.Aggregate(
+                new PlanNode.Project(
+                        new PlanNode.Scan(texts, List.of(1, 2), Expression.TRUE),
+                        List.of(
+                                new Expression.ColumnReference(0, ColumnType.BIGINT),
+                                RandomPlans.createCall(
+                                        ScalarFunction.LOWER,
+                                        ColumnType.VARCHAR,
+                                        new Expression.ColumnReference(1, ColumnType.VARCHAR)))),
+                List.of(0),
+                List.of(
+                        new AggregateCall(AggregateCall.Kind.COUNT, -1, false, -1, 0, ColumnType.BIGINT),
+                        new AggregateCall(AggregateCall.Kind.MAX, 1, false, -1, 0, ColumnType.VARCHAR)));
+        group.runPlan(plan);
+
+        // Many groups end the summary of a block, and so does a hidden row, which max cannot subtract.
+        assertThat(group.runPlan(plan).stream().mapToLong(row -> (Long) row[1]).sum())
+                .isEqualTo(20_000);
+        group.writeRows(texts, rows.subList(0, 500), true);
+        assertThat(group.runPlan(plan).stream().mapToLong(row -> (Long) row[1]).sum())
+                .isEqualTo(19_500);
     }
 
     @Test

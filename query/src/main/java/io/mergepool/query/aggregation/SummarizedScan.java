@@ -132,6 +132,10 @@ public final class SummarizedScan {
         CHANGED_ROWS,
         /** No summary has them. */
         NEW_ROWS,
+        /** The operators still hold them from an abandoned read. The block is then summarized from its first row. */
+        DISCARD_BEFORE_NEW_ROWS,
+        /** Likewise, but the block then goes to the total. */
+        DISCARD_BEFORE_DIRECT,
         FINISHED
     }
 
@@ -175,6 +179,11 @@ public final class SummarizedScan {
                     case CHANGED_ROWS ->
                         startNewRows(requireNonNull(stored).version().endRow());
                     case NEW_ROWS -> finishBlock(requireNonNull(block));
+                    case DISCARD_BEFORE_NEW_ROWS -> startWithoutSummary();
+                    case DISCARD_BEFORE_DIRECT -> {
+                        phase = Phase.DIRECT;
+                        reader.startSplit(requireNonNull(block));
+                    }
                     default -> startNextSplit();
                 }
             } else if (batch.getRowCount() > 0) {
@@ -220,7 +229,6 @@ public final class SummarizedScan {
         }
 
         private void startWithoutSummary() {
-            releaseTable();
             stored = null;
             visibleRowCount = 0;
             startNewRows(requireNonNull(block).startRow());
@@ -238,20 +246,29 @@ public final class SummarizedScan {
                 sink.addBatch(batch);
                 return;
             }
+            if (phase == Phase.DISCARD_BEFORE_NEW_ROWS || phase == Phase.DISCARD_BEFORE_DIRECT) {
+                return;
+            }
             GroupTable groups = getTable();
             arguments.selectColumns(batch, blockInput.columnIndexes());
             if (phase == Phase.NEW_ROWS || isSnapshotOlder()) {
                 groups.addRows(arguments, blockInput, sink.getBuffers());
             } else if (!groups.removeRows(arguments, blockInput, sink.getBuffers())) {
-                startWithoutSummary();
+                abandonRead(Phase.DISCARD_BEFORE_NEW_ROWS);
+                return;
             }
             if (groups.getGroupCount() > MAX_SUMMARIZED_GROUP_COUNT) {
                 hasManyGroups = true;
                 releaseTurn.run();
-                releaseTable();
-                phase = Phase.DIRECT;
-                reader.startSplit(requireNonNull(block));
+                abandonRead(Phase.DISCARD_BEFORE_DIRECT);
             }
+        }
+
+        /** An operator may hold a part of the reader's last batch, so a new read starts only after {@link #rows} has ended. */
+        private void abandonRead(Phase discardPhase) {
+            releaseTable();
+            reader.endSplit();
+            phase = discardPhase;
         }
 
         private GroupTable getTable() {

@@ -33,6 +33,11 @@ public final class WindowReader implements Operator {
         windows = block.readRows(ascendingRows, context);
     }
 
+    /** Skips the remaining windows. */
+    public void endSplit() {
+        windows = Collections.emptyIterator();
+    }
+
     @Override
     public @Nullable Batch readBatch() {
         if (!windows.hasNext()) {
