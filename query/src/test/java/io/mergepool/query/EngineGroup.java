@@ -41,6 +41,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -61,6 +62,9 @@ final class EngineGroup implements AutoCloseable {
 
     /** Runs before a query's first message to a node. */
     volatile Runnable linkListener = () -> {};
+
+    /** Runs after a node has taken a message. */
+    volatile Consumer<QueryMessage> deliveryListener = _ -> {};
 
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final List<TableDefinition> tables = new CopyOnWriteArrayList<>();
@@ -153,6 +157,9 @@ final class EngineGroup implements AutoCloseable {
 
     /** One end of a stream. */
     final class Link implements QueryLink {
+        volatile boolean losesMessages;
+        volatile boolean hasLostMessage;
+
         private final Executor delivery = MoreExecutors.newSequentialExecutor(threads);
         private final Member owner;
         private Link otherEnd;
@@ -170,8 +177,11 @@ final class EngineGroup implements AutoCloseable {
             messageCount.incrementAndGet();
             messageBytes.addAndGet(message.getSerializedSize());
             delivery.execute(() -> {
-                if (failure == null) {
+                if (losesMessages) {
+                    hasLostMessage = true;
+                } else if (failure == null) {
                     otherEnd.owner.engine.receiveMessage(message, otherEnd);
+                    deliveryListener.accept(message);
                 }
             });
         }
@@ -189,6 +199,10 @@ final class EngineGroup implements AutoCloseable {
         final MeterRegistry registry = new SimpleMeterRegistry();
         final QueryEngine engine;
         final Map<Integer, Link> links = new ConcurrentHashMap<>();
+
+        /** This node takes no snapshot before it completes. */
+        volatile CompletableFuture<Void> writeCompletion = CompletableFuture.completedFuture(null);
+
         private final QueryNode node;
 
         Member(int index, long memoryBytes) {
@@ -220,7 +234,7 @@ final class EngineGroup implements AutoCloseable {
 
         @Override
         public CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardId> shards) {
-            return CompletableFuture.completedFuture(null);
+            return writeCompletion.copy();
         }
 
         @Override

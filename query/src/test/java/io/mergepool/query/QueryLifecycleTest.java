@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.grpc.Context;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchIterator;
@@ -23,6 +24,7 @@ import io.mergepool.query.plan.JoinKey;
 import io.mergepool.query.plan.JoinKind;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.plan.SortKey;
+import io.mergepool.query.plan.WindowCall;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
@@ -30,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -227,6 +230,66 @@ class QueryLifecycleTest {
         assertThat(GROUP.runPlan(countRows(new PlanNode.Limit(partitionedJoin, 5, 300_000)))
                         .getFirst())
                 .containsExactly(300_000L);
+    }
+
+    @Test
+    void limitEndsWhenCoordinatorHasItsRowsBeforeAnOwnerStarts() {
+        try (EngineGroup group = new EngineGroup(2, 1 << 30)) {
+            TableDefinition table = group.createTable(
+                    new TableSchema(
+                            List.of(
+                                    new Column("id", ColumnType.BIGINT, false),
+                                    new Column("body", ColumnType.VARCHAR, false)),
+                            List.of(0),
+                            OptionalInt.empty()),
+                    2);
+            // The result takes several batches.
+            group.writeRows(
+                    table,
+                    LongStream.range(0, 400)
+                            .mapToObj(id -> new Object[] {id, id + "x".repeat(50_000)})
+                            .toList(),
+                    false);
+            CompletableFuture<Void> inboxClosure = new CompletableFuture<>();
+            group.members.getLast().writeCompletion = inboxClosure;
+            group.deliveryListener = message -> {
+                if (message.getCredit().getIsClosed()) {
+                    inboxClosure.complete(null);
+                }
+            };
+            PlanNode sample = new PlanNode.Limit(new PlanNode.Scan(table, List.of(0, 1), Expression.TRUE), 0, 100);
+
+            assertThat(group.runPlan(
+                            new PlanNode.Sort(sample, List.of(new SortKey(1, false, false)), PlanNode.NO_LIMIT)))
+                    .hasSize(100);
+        }
+    }
+
+    @Test
+    void linkThatLosesRowsOfAFinishedFragmentFailsTheQuery() {
+        try (EngineGroup group = new EngineGroup(3, 1 << 30)) {
+            TableDefinition table = group.createTable(RandomPlans.SCHEMA, 3);
+            group.writeRows(table, GROUP.getRows(TABLE), false);
+            WindowCall.FrameBound unbounded = new WindowCall.FrameBound.Unbounded();
+            PlanNode window = new PlanNode.Window(
+                    new PlanNode.Scan(table, List.of(RandomPlans.ID), Expression.TRUE),
+                    List.of(0),
+                    List.of(),
+                    List.of(new WindowCall(
+                            WindowCall.Kind.ROW_NUMBER, List.of(), null, unbounded, unbounded, ColumnType.BIGINT)));
+            group.runPlan(window);
+            group.waitUntilIdle();
+            EngineGroup.Link link = group.members.get(1).links.get(2);
+            link.losesMessages = true;
+
+            CompletableFuture<?> result = CompletableFuture.supplyAsync(() -> group.runPlan(window), CLIENTS);
+            EngineGroup.waitUntil(
+                    () -> link.hasLostMessage && group.members.get(1).countQueries() == 0);
+            link.breakLink();
+
+            checkFailure(result::join, ErrorCode.UNAVAILABLE, "link is broken");
+            group.waitUntilIdle();
+        }
     }
 
     @Test

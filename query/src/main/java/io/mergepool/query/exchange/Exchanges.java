@@ -7,7 +7,6 @@ import com.google.common.math.LongMath;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.vector.LongVector;
-import io.mergepool.protocol.ExchangeRows;
 import io.mergepool.query.pipeline.Operator;
 import io.mergepool.query.pipeline.Pipeline;
 import io.mergepool.query.pipeline.RowCollector;
@@ -331,10 +330,7 @@ public final class Exchanges {
     /** Sends every row to each of the nodes below {@code receiverCount}. */
     private void startSending(Pipeline rows, int receiverCount, boolean announcesStart) {
         if (announcesStart) {
-            mailboxes.sendRows(
-                    Mailboxes.COORDINATOR,
-                    ExchangeRows.newBuilder().setExchangeId(nextExchangeId).build(),
-                    null);
+            mailboxes.sendResponse();
         }
         startSenders(rows, receiverCount, (outbox, worker) -> {
             RowCollector collector = new RowCollector(rows, worker);

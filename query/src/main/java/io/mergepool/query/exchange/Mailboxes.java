@@ -29,6 +29,9 @@ public final class Mailboxes {
 
     private static final int MAX_WINDOW_BYTES = 2 << 20;
 
+    /** No exchange of a plan has it. */
+    private static final int RESPONSE_EXCHANGE_ID = Integer.MAX_VALUE;
+
     final long queryId;
     final int nodeIndex;
     final MemoryReservation memory;
@@ -38,6 +41,8 @@ public final class Mailboxes {
     private final Map<Integer, Outbox> outboxes = new ConcurrentHashMap<>();
     private final BitSet respondingNodes = new BitSet();
     private final CompletableFuture<Void> responseOfAllNodes = new CompletableFuture<>();
+
+    private volatile boolean hasResponded;
 
     /** @param connector returns the link to a node by its index */
     public Mailboxes(
@@ -58,9 +63,21 @@ public final class Mailboxes {
         return Math.min(MAX_WINDOW_BYTES, INBOX_BYTES / getNodeCount());
     }
 
-    /** Completes when every other node has sent rows, which it does only after it has taken its snapshots. */
+    /** Completes when every other node has sent rows or {@link #sendResponse}, as it does only after it has taken its snapshots. */
     public CompletableFuture<Void> getResponseOfAllNodes() {
         return responseOfAllNodes;
+    }
+
+    /** Sends the coordinator a message without rows, unless it has had one from this node.  */
+    public void sendResponse() {
+        if (!hasResponded) {
+            sendRows(
+                    COORDINATOR,
+                    ExchangeRows.newBuilder()
+                            .setExchangeId(RESPONSE_EXCHANGE_ID)
+                            .build(),
+                    null);
+        }
     }
 
     private synchronized void recordResponse(int senderIndex) {
@@ -139,6 +156,9 @@ public final class Mailboxes {
                             message.getIsLast());
         } else {
             sendMessage(receiverIndex, QueryMessage.newBuilder().setRows(message));
+            if (receiverIndex == COORDINATOR) {
+                hasResponded = true;
+            }
         }
     }
 

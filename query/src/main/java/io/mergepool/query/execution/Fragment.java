@@ -97,6 +97,16 @@ final class Fragment {
         return rows;
     }
 
+    /** Ends a fragment whose senders are done. If their receivers needed no rows, they have sent nothing. */
+    void finishSending() {
+        try {
+            mailboxes.sendResponse();
+            tasks.finishGroup();
+        } catch (MergepoolException error) {
+            tasks.failGroup(error);
+        }
+    }
+
     /** Tells the nodes that must know of the end: the coordinator stops the others, and they report an error to it. */
     void announceEnd(Optional<MergepoolException> error) {
         if (exchanges.isCoordinator()) {
@@ -106,13 +116,24 @@ final class Fragment {
                 }
             }
         } else if (error.isPresent()) {
-            sendEnd(
-                    Mailboxes.COORDINATOR,
-                    QueryEnd.newBuilder()
-                            .setErrorCode(error.get().getCode().name())
-                            .setErrorMessage(String.valueOf(error.get().getMessage()))
-                            .setRetryAfterMillis(error.get().getRetryAfter().toMillis()));
+            sendEnd(Mailboxes.COORDINATOR, createEnd(error.get()));
         }
+    }
+
+    private static QueryEnd.Builder createEnd(MergepoolException error) {
+        return QueryEnd.newBuilder()
+                .setErrorCode(error.getCode().name())
+                .setErrorMessage(String.valueOf(error.getMessage()))
+                .setRetryAfterMillis(error.getRetryAfter().toMillis());
+    }
+
+    /** Returns the message by which a node without a running fragment fails a query on its coordinator. */
+    static QueryMessage createFailureMessage(long queryId, int nodeIndex, MergepoolException error) {
+        return QueryMessage.newBuilder()
+                .setQueryId(queryId)
+                .setSenderIndex(nodeIndex)
+                .setEnd(createEnd(error))
+                .build();
     }
 
     private void sendEnd(int nodeIndex, QueryEnd.Builder end) {

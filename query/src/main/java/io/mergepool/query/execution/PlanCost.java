@@ -6,7 +6,7 @@ import io.mergepool.query.expression.Expressions;
 import io.mergepool.query.plan.PlanNode;
 import java.util.List;
 
-/** What the expressions of a plan's scans, filters and projections cost, whatever rows they read. */
+/** What the expressions of a plan's scans, filters, projections and joins cost, whatever rows they read. */
 record PlanCost(long nodeCount, boolean computesText) {
     /** A constant of an IN list is an expression, a protobuf message, and a key or an entry of a set. */
     private static final int HEAP_BYTES_PER_NODE = 256;
@@ -29,11 +29,12 @@ record PlanCost(long nodeCount, boolean computesText) {
         return new PlanCost(nodeCount, computesText);
     }
 
-    private static List<Expression> listExpressions(PlanNode plan) {
+    static List<Expression> listExpressions(PlanNode plan) {
         return switch (plan) {
             case PlanNode.Scan scan -> List.of(scan.filter());
             case PlanNode.Filter filter -> List.of(filter.condition());
             case PlanNode.Project project -> project.expressions();
+            case PlanNode.Join join -> List.of(join.condition());
             default -> List.of();
         };
     }

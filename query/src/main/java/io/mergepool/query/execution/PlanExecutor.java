@@ -10,10 +10,12 @@ import io.mergepool.format.batch.RowBatches;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.exchange.Exchanges;
 import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.Expressions;
 import io.mergepool.query.pipeline.MaterializedRows;
 import io.mergepool.query.pipeline.Operator;
 import io.mergepool.query.pipeline.Pipeline;
 import io.mergepool.query.pipeline.StreamingOperators;
+import io.mergepool.query.plan.JoinKind;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.scan.RuntimeFilter;
 import io.mergepool.query.scan.TableScan;
@@ -48,9 +50,15 @@ final class PlanExecutor {
         this.exchanges = fragment.exchanges;
     }
 
-    /** @param filters tests of the node's columns, which it may apply */
-    Relation executeNode(PlanNode node, List<RuntimeFilter> filters) {
+    /** @param offeredFilters tests of the node's columns, which it may apply */
+    Relation executeNode(PlanNode node, List<RuntimeFilter> offeredFilters) {
         tasks.checkActive();
+        // The creator of a filter discards the rows that it has falsified, but only after this node has evaluated them.
+        List<RuntimeFilter> filters = !offeredFilters.isEmpty()
+                        && Iterables.any(PlanCost.listExpressions(node), Expressions::canFail)
+                        && Iterables.any(node.getInputs(), PlanExecutor::canFilterFalsifyRows)
+                ? List.of()
+                : offeredFilters;
         return switch (node) {
             case PlanNode.Scan scan -> {
                 TableScan tableScan = createScan(scan, filters, consumerDepth > 0);
@@ -77,6 +85,13 @@ final class PlanExecutor {
             case PlanNode.UnionAll union -> executeUnion(union, filters);
             case PlanNode.Shared shared -> executeShared(shared);
         };
+    }
+
+    /** A scan may apply a runtime filter to only some rows, which leaves a group incomplete or a row without its match. */
+    private static boolean canFilterFalsifyRows(PlanNode node) {
+        return node instanceof PlanNode.Aggregate
+                || (node instanceof PlanNode.Join join && join.kind() != JoinKind.INNER && join.kind() != JoinKind.SEMI)
+                || Iterables.any(node.getInputs(), PlanExecutor::canFilterFalsifyRows);
     }
 
     /** Like {@link #executeNode}, for the input of a join, aggregation or sort. */

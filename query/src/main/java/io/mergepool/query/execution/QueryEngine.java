@@ -10,7 +10,6 @@ import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.PlanFragment;
-import io.mergepool.protocol.QueryEnd;
 import io.mergepool.protocol.QueryList;
 import io.mergepool.protocol.QueryMessage;
 import io.mergepool.protocol.QueryNode;
@@ -82,6 +81,7 @@ public final class QueryEngine implements AutoCloseable {
     private final QueryCaches caches;
     private final QueryMetrics metrics;
     private final Map<Long, Registration> registrationsByQueryId = new ConcurrentHashMap<>();
+    private final PeerLinkTracker peerLinks = new PeerLinkTracker();
 
     /** @param planExecutors by tenant name; gives each fragment from another node a thread that may block */
     public QueryEngine(
@@ -244,6 +244,7 @@ public final class QueryEngine implements AutoCloseable {
         registrationsByQueryId.put(queryId, new Registration(fragment, options, System.nanoTime()));
         var _ = tasks.getOutcome().thenAccept(error -> {
             registrationsByQueryId.remove(queryId);
+            peerLinks.recordFragmentEnd(queryId, error.isPresent());
             fragment.announceEnd(error);
             error.filter(cause -> options == null && cause.getCode() == ErrorCode.INTERNAL)
                     .ifPresent(cause -> LOGGER.error("A query fragment failed", cause));
@@ -260,20 +261,21 @@ public final class QueryEngine implements AutoCloseable {
         } else if (registration != null) {
             registration.fragment.receiveMessage(message);
         }
+        if (message.hasEnd()) {
+            peerLinks.removeQuery(message.getQueryId());
+        }
     }
 
     private void startFragment(long queryId, PlanFragment message, QueryLink coordinatorLink) {
         if (!message.getNodes(message.getNodeIndex()).equals(cluster.getLocalNode())) {
             // The sender meant an earlier process at this address. This one may have a fragment of its own.
-            coordinatorLink.sendMessage(QueryMessage.newBuilder()
-                    .setQueryId(queryId)
-                    .setSenderIndex(message.getNodeIndex())
-                    .setEnd(QueryEnd.newBuilder()
-                            .setErrorCode(ErrorCode.NOT_OWNER.name())
-                            .setErrorMessage("The shard's owner has restarted"))
-                    .build());
+            coordinatorLink.sendMessage(Fragment.createFailureMessage(
+                    queryId,
+                    message.getNodeIndex(),
+                    new MergepoolException(ErrorCode.NOT_OWNER, "The shard's owner has restarted")));
             return;
         }
+        peerLinks.addFragment(queryId, message.getNodeIndex(), coordinatorLink);
         Fragment fragment = registerFragment(
                 queryId,
                 message,
@@ -282,7 +284,7 @@ public final class QueryEngine implements AutoCloseable {
                 null,
                 index -> index == Mailboxes.COORDINATOR
                         ? coordinatorLink
-                        : cluster.getLink(message.getNodes(index), true));
+                        : peerLinks.addPeerLink(queryId, cluster.getLink(message.getNodes(index), true)));
         fragment.mailboxes.getLink(Mailboxes.COORDINATOR);
         var _ = fragment.awaitWrites(cluster)
                 .thenRunAsync(
@@ -293,7 +295,7 @@ public final class QueryEngine implements AutoCloseable {
                                     .getMemory()
                                     .reserveBytes(PlanCost.measurePlan(plan).estimateHeapBytes());
                             fragment.runPlan(plan, cluster);
-                            var _ = fragment.exchanges.getSendCompletion().thenRun(fragment.tasks::finishGroup);
+                            var _ = fragment.exchanges.getSendCompletion().thenRun(fragment::finishSending);
                             return fragment;
                         }),
                         message.getOnlyCopiesRows() ? lookupPool : planExecutors.apply(message.getTenantName()))
@@ -306,11 +308,14 @@ public final class QueryEngine implements AutoCloseable {
     /** Fails every query that has used {@code link}, which must refuse further messages already. */
     public void failLink(QueryLink link, MergepoolException error) {
         failQueries(mailboxes -> mailboxes.usesLink(link), error);
+        peerLinks.removeCoordinator(link);
+        peerLinks.reportFailure(link, error);
     }
 
     /** Like {@link #failLink} for a node that had no fragment left. Queries that have all its rows continue. */
     public void endLink(QueryLink link, MergepoolException error) {
         failQueries(mailboxes -> mailboxes.usesLink(link) && !mailboxes.hasResponseOver(link), error);
+        peerLinks.removeCoordinator(link);
     }
 
     private void failQueries(Predicate<Mailboxes> isAffected, MergepoolException error) {
