@@ -80,7 +80,7 @@ public final class RowSorter {
     }
 
     /** Returns the row indexes in order, reserved from {@code memory}. Rows that tie keep their order. Blocks. */
-    static int[] sortRows(
+    public static int[] sortRows(
             RowStore rows, List<SortKey> keys, short[] tiedKeyCounts, MemoryReservation memory, TaskGroup tasks) {
         memory.reserveBytes((long) BYTES_PER_ROW * rows.rowCount());
         RowSorter sorter = new RowSorter(rows, keys, tiedKeyCounts);

@@ -12,11 +12,13 @@ import org.jspecify.annotations.Nullable;
 /** The resources of one task: memory that is released when it ends, and the means to wait without a thread. */
 public final class Worker {
     private final MemoryReservation memory;
+    private final Runnable checkActive;
     private final LongConsumer reservation;
     private @Nullable CompletableFuture<Void> wakeUp;
 
     Worker(MemoryReservation memory, Runnable checkActive) {
         this.memory = memory;
+        this.checkActive = checkActive;
         this.reservation = sizeBytes -> {
             checkActive.run();
             memory.reserveBytes(sizeBytes);
@@ -26,6 +28,11 @@ public final class Worker {
     /** Returns the function that reserves bytes until the task ends. It throws once the query has ended, also for 0 bytes. */
     public LongConsumer getReservation() {
         return reservation;
+    }
+
+    /** Throws once the query has ended. A step whose work has no small bound calls it between the parts of that work. */
+    public void checkActive() {
+        checkActive.run();
     }
 
     public ScanBuffers createBuffers() {

@@ -9,6 +9,7 @@ import io.mergepool.query.vector.Batch;
 import io.mergepool.query.vector.ColumnAppender;
 import io.mergepool.storage.column.VectorColumn;
 import io.mergepool.storage.scan.ScanBuffers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes an aggregate over the frames of consecutive rows, for one worker. Equal frames share a result, and a frame
@@ -18,16 +19,29 @@ final class FrameAggregator {
     /** States that list their values are evaluated and dropped when they reach this size. */
     private static final int MAX_STATE_BYTES = 1 << 20;
 
+    /** The work for a percentile or a DISTINCT aggregate follows the size of each frame. */
+    private static final int MIN_LARGE_FRAME_ROW_COUNT = 256;
+
     private final WindowCall call;
     private final WindowFrames frames;
     private final SegmentTree tree;
+    private final @Nullable DistinctPositions distinctPositions;
+    private final Worker worker;
     private final MemoryReservation memory;
     private final ScanBuffers buffers;
     private final ColumnAppender results;
     private int lastFrameStart = -1;
     private int lastFrameEnd;
 
-    FrameAggregator(WindowCall call, WindowFrames frames, SegmentTree tree, MemoryReservation memory, Worker worker) {
+    FrameAggregator(
+            WindowCall call,
+            WindowFrames frames,
+            SegmentTree tree,
+            @Nullable DistinctPositions distinctPositions,
+            MemoryReservation memory,
+            Worker worker) {
+        this.distinctPositions = distinctPositions;
+        this.worker = worker;
         this.call = call;
         this.frames = frames;
         this.tree = tree;
@@ -44,6 +58,7 @@ final class FrameAggregator {
         results.appendRows(previousResults, lastResult, 0, lastResult[0] < 0 ? 0 : 1);
         int[] resultIndexes = buffers.getSelection(count);
         for (int index = 0; index < count; ) {
+            worker.checkActive();
             try (MemoryReservation stateMemory = memory.createChild()) {
                 index = aggregateFrames(start, index, count, resultIndexes, stateMemory);
             }
@@ -65,7 +80,7 @@ final class FrameAggregator {
                 if (extendsLastFrame) {
                     states.mergeGroup(states, groupCount - 1, groupCount);
                 }
-                tree.mergeRange(extendsLastFrame ? lastFrameEnd : frameStart, frameEnd, states, groupCount++);
+                mergeRows(frameStart, extendsLastFrame ? lastFrameEnd : frameStart, frameEnd, states, groupCount++);
                 lastFrameStart = frameStart;
                 lastFrameEnd = frameEnd;
             }
@@ -73,5 +88,21 @@ final class FrameAggregator {
         }
         results.appendRows(states.computeResults(0, groupCount), Batch.ALL_ROWS, 0, groupCount);
         return index;
+    }
+
+    /** Merges the positions [start, end) of the frame that begins at {@code frameStart} into a group of {@code states}. */
+    private void mergeRows(int frameStart, int start, int end, Accumulator states, int group) {
+        if (end - start >= MIN_LARGE_FRAME_ROW_COUNT) {
+            worker.checkActive();
+        }
+        if (distinctPositions == null) {
+            tree.mergeRange(start, end, states, group);
+            return;
+        }
+        for (int position = start; position < end; position++) {
+            if (distinctPositions.isFirstOccurrence(position, frameStart)) {
+                tree.mergeRange(position, position + 1, states, group);
+            }
+        }
     }
 }

@@ -16,7 +16,6 @@ import io.mergepool.query.plan.WindowCall;
 import io.mergepool.query.sort.SortedRows;
 import io.mergepool.query.task.TaskGroup;
 import io.mergepool.query.task.Worker;
-import io.mergepool.query.value.SqlErrors;
 import io.mergepool.query.vector.Batch;
 import io.mergepool.query.vector.ColumnAppender;
 import io.mergepool.storage.column.VectorColumn;
@@ -88,12 +87,12 @@ public final class WindowEvaluation {
             case LAG, LEAD, FIRST_VALUE, LAST_VALUE, NTH_VALUE -> worker -> createValueFunction(call, worker);
             case AGGREGATE -> {
                 AggregateCall aggregate = requireNonNull(call.aggregate());
-                if (aggregate.isDistinct()) {
-                    throw SqlErrors.createUnsupported("DISTINCT in a window function");
-                }
                 SegmentTree tree = new SegmentTree(sorted, aggregate, tasks);
+                DistinctPositions distinctPositions =
+                        aggregate.isDistinct() ? new DistinctPositions(sorted, aggregate, tasks) : null;
                 yield worker -> {
-                    FrameAggregator aggregator = new FrameAggregator(call, frames, tree, sorted.memory(), worker);
+                    FrameAggregator aggregator =
+                            new FrameAggregator(call, frames, tree, distinctPositions, sorted.memory(), worker);
                     return (batch, start) -> aggregator.computeColumn(start, batch.getRowCount());
                 };
             }
