@@ -4,6 +4,7 @@ import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.NumericFunctions;
 import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.vector.WideDecimals;
 import io.mergepool.storage.scan.ScanBuffers;
@@ -25,7 +26,7 @@ final class ExactArithmeticKernel extends CallKernel {
 
     ExactArithmeticKernel(Expression.Call call, VectorCompiler compiler) {
         super(call, compiler);
-        function = call.function();
+        function = call.function() == ScalarFunction.CHECKED_DIVIDE ? ScalarFunction.DIVIDE : call.function();
         maxValue = getMaxValue(call.type());
         leftBuffers = compiler.createBuffers();
         rightBuffers = compiler.createBuffers();
@@ -80,12 +81,20 @@ final class ExactArithmeticKernel extends CallKernel {
         if (function == ScalarFunction.DIVIDE
                 && right instanceof LongVector divisors
                 && missingScale + rightScale >= 0) {
-            return tryComputeDecimals(
-                    nulls,
-                    count,
-                    index -> result.loadValue(left, index)
-                            .shiftDigits(missingScale + rightScale, mode)
-                            .divideBy(divisors.values()[index], mode));
+            Int128 minQuotient = new Int128()
+                    .loadValue(
+                            new LongVector(new long[] {findPowerOfTen(NumericFunctions.MIN_QUOTIENT_DIGITS - 1)}, null),
+                            0);
+            return tryComputeDecimals(nulls, count, index -> {
+                boolean isDividendZero = result.loadValue(left, index).getLowWord() == 0 && result.getHighWord() == 0;
+                result.shiftDigits(missingScale + rightScale, mode).divideBy(divisors.values()[index], mode);
+                if (call.function() == ScalarFunction.CHECKED_DIVIDE
+                        && !isDividendZero
+                        && result.hasMagnitudeBelow(minQuotient)) {
+                    throw new ArithmeticException("The quotient must be checked for lost digits");
+                }
+                return result;
+            });
         }
         if ((function == ScalarFunction.ADD || function == ScalarFunction.SUBTRACT)
                 && leftFactor != 0

@@ -6,6 +6,7 @@ import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.NumericFunctions;
 import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.expression.TimeField;
 import io.mergepool.storage.column.ValueOrder;
@@ -29,8 +30,8 @@ final class LongPairKernel extends CallKernel {
                                         : left
                         : isGreatest ? Math::max : Math::min;
             case POWER ->
-                (base, exponent) -> Double.doubleToRawLongBits(
-                        Math.pow(Double.longBitsToDouble(base), Double.longBitsToDouble(exponent)));
+                (base, exponent) -> Double.doubleToRawLongBits(NumericFunctions.computePower(
+                        Double.longBitsToDouble(base), Double.longBitsToDouble(exponent)));
             default ->
                 findDifference(call.function(), TimeField.valueOf((String)
                         requireNonNull(((Expression.Constant) call.arguments().getLast()).value())));

@@ -70,6 +70,7 @@ public final class TextVolume {
     private static long computeResultLength(ScalarFunction function, long[] argumentLengths) {
         return switch (function) {
             case CONCAT -> argumentLengths[0] + argumentLengths[1];
+            case NORMALIZE_ESCAPE -> 2 * argumentLengths[0];
             case REPLACE -> argumentLengths[0] * Math.max(1, argumentLengths[2]);
             default -> Arrays.stream(argumentLengths).max().orElse(0);
         };

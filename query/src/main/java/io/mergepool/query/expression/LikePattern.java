@@ -41,10 +41,7 @@ public final class LikePattern {
      * @param escape one character, or empty for none
      */
     public static LikePattern compile(String pattern, String escape) {
-        if (TextFunctions.countCharacters(escape) > 1) {
-            throw createInvalidArgument("ESCAPE takes one character; found " + SqlErrors.quoteValue(escape));
-        }
-        int escapeCharacter = escape.isEmpty() ? -1 : escape.codePointAt(0);
+        int escapeCharacter = parseEscape(escape);
         List<byte[]> segments = new ArrayList<>();
         ByteArrayOutputStream segment = new ByteArrayOutputStream();
         boolean isEscaped = false;
@@ -71,6 +68,31 @@ public final class LikePattern {
         }
         segments.add(segment.toByteArray());
         return new LikePattern(segments.toArray(byte[][]::new));
+    }
+
+    private static int parseEscape(String escape) {
+        if (TextFunctions.countCharacters(escape) > 1) {
+            throw createInvalidArgument("ESCAPE takes one character; found " + SqlErrors.quoteValue(escape));
+        }
+        return escape.isEmpty() ? -1 : escape.codePointAt(0);
+    }
+
+    /** See {@link ScalarFunction#NORMALIZE_ESCAPE}. */
+    static String normalizeEscape(String pattern, String escape) {
+        int escapeCharacter = parseEscape(escape);
+        StringBuilder result = new StringBuilder();
+        boolean isEscaped = false;
+        for (int character : pattern.codePoints().toArray()) {
+            boolean isEscape = !isEscaped && character == escapeCharacter;
+            if (isEscape || (!isEscaped && character == '\\')) {
+                result.append('\\');
+            }
+            if (!isEscape) {
+                result.appendCodePoint(character);
+            }
+            isEscaped = isEscape;
+        }
+        return result.toString();
     }
 
     public boolean matches(String text) {

@@ -10,7 +10,10 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 
 /** Arithmetic on values that are not NULL. A result outside its type, and exact division by zero, are errors. */
-final class NumericFunctions {
+public final class NumericFunctions {
+    /** The significant digits that a rounded CHECKED_DIVIDE must keep. */
+    public static final int MIN_QUOTIENT_DIGITS = 9;
+
     private static final int MAX_ROUNDING_DIGITS = 400;
 
     private NumericFunctions() {}
@@ -32,6 +35,22 @@ final class NumericFunctions {
         } catch (ArithmeticException error) {
             throw createInvalidArgument("%s of %s and %s overflows %s".formatted(operation, left, right, type));
         }
+    }
+
+    static BigDecimal computeCheckedQuotient(Object dividend, Object divisor, ColumnType type) {
+        BigDecimal quotient = (BigDecimal) computeArithmetic(ScalarFunction.DIVIDE, dividend, divisor, type);
+        if (quotient.precision() < MIN_QUOTIENT_DIGITS
+                && quotient.multiply(SqlValues.toDecimal(divisor)).compareTo(SqlValues.toDecimal(dividend)) != 0) {
+            throw createInvalidArgument(
+                    ("The quotient of %s and %s has fewer than %d significant digits as %s; round it,"
+                                    + " cast it to a DECIMAL with the scale that it needs, or cast an operand to DOUBLE")
+                            .formatted(
+                                    Casts.formatValue(dividend),
+                                    Casts.formatValue(divisor),
+                                    MIN_QUOTIENT_DIGITS,
+                                    type));
+        }
+        return quotient;
     }
 
     private static double computeDouble(ScalarFunction operation, double left, double right) {
@@ -81,6 +100,11 @@ final class NumericFunctions {
     static Object computeSign(Object value, ColumnType type) {
         boolean isNaN = value instanceof Double number && number.isNaN();
         return Casts.castValue(isNaN ? 0L : (long) Integer.signum(SqlValues.compareValues(value, 0L)), type);
+    }
+
+    /** Unlike {@link Math#pow}, follows IEEE 754 for a base of 1 or -1 with an exponent that is not finite. */
+    public static double computePower(double base, double exponent) {
+        return base == 1 || (base == -1 && Double.isInfinite(exponent)) ? 1 : Math.pow(base, exponent);
     }
 
     static double computeReal(ScalarFunction function, double value) {

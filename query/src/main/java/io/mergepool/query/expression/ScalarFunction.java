@@ -44,6 +44,8 @@ public enum ScalarFunction {
     MULTIPLY,
     DIVIDE,
     REMAINDER,
+    /** DIVIDE of DECIMALs, but an error if rounding leaves fewer than {@link NumericFunctions#MIN_QUOTIENT_DIGITS} digits. */
+    CHECKED_DIVIDE,
     NEGATE,
     ABS,
     SIGN,
@@ -62,6 +64,8 @@ public enum ScalarFunction {
     CONCAT,
     /** (text, pattern, escape character or ''). */
     LIKE,
+    /** (pattern, escape character or ''): the same pattern with a backslash as its escape character. */
+    NORMALIZE_ESCAPE,
     UPPER,
     LOWER,
     LENGTH,

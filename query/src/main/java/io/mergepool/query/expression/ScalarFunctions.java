@@ -91,15 +91,17 @@ public final class ScalarFunctions {
             case CAST -> Casts.castValue(first, type);
             case ADD, SUBTRACT, MULTIPLY, DIVIDE, REMAINDER ->
                 NumericFunctions.computeArithmetic(function, first, second, type);
+            case CHECKED_DIVIDE -> NumericFunctions.computeCheckedQuotient(first, second, type);
             case NEGATE -> NumericFunctions.negateNumber(first, type);
             case ABS -> NumericFunctions.computeAbsoluteValue(first, type);
             case SIGN -> NumericFunctions.computeSign(first, type);
             case ROUND, TRUNCATE, FLOOR, CEIL ->
                 NumericFunctions.roundNumber(first, (Long) second, getRoundingMode(function), type);
-            case POWER -> Math.pow((Double) first, (Double) second);
+            case POWER -> NumericFunctions.computePower((Double) first, (Double) second);
             case SQRT, EXP, LN, LOG10 -> NumericFunctions.computeReal(function, (Double) first);
             case CONCAT -> TextFunctions.concatenateText((String) first, (String) second);
             case LIKE -> LikePattern.compile((String) second, (String) last).matches((String) first);
+            case NORMALIZE_ESCAPE -> LikePattern.normalizeEscape((String) first, (String) second);
             case UPPER -> TextFunctions.mapCharacters((String) first, Character::toUpperCase);
             case LOWER -> TextFunctions.mapCharacters((String) first, Character::toLowerCase);
             case LENGTH -> TextFunctions.countCharacters((String) first);

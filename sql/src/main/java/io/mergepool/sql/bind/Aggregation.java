@@ -154,7 +154,7 @@ final class Aggregation {
         return call.function() != ScalarFunction.DIVIDE
                 ? null
                 : columnsByKey.entrySet().stream()
-                        .filter(entry -> Calls.findArguments(entry.getKey(), ScalarFunction.DIVIDE)
+                        .filter(entry -> Calls.findArguments(entry.getKey(), ScalarFunction.CHECKED_DIVIDE)
                                 .equals(call.arguments()))
                         .map(Map.Entry::getValue)
                         .findFirst()
@@ -188,7 +188,9 @@ final class Aggregation {
         boolean isDecomposable = finest.calls().stream().allMatch(Aggregation::isDecomposable)
                 && Relations.findOuterColumns(finest).isEmpty()
                 && sets.stream().anyMatch(set -> set.size() == finest.groups().size());
-        Relation shared = context.allocator.createShared(finest, finest.getColumns());
+        Relation source = isDecomposable
+                ? context.allocator.createShared(finest, finest.getColumns())
+                : context.allocator.makeRepeatable(finest.input());
         List<Relation> inputs = new ArrayList<>();
         List<List<ColumnReference>> inputColumns = new ArrayList<>();
         for (List<ColumnReference> set : sets) {
@@ -217,8 +219,7 @@ final class Aggregation {
                                 : result);
             }
             groupingResults.keySet().forEach(keys -> outputs.add(computeGrouping(keys, set)));
-            RelationBuilder builder = new RelationBuilder(
-                    context, new Relation.Aggregate(isDecomposable ? shared : finest.input(), set, calls, results));
+            RelationBuilder builder = new RelationBuilder(context, new Relation.Aggregate(source, set, calls, results));
             inputColumns.add(builder.toColumns(outputs));
             inputs.add(builder.getRelation());
         }

@@ -83,7 +83,7 @@ final class ArithmeticBinder {
         return reciprocal != null
                 ? createArithmetic(ScalarFunction.MULTIPLY, left, reciprocal)
                 : Calls.createCall(
-                        operation,
+                        operation == ScalarFunction.DIVIDE ? ScalarFunction.CHECKED_DIVIDE : operation,
                         TypeRules.getDecimalResultType(operation, left, right),
                         toDecimal(left),
                         toDecimal(right));

@@ -48,6 +48,7 @@ final class BindContext {
     private @Nullable Object[] parameters = {};
     private boolean subtractsOffsets;
     private boolean hasReadParameter;
+    private boolean hasSubquery;
     private int timeReadCount;
     private int queryCount;
     private long nodeCount;
@@ -74,6 +75,15 @@ final class BindContext {
 
     boolean hasReadParameter() {
         return hasReadParameter;
+    }
+
+    void recordSubquery() {
+        hasSubquery = true;
+    }
+
+    /** Unlike {@link #subqueries}, also counts one that the values of the parameters have made a constant. */
+    boolean hasSubquery() {
+        return hasSubquery;
     }
 
     Operand getParameter(int index) {

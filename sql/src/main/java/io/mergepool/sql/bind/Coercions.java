@@ -182,9 +182,9 @@ final class Coercions {
                 && type.kind() != TypeKind.VARCHAR) {
             throw createInvalidArgument("Cannot convert %s to %s".formatted(source, type));
         }
-        // A quotient is rounded once, to the scale of the cast, which may be larger than its own.
-        List<Expression> quotient = Calls.findArguments(expression, ScalarFunction.DIVIDE);
-        return !quotient.isEmpty() && source.kind() == TypeKind.DECIMAL && type.scale() > source.scale()
+        // A quotient is rounded once, to the scale of its innermost cast, which may be larger than its own.
+        List<Expression> quotient = Calls.findArguments(expression, ScalarFunction.CHECKED_DIVIDE);
+        return !quotient.isEmpty() && type.kind() == TypeKind.DECIMAL && type.scale() >= source.scale()
                 ? new Call(ScalarFunction.DIVIDE, quotient, type)
                 : Calls.createCast(expression, type);
     }
@@ -197,6 +197,9 @@ final class Coercions {
             expression = readValue(constant.value(), UNCONSTRAINED_DECIMAL, Usage.ASSIGNMENT);
         }
         ColumnType type = expression.type();
+        if (type.kind() == TypeKind.DECIMAL) {
+            return expression;
+        }
         return castTo(
                 Operand.of(expression),
                 Casts.isExactNumeric(type)

@@ -153,7 +153,8 @@ final class ExpressionBinder {
             case IN ->
                 Operand.of(new ComparisonBinder(context)
                         .bindAny(ScalarFunction.EQUAL, operands.getFirst(), operands.subList(1, operands.size())));
-            case CONCAT -> bindUniformCall(operator, operands, ColumnType.VARCHAR, ColumnType.VARCHAR);
+            case CONCAT, NORMALIZE_ESCAPE ->
+                bindUniformCall(operator, operands, ColumnType.VARCHAR, ColumnType.VARCHAR);
             case LIKE -> bindUniformCall(operator, operands, ColumnType.VARCHAR, ColumnType.BOOLEAN);
             case POWER -> bindUniformCall(operator, operands, ColumnType.DOUBLE, ColumnType.DOUBLE);
             default ->
@@ -223,6 +224,7 @@ final class ExpressionBinder {
     }
 
     private BoundQuery bindSubquery(QuerySyntax query) {
+        context.recordSubquery();
         return new QueryBinder(context, scope, scope.namedQueries).bindQuery(query);
     }
 
@@ -278,7 +280,12 @@ final class ExpressionBinder {
                 .toList();
         Expression condition = new ComparisonBinder(context)
                 .bindRowComparison(syntax.comparison(), Operand.ofAll(operands), Operand.ofAll(table.columns()));
-        return context.subqueries.addSubquery(
-                new Subqueries.Match(table.relation(), operands, syntax.comparison(), table.columns(), condition));
+        // The matches and the NULLs are found in separate reads of the subquery.
+        return context.subqueries.addSubquery(new Subqueries.Match(
+                context.allocator.makeRepeatable(table.relation()),
+                operands,
+                syntax.comparison(),
+                table.columns(),
+                condition));
     }
 }

@@ -128,6 +128,13 @@ final class Intervals {
     /** @param operation MULTIPLY or DIVIDE */
     static Interval scaleInterval(ScalarFunction operation, Interval unscaled, Expression factor) {
         Interval interval = separateDays(unscaled);
+        if (interval.equals(fromMicros(ZERO))) {
+            // Parts that are 0 are omitted below, and one must remain to be NULL for a NULL factor.
+            return new Interval(
+                    ZERO,
+                    Calls.createCast(ArithmeticBinder.createArithmetic(operation, ZERO, factor), ColumnType.BIGINT),
+                    ZERO);
+        }
         if (operation == ScalarFunction.MULTIPLY && isWholeNumber(factor)) {
             Expression count = Calls.createCast(factor, ColumnType.BIGINT);
             return new Interval(
@@ -187,6 +194,23 @@ final class Intervals {
 
     /** Each field comes from one of the three parts, so 36 hours have no day. For EPOCH, a year has 365.25 days. */
     static Expression extractField(TimeField field, Interval source) {
+        Expression value = computeField(field, source);
+        // An interval is NULL if any of its parts is. EPOCH reads all of them.
+        List<Expression> nullTests = Stream.of(source.months(), source.days(), source.micros())
+                .map(part -> Calls.createPredicate(ScalarFunction.IS_NULL, part))
+                .filter(test -> !test.equals(Expression.FALSE))
+                .toList();
+        return nullTests.isEmpty() || field == TimeField.EPOCH
+                ? value
+                : Calls.createCall(
+                        ScalarFunction.CASE,
+                        value.type(),
+                        Calls.createConnective(ScalarFunction.OR, nullTests),
+                        new Constant(null, value.type()),
+                        value);
+    }
+
+    private static Expression computeField(TimeField field, Interval source) {
         Interval interval = field == TimeField.EPOCH ? source : separateDays(source);
         Expression years = divideBy(interval.months(), TimeField.YEAR.getMonthCount());
         return switch (field) {

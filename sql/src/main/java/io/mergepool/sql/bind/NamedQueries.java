@@ -57,7 +57,7 @@ final class NamedQueries {
             List<ColumnReference> columns = context.allocator.createColumns(firstUse.columns());
             context.countNodes(columns.size() + Relations.countOperators(firstUse.relation()));
             return new BoundTable(
-                    new Relation.Union(List.of(firstUse.relation()), List.of(firstUse.columns()), columns),
+                    Relations.renameColumns(firstUse.relation(), firstUse.columns(), columns),
                     firstUse.names(),
                     columns);
         }
@@ -66,13 +66,26 @@ final class NamedQueries {
                 .toTable(context)
                 .renameColumns(innermost.syntax().columnNames());
         Relation relation = table.relation();
-        if ((!hasAggregate(relation) && Relations.isDeterministic(relation))
-                || !Relations.findOuterColumns(relation).isEmpty()) {
+        // Binding the text again would give new identifiers to all shared subplans but those of earlier queries.
+        if (Relations.isDeterministic(relation, innermost.earlier()::containsShared)
+                && !(hasAggregate(relation)
+                        && Relations.findOuterColumns(relation).isEmpty())) {
             return table;
         }
         firstUse = new BoundTable(
                 context.allocator.createShared(relation, table.columns()), table.names(), table.columns());
         return firstUse;
+    }
+
+    private boolean containsShared(Relation.Shared shared) {
+        for (NamedQueries queries = this; queries.definition != null; queries = queries.definition.earlier()) {
+            if (queries.firstUse != null
+                    && queries.firstUse.relation() instanceof Relation.Shared own
+                    && own.sharedId() == shared.sharedId()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean hasAggregate(Relation relation) {

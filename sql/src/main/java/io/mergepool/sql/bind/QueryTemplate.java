@@ -83,7 +83,7 @@ public final class QueryTemplate {
         }
         QueryTemplate template = new QueryTemplate(statement, select.where(), table, fields, plan);
         template.bindCondition(context);
-        return Optional.of(template).filter(_ -> context.subqueries.isEmpty());
+        return Optional.of(template).filter(_ -> !context.hasSubquery());
     }
 
     /** Returns false once the table's name refers to another table or schema. */

@@ -1,7 +1,5 @@
 package io.mergepool.sql.bind;
 
-import static java.util.Objects.requireNonNull;
-
 import io.mergepool.format.ColumnType;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.Call;
@@ -12,7 +10,9 @@ import io.mergepool.query.plan.AggregateCall;
 import io.mergepool.query.plan.JoinKind;
 import io.mergepool.query.plan.SortKey;
 import io.mergepool.sql.optimize.Decorrelator;
+import io.mergepool.sql.optimize.DomainSource;
 import io.mergepool.sql.optimize.Simplifier;
+import io.mergepool.sql.optimize.SubqueryGuard;
 import io.mergepool.sql.relation.Calls;
 import io.mergepool.sql.relation.Relation;
 import io.mergepool.sql.relation.Relations;
@@ -23,19 +23,24 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Extends a relation with computed columns and filters, and joins the subqueries that those use. */
 final class RelationBuilder {
+    /** The value of the subquery is valid for the rows that satisfy {@code guard}. */
+    private record SubqueryUse(ColumnReference placeholder, Expression guard) {}
+
     private final BindContext context;
     private final Map<Expression, ColumnReference> columnsByExpression = new HashMap<>();
-    private final Map<ColumnReference, Expression> valuesByPlaceholder = new HashMap<>();
+    private final Map<SubqueryUse, Expression> valuesByUse = new HashMap<>();
     private final Map<ColumnReference, Expression> pendingColumns = new LinkedHashMap<>();
     private Relation relation;
 
     /** The relation without the joins of the current clause's subqueries, so that their domains do not nest. */
-    private Relation domainSource;
+    private DomainSource domainSource;
 
     /** Caches the columns of {@link #relation}. */
     private @Nullable BitSet columnIds;
@@ -45,7 +50,7 @@ final class RelationBuilder {
     RelationBuilder(BindContext context, Relation relation) {
         this.context = context;
         this.relation = relation;
-        this.domainSource = relation;
+        this.domainSource = new DomainSource(relation);
     }
 
     Relation getRelation() {
@@ -59,10 +64,15 @@ final class RelationBuilder {
 
     /** Continues with an operator whose input is {@link #getRelation}. */
     void setRelation(Relation newRelation) {
+        if (!valuesByUse.isEmpty()) {
+            // Joining a subquery again while its columns remain would give two inputs the same identifiers.
+            BitSet droppedIds = relation.getColumnIds();
+            droppedIds.andNot(newRelation.getColumnIds());
+            valuesByUse.values().removeIf(value -> Relations.readsAny(value, droppedIds));
+        }
         extendRelation(newRelation);
         hasJoinedSubquery = false;
         columnsByExpression.clear();
-        valuesByPlaceholder.clear();
     }
 
     private void extendRelation(Relation newRelation) {
@@ -163,16 +173,35 @@ final class RelationBuilder {
 
     /** Joins the subqueries of {@code expression}, and returns it in terms of the joined columns. */
     Expression joinSubqueries(Expression expression) {
-        return context.subqueries.isEmpty()
-                ? expression
-                : Expressions.replaceColumns(expression, this::joinPlaceholder);
+        return context.subqueries.isEmpty() ? expression : joinSubqueries(expression, () -> Expression.TRUE);
     }
 
-    private Expression joinPlaceholder(ColumnReference column) {
+    /** @param guard returns the condition under which a row evaluates {@code expression} */
+    private Expression joinSubqueries(Expression expression, Supplier<Expression> guard) {
+        if (!(expression instanceof Call call)) {
+            return expression instanceof ColumnReference column ? joinPlaceholder(column, guard) : expression;
+        }
+        List<Expression> arguments = new ArrayList<>(call.arguments().size());
+        Supplier<Expression> argumentGuard = () -> Guards.createGuard(call.function(), arguments, guard.get());
+        for (Expression argument : call.arguments()) {
+            arguments.add(joinSubqueries(argument, argumentGuard));
+        }
+        return new Call(call.function(), arguments, call.type());
+    }
+
+    private Expression joinPlaceholder(ColumnReference column, Supplier<Expression> guard) {
         Subqueries.Subquery subquery = context.subqueries.findSubquery(column);
-        Expression value = subquery == null ? column : valuesByPlaceholder.get(column);
+        if (subquery == null) {
+            return column;
+        }
+        SubqueryUse use = new SubqueryUse(column, Expression.TRUE);
+        if (!valuesByUse.containsKey(use) && needsGuard(subquery)) {
+            use = new SubqueryUse(column, guard.get());
+            context.countCopy(Operand.of(use.guard()));
+        }
+        Expression value = valuesByUse.get(use);
         if (value == null) {
-            value = switch (requireNonNull(subquery)) {
+            value = switch (use.guard().equals(Expression.TRUE) ? subquery : applyGuard(subquery, use.guard())) {
                 case Subqueries.Scalar scalar -> joinScalar(scalar);
                 case Subqueries.Match match ->
                     Calls.createPredicate(
@@ -180,10 +209,64 @@ final class RelationBuilder {
                             joinTrueMatches(match),
                             Calls.createPredicate(ScalarFunction.AND, joinUnknownMatches(match), Calls.UNKNOWN));
             };
-            valuesByPlaceholder.put(column, value);
+            valuesByUse.put(use, value);
         }
         context.countCopy(Operand.of(value));
         return value;
+    }
+
+    private boolean needsGuard(Subqueries.Subquery subquery) {
+        return switch (subquery) {
+            case Subqueries.Scalar scalar -> SubqueryGuard.needsGuard(scalar.relation(), scalar.value());
+            case Subqueries.Match match ->
+                SubqueryGuard.needsGuard(match.relation())
+                        || Expressions.canFail(match.condition())
+                        || !context.subqueries
+                                .listPlaceholders(match.condition())
+                                .isEmpty();
+        };
+    }
+
+    /** Returns a subquery that has the value of {@code subquery} where {@code guard} holds, and fails for no other row. */
+    private Subqueries.Subquery applyGuard(Subqueries.Subquery subquery, Expression guard) {
+        return switch (subquery) {
+            case Subqueries.Scalar scalar -> {
+                // It may be joined again under another guard, so it shows only a new column.
+                ColumnReference value =
+                        context.allocator.createColumn(scalar.value().type());
+                yield new Subqueries.Scalar(
+                        guardRelation(
+                                Relations.renameColumns(scalar.relation(), List.of(scalar.value()), List.of(value)),
+                                guard),
+                        value);
+            }
+            case Subqueries.Match match -> {
+                UnaryOperator<Expression> guardOperands = expression -> Guards.guardOperands(
+                        joinSubqueries(expression, () -> guard), Relations.collectIds(match.columns()), guard);
+                List<Expression> operands =
+                        match.operands().stream().map(guardOperands).toList();
+                Expression condition = guardOperands.apply(match.condition());
+                yield new Subqueries.Match(
+                        SubqueryGuard.needsGuard(match.relation())
+                                ? guardRelation(match.relation(), guard)
+                                : match.relation(),
+                        operands,
+                        match.comparison(),
+                        match.columns(),
+                        condition);
+            }
+        };
+    }
+
+    private Relation guardRelation(Relation subquery, Expression guard) {
+        fixDomainSource();
+        BitSet joinedIds = getRelation().getColumnIds();
+        joinedIds.andNot(domainSource.getRelation().getColumnIds());
+        if (Relations.readsAny(guard, joinedIds)) {
+            hasJoinedSubquery = false;
+            fixDomainSource();
+        }
+        return SubqueryGuard.applyGuard(subquery, guard, domainSource.getRelation(), context.allocator);
     }
 
     private Expression joinScalar(Subqueries.Scalar scalar) {
@@ -295,11 +378,8 @@ final class RelationBuilder {
     private void fixDomainSource() {
         if (!hasJoinedSubquery) {
             hasJoinedSubquery = true;
-            if (!Relations.isDeterministic(getRelation())
-                    && Relations.findOuterColumns(relation).isEmpty()) {
-                extendRelation(context.allocator.createShared(relation, relation.getColumns()));
-            }
-            domainSource = relation;
+            extendRelation(context.allocator.makeRepeatable(getRelation()));
+            domainSource = new DomainSource(relation);
         }
     }
 }

@@ -11,6 +11,7 @@ import io.mergepool.query.plan.WindowCall;
 import io.mergepool.query.plan.WindowCall.FrameBound;
 import io.mergepool.query.value.Casts;
 import io.mergepool.sql.parse.ExpressionSyntax;
+import io.mergepool.sql.parse.QuerySyntax;
 import io.mergepool.sql.parse.WindowSyntax;
 import io.mergepool.sql.relation.Calls;
 import io.mergepool.sql.relation.Relations;
@@ -53,13 +54,17 @@ final class WindowBinder {
         WindowSyntax window = resolveBase(syntax);
         List<Expression> partitionKeys = window.partitionKeys().stream()
                 .flatMap(key -> expressions.bindOperand(key).getElements().stream())
-                .map(context.coercions::resolveOperand)
+                .map(context.coercions::resolveSortKey)
                 .toList();
         List<Windows.OrderKey> order = new ArrayList<>();
-        window.order()
-                .forEach(item -> order.add(new Windows.OrderKey(
-                        expressions.bindValue(item.expression()), item.isDescending(), item.isNullFirst())));
-        List<Windows.FrameEnd> ends = bindFrame(window.frame(), order);
+        boolean hasIntervalKey = false;
+        for (QuerySyntax.OrderItem item : window.order()) {
+            Operand key = expressions.bindOperand(item.expression());
+            hasIntervalKey |= key instanceof Operand.Interval;
+            order.add(new Windows.OrderKey(
+                    context.coercions.resolveSortKey(key), item.isDescending(), item.isNullFirst()));
+        }
+        List<Windows.FrameEnd> ends = bindFrame(window.frame(), order, hasIntervalKey);
         return scope.windows.addWindow(
                 new Windows.BoundWindow(
                         kind, arguments, aggregate, partitionKeys, order, ends.getFirst(), ends.getLast(), type),
@@ -137,14 +142,15 @@ final class WindowBinder {
     }
 
     /** Returns the start and the end. For a RANGE with an offset, converts the key in {@code order} to their type. */
-    private List<Windows.FrameEnd> bindFrame(WindowSyntax.@Nullable Frame frame, List<Windows.OrderKey> order) {
+    private List<Windows.FrameEnd> bindFrame(
+            WindowSyntax.@Nullable Frame frame, List<Windows.OrderKey> order, boolean hasIntervalKey) {
         if (frame == null) {
             return List.of(
                     new Windows.FrameEnd(new FrameBound.Unbounded(), null),
                     new Windows.FrameEnd(order.isEmpty() ? new FrameBound.Unbounded() : new FrameBound.Peers(), null));
         }
         List<Windows.FrameEnd> ends = Stream.of(frame.start(), frame.end())
-                .map(bound -> bindEnd(bound, frame.isRange(), order))
+                .map(bound -> bindEnd(bound, frame.isRange(), order, hasIntervalKey))
                 .toList();
         List<Expression> values =
                 ends.stream().flatMap(end -> Stream.ofNullable(end.value())).toList();
@@ -162,7 +168,8 @@ final class WindowBinder {
                 .toList();
     }
 
-    private Windows.FrameEnd bindEnd(WindowSyntax.Bound bound, boolean isRange, List<Windows.OrderKey> order) {
+    private Windows.FrameEnd bindEnd(
+            WindowSyntax.Bound bound, boolean isRange, List<Windows.OrderKey> order, boolean hasIntervalKey) {
         if (bound.offset() == null) {
             FrameBound current = isRange ? new FrameBound.Peers() : new FrameBound.Rows(0);
             return new Windows.FrameEnd(
@@ -176,6 +183,9 @@ final class WindowBinder {
         }
         if (order.size() != 1) {
             throw createInvalidArgument("RANGE with an offset needs one ORDER BY key; found " + order.size());
+        }
+        if (hasIntervalKey) {
+            offset = Operand.of(Intervals.toMicros(Intervals.requireInterval(offset)));
         }
         Expression key = order.getFirst().expression();
         Operand wideKey = context.countCopy(

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class Decorrelator {
     private final ColumnAllocator allocator;
     private final BitSet outerIds;
-    private final Relation domainSource;
+    private final DomainSource domainSource;
 
     /**
      * For each outer row, the subquery's rows are those of {@code relation} that satisfy {@code conjuncts}.
@@ -45,8 +45,8 @@ public final class Decorrelator {
     /** A relation in which each outer row selects one value of {@code keys}. */
     private record KeyedInput(Relation relation, List<Expression> conjuncts, List<ColumnReference> keys) {}
 
-    /** @param domainSource a relation that contains every outer row; evaluated only if lifting is impossible */
-    public Decorrelator(ColumnAllocator allocator, BitSet outerIds, Relation domainSource) {
+    /** @param domainSource evaluated only if lifting is impossible */
+    public Decorrelator(ColumnAllocator allocator, BitSet outerIds, DomainSource domainSource) {
         this.allocator = allocator;
         this.outerIds = outerIds;
         this.domainSource = domainSource;
@@ -71,9 +71,7 @@ public final class Decorrelator {
         if (!(inlined.relation() instanceof Relation.Aggregate aggregate)
                 || !aggregate.groups().isEmpty()
                 || !isCorrelated(aggregate)) {
-            boolean hasOneRow = inlined.relation().equals(Relation.Rows.SINGLE_ROW)
-                    || (inlined.relation() instanceof Relation.Aggregate
-                            && Relations.hasAtMostOneRow(inlined.relation()));
+            boolean hasOneRow = hasOneRow(inlined.relation());
             JoinInput input = hasOneRow ? inlined : decorrelateRows(subquery);
             return hasOneRow ? input : new JoinInput(input.relation(), input.conjuncts(), List.of(value));
         }
@@ -87,7 +85,12 @@ public final class Decorrelator {
                 emptyResults.applyToAll(inlined.outputs()));
     }
 
-    private static JoinInput inlineComputations(Relation relation, Expression output) {
+    static boolean hasOneRow(Relation relation) {
+        return relation.equals(Relation.Rows.SINGLE_ROW)
+                || (relation instanceof Relation.Aggregate && Relations.hasAtMostOneRow(relation));
+    }
+
+    static JoinInput inlineComputations(Relation relation, Expression output) {
         if (relation instanceof Relation.Compute compute) {
             Substitution substitution = new Substitution(compute.results(), compute.expressions());
             if (substitution.isCheapFor(output)) {
@@ -102,7 +105,7 @@ public final class Decorrelator {
                 .filter(column -> outerIds.get(column.index()))
                 .toList();
         DomainPushdown.Expanded expanded =
-                new DomainPushdown(allocator, domainSource, outerColumns).expandRelation(subquery);
+                domainSource.createPushdown(allocator, outerColumns).expandRelation(subquery);
         return new JoinInput(expanded.relation(), Relations.matchColumns(outerColumns, expanded.domainColumns()));
     }
 

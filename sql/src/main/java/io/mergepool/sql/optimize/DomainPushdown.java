@@ -14,6 +14,8 @@ import io.mergepool.sql.relation.Relations;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,11 +29,24 @@ final class DomainPushdown {
     private final ColumnAllocator allocator;
     private final Relation outerRelation;
     private final List<ColumnReference> outerColumns;
+    private final Map<Integer, Expanded> expansionsBySharedId;
+    private final Predicate<Relation> isGuarded;
 
     /** The rows of a subquery for each value of the domain, which is in {@code domainColumns}. */
     record Expanded(Relation relation, List<ColumnReference> domainColumns) {}
 
-    DomainPushdown(ColumnAllocator allocator, Relation outerRelation, List<ColumnReference> outerColumns) {
+    /**
+     * @param expansionsBySharedId the shared subplans that have been expanded for this domain; receives further ones
+     * @param isGuarded whether a relation must be evaluated only for the domain's values even if it reads none of them
+     */
+    DomainPushdown(
+            ColumnAllocator allocator,
+            Relation outerRelation,
+            List<ColumnReference> outerColumns,
+            Map<Integer, Expanded> expansionsBySharedId,
+            Predicate<Relation> isGuarded) {
+        this.expansionsBySharedId = expansionsBySharedId;
+        this.isGuarded = isGuarded;
         this.allocator = allocator;
         this.outerRelation = outerRelation;
         this.outerColumns = outerColumns;
@@ -46,6 +61,8 @@ final class DomainPushdown {
             return expandJoin(join);
         } else if (relation instanceof Relation.Union union) {
             return expandUnion(union);
+        } else if (relation instanceof Relation.Shared shared) {
+            return expandShared(shared);
         }
         Expanded input = expandRelation(relation.getInputs().getFirst());
         if (relation instanceof Relation.Aggregate aggregate
@@ -157,6 +174,26 @@ final class DomainPushdown {
         return new Expanded(new Relation.Compute(joined, values, domainColumns), domainColumns);
     }
 
+    /** All occurrences read one expansion. Each gets domain columns of its own, because they may be joined. */
+    private Expanded expandShared(Relation.Shared shared) {
+        Expanded expansion = expansionsBySharedId.get(shared.sharedId());
+        if (expansion == null) {
+            Expanded input = expandRelation(shared.input());
+            expansion = new Expanded(
+                    allocator.createShared(
+                            input.relation(), Relations.concatenateLists(shared.columns(), input.domainColumns())),
+                    input.domainColumns());
+            expansionsBySharedId.put(shared.sharedId(), expansion);
+        }
+        List<ColumnReference> domainColumns = allocator.createColumns(outerColumns);
+        return new Expanded(
+                Relations.renameColumns(
+                        expansion.relation(),
+                        expansion.relation().getColumns(),
+                        Relations.concatenateLists(shared.columns(), domainColumns)),
+                domainColumns);
+    }
+
     private Expanded expandUnion(Relation.Union union) {
         List<Relation> inputs = new ArrayList<>();
         List<List<ColumnReference>> inputColumns = new ArrayList<>();
@@ -182,6 +219,6 @@ final class DomainPushdown {
     }
 
     private boolean isCorrelated(Relation relation) {
-        return !Collections.disjoint(Relations.findOuterColumns(relation), outerColumns);
+        return !Collections.disjoint(Relations.findOuterColumns(relation), outerColumns) || isGuarded.test(relation);
     }
 }

@@ -20,9 +20,10 @@ public final class Simplifier {
     private Simplifier() {}
 
     public static Expression simplifyExpression(Expression expression) {
-        if (!(expression instanceof Call call)) {
+        if (!(expression instanceof Call original)) {
             return expression;
         }
+        Call call = QuotientChecks.removeChecks(original);
         List<Expression> arguments = new ArrayList<>(call.arguments().size());
         for (Expression argument : call.arguments()) {
             arguments.add(simplifyExpression(argument));

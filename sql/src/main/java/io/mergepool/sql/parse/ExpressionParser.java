@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses expressions by precedence climbing, with PostgreSQL's precedences. */
 final class ExpressionParser {
+    private static final ExpressionSyntax NO_ESCAPE = new ExpressionSyntax.UntypedLiteral("");
+
     private static final int MICROSECOND_DIGITS = 6;
     private static final ExpressionSyntax NULL = new ExpressionSyntax.UntypedLiteral(null);
 
@@ -192,18 +194,22 @@ final class ExpressionParser {
         if (!tokens.acceptAny("LIKE", "ILIKE")) {
             throw tokens.createSyntaxError("BETWEEN, IN, LIKE or ILIKE");
         }
-        Stream<ExpressionSyntax> operands = Stream.of(left, parseAbove(Precedence.MEMBERSHIP), parseEscapeCharacter());
-        return new ExpressionSyntax.Operation(
-                ScalarFunction.LIKE,
-                operands.map(operand -> ignoresCase ? createCall("lower", operand) : operand)
-                        .toList());
+        ExpressionSyntax pattern = parseAbove(Precedence.MEMBERSHIP);
+        ExpressionSyntax escape = parseEscapeCharacter();
+        if (ignoresCase && !escape.equals(NO_ESCAPE)) {
+            // The escape character keeps its case, so it is replaced by one that has none.
+            pattern = createOperation(ScalarFunction.NORMALIZE_ESCAPE, pattern, escape);
+            escape = new ExpressionSyntax.UntypedLiteral("\\");
+        }
+        return ignoresCase
+                ? createOperation(ScalarFunction.LIKE, createCall("lower", left), createCall("lower", pattern), escape)
+                : createOperation(ScalarFunction.LIKE, left, pattern, escape);
     }
 
     private ExpressionSyntax parseEscapeCharacter() {
         boolean isJdbcEscape = tokens.acceptText("{", "ESCAPE");
-        ExpressionSyntax character = isJdbcEscape || tokens.acceptText("ESCAPE")
-                ? parseAbove(Precedence.MEMBERSHIP)
-                : new ExpressionSyntax.UntypedLiteral("");
+        ExpressionSyntax character =
+                isJdbcEscape || tokens.acceptText("ESCAPE") ? parseAbove(Precedence.MEMBERSHIP) : NO_ESCAPE;
         if (isJdbcEscape) {
             tokens.expectText("}");
         }

@@ -111,7 +111,7 @@ public final class Calls {
         }
         Expression last = call.arguments().getLast();
         boolean isPartial = switch (call.function()) {
-            case DIVIDE, REMAINDER, SUBSTRING, SPLIT_PART -> !(last instanceof Constant);
+            case DIVIDE, CHECKED_DIVIDE, REMAINDER, SUBSTRING, SPLIT_PART -> !(last instanceof Constant);
             case CAST ->
                 last.type().kind() == TypeKind.VARCHAR
                         || last.type().kind() == TypeKind.DOUBLE

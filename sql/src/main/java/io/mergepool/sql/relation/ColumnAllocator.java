@@ -21,6 +21,11 @@ public final class ColumnAllocator {
                 .toList();
     }
 
+    /** Returns a relation with the rows of {@code relation}, which are the same in each of its occurrences in a plan. */
+    public Relation makeRepeatable(Relation relation) {
+        return Relations.isDeterministic(relation) ? relation : createShared(relation, relation.getColumns());
+    }
+
     public Relation.Shared createShared(Relation input, List<ColumnReference> columns) {
         return new Relation.Shared(
                 sharedCount++, input, columns.stream().distinct().toList());

@@ -80,7 +80,7 @@ public sealed interface Relation {
     record Union(List<Relation> inputs, List<List<ColumnReference>> inputColumns, List<ColumnReference> columns)
             implements Relation {}
 
-    /** See {@link PlanNode.Shared}. {@code input} is uncorrelated, and nothing is pushed into it. */
+    /** See {@link PlanNode.Shared}. No condition is pushed into {@code input}. */
     record Shared(int sharedId, Relation input, List<ColumnReference> columns) implements Relation {}
 
     default List<Relation> getInputs() {

@@ -17,6 +17,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Properties of relations, and constructors that several rewrites share. */
@@ -30,6 +31,12 @@ public final class Relations {
 
     public static Relation createDistinct(Relation input, List<ColumnReference> columns) {
         return new Relation.Aggregate(input, columns.stream().distinct().toList(), List.of(), List.of());
+    }
+
+    /** Returns {@code columns} of {@code input} as {@code newColumns}, and none of its other columns. */
+    public static Relation renameColumns(
+            Relation input, List<ColumnReference> columns, List<ColumnReference> newColumns) {
+        return new Relation.Union(List.of(input), List.of(columns), newColumns);
     }
 
     public static Relation addRowNumber(
@@ -102,7 +109,7 @@ public final class Relations {
         }
     }
 
-    private static List<Expression> getExpressions(Relation relation) {
+    public static List<Expression> getExpressions(Relation relation) {
         return switch (relation) {
             case Relation.Filter filter -> filter.conjuncts();
             case Relation.Compute compute -> compute.expressions();
@@ -137,6 +144,11 @@ public final class Relations {
 
     /** Returns whether the rows do not depend on the order in which the inputs arrive, which differs between runs. */
     public static boolean isDeterministic(Relation relation) {
+        return isDeterministic(relation, _ -> true);
+    }
+
+    /** @param isComputedOnce whether a shared subplan has the same identifier in each evaluation of {@code relation} */
+    public static boolean isDeterministic(Relation relation, Predicate<Relation.Shared> isComputedOnce) {
         boolean dependsOnOrder = switch (relation) {
             case Relation.Order order -> order.dropsRows();
             case Relation.Window _ -> true;
@@ -144,8 +156,9 @@ public final class Relations {
                 aggregate.calls().stream().anyMatch(call -> call.type().kind() == TypeKind.DOUBLE);
             default -> false;
         };
-        return relation instanceof Relation.Shared
-                || (!dependsOnOrder && relation.getInputs().stream().allMatch(Relations::isDeterministic));
+        return (relation instanceof Relation.Shared shared && isComputedOnce.test(shared))
+                || (!dependsOnOrder
+                        && relation.getInputs().stream().allMatch(input -> isDeterministic(input, isComputedOnce)));
     }
 
     /** Returns false only if {@code expression} is NULL for no row of {@code relation}. */

@@ -13,14 +13,17 @@ import io.mergepool.sql.parse.StatementSyntax;
 import io.mergepool.sql.plan.PlanFormatter;
 import io.mergepool.sql.plan.StatementPlan;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The shapes of plans on a star schema. Their results are compared with other databases in the cli module. */
 class OptimizerTest {
@@ -91,6 +94,35 @@ class OptimizerTest {
             """)
     void pushesPlainComparisonsAndUsedColumnsIntoScan(String sql, String expectedPlan) {
         assertThat(PlanFormatter.formatPlan(planQuery(sql))).containsExactly(expectedPlan);
+    }
+
+    /** Each query needs twice the rows of one subplan that depend on the order of their input. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WITH t AS (SELECT item_id, avg(amount) AS mean FROM sales GROUP BY 1 HAVING item_id IN (SELECT item_id FROM items)) SELECT * FROM t WHERE mean = (SELECT max(mean) FROM t)",
+                "WITH t AS (SELECT * FROM (SELECT * FROM sales LIMIT 9) s WHERE item_id IN (SELECT item_id FROM items)) SELECT 1 FROM t a JOIN t b USING (line)",
+                "SELECT * FROM items i, LATERAL (SELECT (SELECT count(*) FROM stock WHERE quantity > mean) FROM (SELECT avg(amount) AS mean FROM sales WHERE item_id = i.item_id) m) t",
+                "SELECT (WITH t AS (SELECT line FROM sales WHERE item_id = i.item_id LIMIT 3) SELECT count(*) FROM t a JOIN t b USING (line)) FROM items i",
+                "SELECT 1 FROM items WHERE item_id NOT IN (SELECT item_id FROM sales ORDER BY day LIMIT 3)",
+                "SELECT item_id > ALL (SELECT item_id FROM sales LIMIT 3) FROM items",
+                "SELECT 1 FROM stores s WHERE city_id NOT IN (SELECT item_id FROM sales WHERE store_id = s.store_id LIMIT 3)",
+                "SELECT day, avg(amount) FROM (SELECT * FROM sales LIMIT 100) t GROUP BY ROLLUP (day)",
+                "SELECT * FROM items i, LATERAL (SELECT day, sum(amount) FROM (SELECT * FROM sales WHERE item_id = i.item_id LIMIT 9) t GROUP BY ROLLUP (day)) t"
+            })
+    void evaluatesOrderDependentSubplanOnce(String sql) {
+        assertThat(countSalesScans(planQuery(sql), new HashSet<>())).isEqualTo(1);
+    }
+
+    private static int countSalesScans(PlanNode node, Set<Integer> computedSharedIds) {
+        if (node instanceof PlanNode.Shared shared && !computedSharedIds.add(shared.sharedId())) {
+            return 0;
+        }
+        return node instanceof PlanNode.Scan scan && scan.table().name().equals("sales")
+                ? 1
+                : node.getInputs().stream()
+                        .mapToInt(input -> countSalesScans(input, computedSharedIds))
+                        .sum();
     }
 
     @Test

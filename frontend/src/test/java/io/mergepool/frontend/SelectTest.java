@@ -1,0 +1,166 @@
+package io.mergepool.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Results of single queries on the real engine. */
+class SelectTest {
+    @AutoClose
+    private static SqlServerFixture server;
+
+    @BeforeAll
+    static void createTables() throws Exception {
+        server = new SqlServerFixture();
+        server.executeUpdate(
+                "CREATE TABLE customers (id INT PRIMARY KEY, name VARCHAR, divisor INT, joined_at TIMESTAMP, left_at TIMESTAMP)");
+        server.executeUpdate("""
+                INSERT INTO customers VALUES (1, 'ann', 0, '2020-01-01', '2024-03-01'), (2, 'bob', 2, '2021-01-01', NULL),
+                (3, 'cyd', NULL, '2022-01-01', '2022-01-03')""");
+        server.executeUpdate("CREATE TABLE orders (id INT PRIMARY KEY, customer_id INT, amount INT)");
+        server.executeUpdate("INSERT INTO orders VALUES (1, 1, 10), (2, 1, 20), (3, 2, 30), (4, 3, 50)");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", quoteCharacter = '~', textBlock = """
+            SELECT customer_id, (SELECT name FROM customers c WHERE c.id = o.customer_id) AS name, sum(amount) FROM orders o GROUP BY customer_id HAVING name <> 'cyd' ORDER BY 1 => 1|ann|30;2|bob|30
+            SELECT id, (SELECT sum(amount) FROM orders WHERE customer_id = c.id) AS total FROM customers c QUALIFY rank() OVER (ORDER BY total DESC) = 1 => 3|50
+            SELECT sum(total) FROM (SELECT id, (SELECT sum(amount) FROM orders WHERE customer_id = c.id) AS total FROM customers c GROUP BY id HAVING total > 0) t => 110
+            SELECT (SELECT max(amount) FROM orders WHERE customer_id = c.id) AS top FROM customers c GROUP BY id HAVING top IN (SELECT amount FROM orders WHERE id > 2) QUALIFY rank() OVER (ORDER BY top) = 1 ORDER BY top + 1 => 30
+            SELECT id, CASE WHEN divisor <> 0 THEN (SELECT sum(amount / c.divisor) FROM orders) END AS share FROM customers c GROUP BY id, divisor HAVING share > 0 => 2|55
+            """)
+    void aliasOfSubqueryKeepsEachRowOnce(String sql, String expectedRows) throws Exception {
+        assertThat(server.queryText(sql)).isEqualTo(expectedRows);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", quoteCharacter = '~', textBlock = """
+            CASE WHEN divisor <> 0 THEN 100 / divisor IN (SELECT amount FROM orders) END => null;true;null
+            CASE WHEN divisor <> 0 THEN 100 / divisor NOT IN (SELECT amount FROM orders WHERE customer_id = c.id) END => null;true;null
+            CASE WHEN divisor = 0 THEN NULL ELSE 100 / divisor >= ALL (SELECT amount FROM orders) END => null;true;null
+            CASE WHEN divisor <> 0 THEN 15 IN (SELECT amount / c.divisor FROM orders) END => null;true;null
+            CASE WHEN divisor <> 0 THEN (SELECT sum(amount / c.divisor) FROM orders WHERE customer_id = c.id) END => null;15;null
+            CASE WHEN divisor <> 0 THEN (SELECT amount / c.divisor FROM orders WHERE id = c.id) END => null;10;null
+            CASE WHEN divisor <> 0 THEN (SELECT id FROM orders WHERE amount = 100 / c.divisor) END => null;4;null
+            CASE WHEN divisor <> 0 THEN (SELECT amount / c.divisor FROM orders ORDER BY 1 DESC LIMIT 1) END => null;25;null
+            CASE WHEN divisor = 0 THEN 0 WHEN EXISTS (SELECT 1 FROM orders WHERE amount / c.divisor = 5) THEN 1 ELSE 2 END => 0;1;2
+            CASE WHEN id > 0 THEN CASE WHEN divisor <> 0 THEN (SELECT count(*) FROM orders WHERE amount / c.divisor > 9) END END => null;3;null
+            coalesce(CASE WHEN divisor = 0 THEN -1 END, (SELECT max(amount / c.divisor) FROM orders)) => -1;25;null
+            CASE WHEN (SELECT min(divisor) FROM customers) > 0 THEN (SELECT sum(100 / divisor) FROM customers) ELSE id END => 1;2;3
+            CASE WHEN (SELECT min(amount) FROM orders) > 0 THEN (SELECT sum(100 / amount) FROM orders) ELSE id END => 20;20;20
+            CASE WHEN (SELECT divisor FROM customers WHERE id = c.id) <> 0 THEN (SELECT sum(amount / c.divisor) FROM orders) END => null;55;null
+            CASE WHEN id > 1 THEN (SELECT 100 / amount FROM orders WHERE customer_id = c.id) END => null;3;2
+            CASE WHEN id > 1 THEN 5 IN (SELECT 100 / amount FROM orders) END => null;true;true
+            CASE WHEN divisor <> 0 THEN (SELECT sum(amount / c.divisor) FROM orders) IN (SELECT 55) END => null;true;null
+            (SELECT max(CASE WHEN c.divisor <> 0 THEN (SELECT sum(p.amount / c.divisor) FROM orders p WHERE p.id = o.id) END) FROM orders o) => null;25;null
+            """)
+    void conditionalGuardsSubquery(String expression, String expectedRows) throws Exception {
+        assertThat(server.queryText("SELECT " + expression + " FROM customers c ORDER BY c.id"))
+                .isEqualTo(expectedRows);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", quoteCharacter = '~', textBlock = """
+            (SELECT (SELECT count(*) FROM orders u WHERE u.amount > m.mean) FROM (SELECT avg(amount) AS mean FROM orders WHERE customer_id = c.id) m) => 3;1;0
+            (SELECT (SELECT count(*) FROM orders u WHERE u.amount < m.amount) FROM (SELECT amount FROM orders WHERE customer_id = c.id ORDER BY id DESC LIMIT 1) m) => 1;2;3
+            (WITH m AS (SELECT amount FROM orders WHERE customer_id >= c.id ORDER BY id LIMIT 2) SELECT sum(a.amount * b.amount) FROM m a, m b) => 900;6400;2500
+            2 NOT IN (SELECT divisor FROM customers WHERE id >= c.id ORDER BY id LIMIT 1) => true;false;null
+            (SELECT sum(mean) FROM (SELECT avg(amount) AS mean FROM (SELECT * FROM orders WHERE id >= c.id ORDER BY id LIMIT 2) t GROUP BY ROLLUP (id)) t) => 45.0;75.0;120.0
+            """)
+    void correlatedSharedSubplanHasRowsOfEachOuterRow(String expression, String expectedRows) throws Exception {
+        assertThat(server.queryText("SELECT " + expression + " FROM customers c ORDER BY c.id"))
+                .isEqualTo(expectedRows);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", quoteCharacter = '~', textBlock = """
+            extract(YEAR FROM left_at - joined_at) => 0;null;0
+            extract(MONTH FROM left_at - joined_at) => 0;null;0
+            extract(HOUR FROM divisor * INTERVAL '1 day') => 0;0;null
+            extract(DAY FROM divisor * INTERVAL '0 days') => 0;0;null
+            extract(DAY FROM INTERVAL '1 day' + (left_at - joined_at)) => 1522;null;3
+            extract(YEAR FROM joined_at + divisor * INTERVAL '0 days') => 2020;2021;null
+            rank() OVER (ORDER BY left_at - joined_at) => 2;3;1
+            count(*) OVER (PARTITION BY (left_at - joined_at) * 0) => 2;1;2
+            count(*) OVER (ORDER BY left_at - joined_at RANGE INTERVAL '2000 days' PRECEDING) => 2;1;1
+            'axb' ILIKE 'axb' ESCAPE 'X' AND 'A%' ILIKE 'aX%' ESCAPE 'X' AND name NOT ILIKE 'aX%' ESCAPE 'X' => true;true;true
+            'a\\b' ILIKE 'A\\B' ESCAPE '!' AND 'a\\' ILIKE 'A\\\\' ESCAPE '\\' AND name ILIKE 'B!O_' ESCAPE '!' => false;true;false
+            power(id, CAST('Infinity' AS DOUBLE)) => 1.0;Infinity;Infinity
+            power(1, CAST('NaN' AS DOUBLE)) + power(-1, CAST('-Infinity' AS DOUBLE)) => 2.0;2.0;2.0
+            CAST(CAST(id / 3.0 AS DECIMAL(38, 20)) AS DECIMAL(38, 22)) => 0.3333333333333333333300;0.6666666666666666666700;1.0000000000000000000000
+            """)
+    void computesExpression(String expression, String expectedRows) throws Exception {
+        assertThat(server.queryText("SELECT " + expression + " FROM customers ORDER BY customers.id"))
+                .isEqualTo(expectedRows);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", quoteCharacter = '~', textBlock = """
+            count(DISTINCT customer_id) OVER () => 3;3;3;3
+            sum(DISTINCT customer_id) OVER (ORDER BY id) => 1;1;3;6
+            count(DISTINCT customer_id) OVER (ORDER BY id ROWS BETWEEN CURRENT ROW AND 1 FOLLOWING) => 1;2;2;1
+            count(DISTINCT customer_id) FILTER (WHERE id > 1) OVER (ORDER BY id) => 0;1;2;3
+            count(DISTINCT 'x' || nullif(customer_id, 3)) OVER (PARTITION BY id % 2) => 2;1;2;1
+            """)
+    void windowAggregatesDistinctValues(String expression, String expectedRows) throws Exception {
+        assertThat(server.queryText("SELECT " + expression + " FROM orders ORDER BY orders.id"))
+                .isEqualTo(expectedRows);
+    }
+
+    @Test
+    void smallQuotientKeepsItsDigitsOrFails() throws Exception {
+        String from =
+                " FROM (SELECT CAST(id * 0.000000000001 AS DECIMAL(38, 18)) AS x, id FROM customers) t WHERE id = ";
+        assertThatThrownBy(() -> server.queryRows("SELECT x / 3" + from + 1))
+                .hasMessageContaining("fewer than 9 significant digits");
+        assertThatThrownBy(() -> server.queryRows("SELECT round(x / 3 * 1000000000000, 10)" + from + 1))
+                .hasMessageContaining("significant digits");
+        assertThatThrownBy(() -> server.queryRows("SELECT x / 3000000000 > 0" + from + 1))
+                .hasMessageContaining("significant digits");
+        assertThat(server.queryText("SELECT x / 3" + from + 3)).isEqualTo("1.000000E-12");
+        assertThat(server.queryText(
+                        "SELECT CAST(x / 3 AS DECIMAL(38, 22)), round(x / 3 * 100, 2), x / 3 < 0.5, CAST(x / 3 AS INT)"
+                                + from + 1))
+                .isEqualTo("3.333333333E-13|0.00|true|0");
+    }
+
+    @Test
+    void planForNullParameterIsNotReusedForSubquery() throws Exception {
+        String sql = "SELECT id, amount FROM orders WHERE id = (SELECT ?)";
+        assertThat(server.queryText(sql, new Object[] {null})).isEmpty();
+        assertThat(server.queryText(sql, 3L)).isEqualTo("3|30");
+    }
+
+    /** The key filter of the outer join passes 95% of the events, so their scan skips it on some pages. */
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", quoteCharacter = '~', textBlock = """
+            SELECT amount, 100 / (SELECT count(*) FROM prices p WHERE p.amount = e.amount) AS share FROM events e => 50|50
+            SELECT amount, 1000 / (count(*) / 40) AS share FROM events GROUP BY amount => 1000|1000
+            """)
+    void joinFilterDoesNotMakeExpressionFail(String shares, String expectedRows) throws Exception {
+        try (SqlServerFixture otherServer = new SqlServerFixture()) {
+            otherServer.executeUpdate("CREATE TABLE listed (id INT PRIMARY KEY)");
+            otherServer.executeUpdate("CREATE TABLE prices (id INT PRIMARY KEY, amount INT)");
+            otherServer.executeUpdate("CREATE TABLE events (id INT PRIMARY KEY, amount INT)");
+            otherServer.executeUpdate(IntStream.range(0, 1000)
+                    .mapToObj(id -> "(" + id + ")")
+                    .collect(Collectors.joining(", ", "INSERT INTO listed VALUES ", "")));
+            otherServer.executeUpdate(
+                    "INSERT INTO prices SELECT a.id * 1000 + b.id, b.id FROM listed a, listed b WHERE a.id < 2");
+            otherServer.executeUpdate(
+                    "INSERT INTO events SELECT a.id * 1000 + b.id, b.id FROM listed a, listed b WHERE a.id < 40");
+
+            assertThat(otherServer.queryText(
+                            "SELECT min(share), max(share) FROM (%s) t JOIN listed ON t.amount = listed.id AND listed.id %% 20 <> 10"
+                                    .formatted(shares)))
+                    .isEqualTo(expectedRows);
+        }
+    }
+}

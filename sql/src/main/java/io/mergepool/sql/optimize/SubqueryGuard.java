@@ -1,0 +1,83 @@
+package io.mergepool.sql.optimize;
+
+import io.mergepool.format.ColumnType;
+import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.Expression.ColumnReference;
+import io.mergepool.query.expression.Expressions;
+import io.mergepool.query.plan.AggregateCall;
+import io.mergepool.sql.relation.Calls;
+import io.mergepool.sql.relation.ColumnAllocator;
+import io.mergepool.sql.relation.Relation;
+import io.mergepool.sql.relation.Relations;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+
+/**
+ * Keeps a subquery in a branch of CASE or COALESCE from failing for the outer rows that do not take that branch. The
+ * <em>guard</em> is the condition under which they take it.
+ */
+public final class SubqueryGuard {
+    private SubqueryGuard() {}
+
+    /** Returns whether {@code relation} has an expression that can fail and that a guard would keep from being evaluated. */
+    public static boolean needsGuard(Relation relation) {
+        if (relation instanceof Relation.Shared
+                && Relations.findOuterColumns(relation).isEmpty()) {
+            return false;
+        }
+        for (Expression expression : Relations.getExpressions(relation)) {
+            if (Expressions.canFail(expression)) {
+                BitSet inputIds = new BitSet();
+                relation.getInputs().forEach(input -> inputIds.or(input.getColumnIds()));
+                // A condition on the subquery's own columns is evaluated in its scan, before any guard.
+                if (!Relations.readsOnly(expression, inputIds)
+                        || (relation instanceof Relation.Compute && Calls.isPartial(expression))) {
+                    return true;
+                }
+            }
+        }
+        return relation.getInputs().stream().anyMatch(SubqueryGuard::needsGuard);
+    }
+
+    /** Like {@link #needsGuard(Relation)} for a scalar subquery, whose last computations may move into the branch. */
+    public static boolean needsGuard(Relation subquery, ColumnReference value) {
+        Relation input = Decorrelator.inlineComputations(subquery, value).relation();
+        return needsGuard(Decorrelator.hasOneRow(input) ? input : subquery);
+    }
+
+    /**
+     * Returns a subquery with the rows of {@code subquery} for each row of {@code source} that satisfies {@code guard}.
+     * It is evaluated only for those, and reads the columns of {@code source} only in equalities at its top.
+     */
+    public static Relation applyGuard(Relation subquery, Expression guard, Relation source, ColumnAllocator allocator) {
+        BitSet sourceIds = source.getColumnIds();
+        List<ColumnReference> outerColumns = Relations.findOuterColumns(subquery).stream()
+                .filter(column -> sourceIds.get(column.index()))
+                .toList();
+        // A filter by the guard itself could move below a join, to rows for which the guard fails.
+        ColumnReference isRowSelected = allocator.createColumn(ColumnType.BOOLEAN);
+        ColumnReference isValueSelected = allocator.createColumn(ColumnType.BOOLEAN);
+        Relation selectedValues = new Relation.Filter(
+                new Relation.Aggregate(
+                        new Relation.Compute(source, List.of(guard), List.of(isRowSelected)),
+                        outerColumns,
+                        List.of(new AggregateCall(
+                                AggregateCall.Kind.MAX,
+                                isRowSelected.index(),
+                                false,
+                                AggregateCall.NO_COLUMN,
+                                0,
+                                ColumnType.BOOLEAN)),
+                        List.of(isValueSelected)),
+                List.of(isValueSelected));
+        DomainPushdown.Expanded expanded = new DomainPushdown(
+                        allocator,
+                        selectedValues,
+                        outerColumns.isEmpty() ? List.of(isValueSelected) : outerColumns,
+                        new HashMap<>(),
+                        SubqueryGuard::needsGuard)
+                .expandRelation(subquery);
+        return Relations.addFilter(expanded.relation(), Relations.matchColumns(outerColumns, expanded.domainColumns()));
+    }
+}
