@@ -6,6 +6,7 @@ import com.google.protobuf.Any;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
 import io.mergepool.frontend.flight.CallMemory;
+import io.mergepool.frontend.flight.RowCountTickets;
 import io.mergepool.frontend.statement.StatementStore;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryUse;
@@ -71,6 +72,7 @@ final class SqlServerFixture implements AutoCloseable {
         warehouse.mutationDecoder = service::decodeMutation;
         server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                 .maxInboundMessageSize(SqlLimits.MAX_WRITE_BYTES)
+                .intercept(new RowCountTickets())
                 .addService(service)
                 .addStreamTracerFactory(CallMemory.TRACER_FACTORY)
                 .build()

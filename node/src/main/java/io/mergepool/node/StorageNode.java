@@ -12,6 +12,7 @@ import io.mergepool.common.RejectedSecretCounter;
 import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.common.ThreadScheduling;
 import io.mergepool.frontend.FlightSqlService;
+import io.mergepool.frontend.flight.RowCountTickets;
 import io.mergepool.frontend.statement.StatementStore;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.node.admin.AdminAuthorization;
@@ -223,6 +224,7 @@ final class StorageNode implements AutoCloseable {
                 .intercept(new StoreFailureInterceptor(store.getHealth()))
                 .intercept(new RejectedSecretCounter(
                         registry, Set.of(JobServiceGrpc.SERVICE_NAME, PeerServiceGrpc.SERVICE_NAME)))
+                .intercept(new RowCountTickets())
                 .addService(sql)
                 .addService(ServerInterceptors.intercept(admin, new AdminAuthorization(settings.secrets(), tenants)))
                 .addService(

@@ -14,14 +14,15 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.BatchIterator;
+import io.mergepool.format.batch.RowBatch;
 import io.mergepool.frontend.arrow.ArrowResultEncoder;
 import io.mergepool.frontend.arrow.ArrowSchemas;
 import io.mergepool.frontend.statement.UpdateServices;
 import io.mergepool.protocol.ProducerReference;
-import io.mergepool.protocol.SqlValue;
 import io.mergepool.protocol.StatementHandle;
 import io.mergepool.query.Session;
 import io.mergepool.query.TableDefinition;
+import io.mergepool.query.value.Batches;
 import io.mergepool.query.value.SqlErrors;
 import io.mergepool.query.value.SqlValues;
 import io.mergepool.sql.bind.StatementPlanner;
@@ -51,8 +52,6 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
     private static final String CREATE_ACTION = "CreatePreparedStatement";
     private static final String CLOSE_ACTION = "ClosePreparedStatement";
     private static final String LAST_BATCH_NUMBER_ACTION = "GetLastBatchNumber";
-
-    private static final String ROW_COUNT_SQL = "SELECT CAST(? AS BIGINT) AS row_count";
 
     private final BiFunction<String, BooleanSupplier, Session> sessionFactory;
     private final StatementCache statements;
@@ -107,31 +106,40 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
                 info.setSchema(MetadataQueries.getEncodedSchema(command));
             } else {
                 Session session = createSession();
-                // An update runs now: a client that needs no result may never use the ticket.
-                StatementHandle query = executeIfUpdate(session, handle);
-                info.setSchema(getResultSchema(session, query));
-                command = Any.pack(query);
+                if (isQuery(session, handle)) {
+                    info.setSchema(getResultSchema(session, handle));
+                    command = Any.pack(handle);
+                } else {
+                    // An update runs now: a client that needs no result may never use the ticket.
+                    command = RowCountTickets.createTicket(executeUpdate(session, handle));
+                    info.setSchema(statements.getEncoder(List.of()).getSchemaMessage());
+                }
             }
             info.addEndpointBuilder().getTicketBuilder().setTicket(command.toByteString());
             return List.of(info.build());
         });
     }
 
-    /** Returns the handle of the query whose rows are the result of {@code handle}. */
-    private StatementHandle executeIfUpdate(Session session, StatementHandle handle) {
-        if (statements.parseStatement(session, handle.getSql()).isQuery()) {
-            return handle;
-        }
-        long rowCount = statements.executeUpdate(
+    private boolean isQuery(Session session, StatementHandle handle) {
+        return statements.parseStatement(session, handle.getSql()).isQuery();
+    }
+
+    private long executeUpdate(Session session, StatementHandle handle) {
+        return statements.executeUpdate(
                 session,
                 updateServices,
                 handle.getSql(),
                 listParameterRows(handle),
                 CallAuthenticator.getCaller().findRequestId(Map.of()));
-        return StatementHandle.newBuilder()
-                .setSql(ROW_COUNT_SQL)
-                .addParameters(SqlValue.newBuilder().setIntegerValue(rowCount))
-                .build();
+    }
+
+    /** Uses neither the query engine nor a memory reservation, whose errors would claim that the update changed nothing. */
+    private List<Flight.FlightData> encodeRowCount(long rowCount) {
+        ArrowResultEncoder encoder = statements.getEncoder(List.of());
+        List<Flight.FlightData> messages = Lists.newArrayList(encoder.getSchemaData());
+        encoder.encodeBatch(new RowBatch(1, List.of(Batches.computeColumn(ColumnType.BIGINT, 1, _ -> rowCount)), null))
+                .forEachRemaining(messages::add);
+        return messages;
     }
 
     private static List<@Nullable Object[]> listParameterRows(StatementHandle handle) {
@@ -188,28 +196,35 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
     public void doGet(Flight.Ticket ticket, StreamObserver<Flight.FlightData> responses) {
         try {
             Any command = FlightMessages.parseMessage(Any.parser(), ticket.getTicket());
+            if (RowCountTickets.hasRowCount(ticket)) {
+                sendResponses(responses, () -> encodeRowCount(RowCountTickets.parseRowCount(command)));
+                return;
+            }
             StatementHandle handle = findHandle(command);
             Session session = createSession();
             if (handle == null) {
                 sendResponses(responses, () -> MetadataQueries.runQuery(command, session));
                 return;
             }
-            StatementHandle query = executeIfUpdate(session, handle);
+            if (!isQuery(session, handle)) {
+                sendResponses(responses, () -> encodeRowCount(executeUpdate(session, handle)));
+                return;
+            }
             ServerCallStreamObserver<Flight.FlightData> stream =
                     (ServerCallStreamObserver<Flight.FlightData>) responses;
-            if (query.hasParameterRows()) {
-                List<Column> columns = listResultColumns(session, query);
+            if (handle.hasParameterRows()) {
+                List<Column> columns = listResultColumns(session, handle);
                 BatchIterator batches =
-                        statements.runQueries(session, query.getSql(), listParameterRows(query), columns);
+                        statements.runQueries(session, handle.getSql(), listParameterRows(handle), columns);
                 QueryResult.openResult(batches, statements.getEncoder(columns), stream, idleMonitor)
                         .startStreaming();
                 return;
             }
             statements
-                    .runQuery(session, query.getSql(), SqlValues.fromMessages(query.getParametersList()), plan -> {
+                    .runQuery(session, handle.getSql(), SqlValues.fromMessages(handle.getParametersList()), plan -> {
                         ArrowResultEncoder encoder = statements.getEncoder(plan.columns());
                         return QueryResult.openResult(
-                                session.executeQuery(plan.plan(), query.getSql()), encoder, stream, idleMonitor);
+                                session.executeQuery(plan.plan(), handle.getSql()), encoder, stream, idleMonitor);
                     })
                     .startStreaming();
         } catch (RuntimeException error) {
