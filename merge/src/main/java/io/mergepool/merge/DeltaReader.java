@@ -9,7 +9,9 @@ import io.mergepool.format.encoding.Prefetcher;
 import io.mergepool.format.vector.ColumnBuffer;
 import io.mergepool.protocol.FileMetadata;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +69,8 @@ final class DeltaReader {
 
     private final long totalRowCount;
     private long requestedBytes;
+    /** The remaining parts of the last stored block. They do not refer to its file's array. */
+    private Iterator<Block> currentBlock = Collections.emptyIterator();
 
     DeltaReader(List<FileMetadata> files, List<ColumnType> columnTypes, MergeEnvironment environment) {
         this.unrequestedFiles = new ArrayDeque<>(files);
@@ -79,9 +83,20 @@ final class DeltaReader {
         return totalRowCount;
     }
 
-    /** Returns the next block, or null at the end. */
+    /** Returns the next block, which has all columns and a bounded size, or null at the end. */
     @Nullable
     Block readBlock() {
+        if (!currentBlock.hasNext()) {
+            Block block = readStoredBlock();
+            if (block == null) {
+                return null;
+            }
+            currentBlock = BlockDivider.divideBlock(block, columnTypes);
+        }
+        return currentBlock.next();
+    }
+
+    private @Nullable Block readStoredBlock() {
         requestFiles();
         while (blocks.isEmpty() && !reads.isEmpty()) {
             Read read = reads.removeFirst();
@@ -114,9 +129,7 @@ final class DeltaReader {
         long firstSequence = DeltaFile.getFirstSequence(data);
         Deque<Block> fileBlocks = new ArrayDeque<>();
         long rowCount = 0;
-        for (EncodedBatch storedBatch : batches) {
-            EncodedBatch batch = storedBatch.appendNullColumns(
-                    columnTypes.size(), index -> columnTypes.get(index).isBytes());
+        for (EncodedBatch batch : batches) {
             if (!batch.hasColumnTypes(columnTypes)) {
                 throw new MergepoolException(
                         ErrorCode.CORRUPT_DATA, "Its columns do not have the types " + columnTypes);

@@ -8,6 +8,7 @@ import io.mergepool.format.EncodedFile;
 import io.mergepool.format.RandomAccessSource;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.DeltaFile;
+import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.index.KeyIndexDecoder;
@@ -160,7 +161,11 @@ class InputFormatPropertyTest {
                         .toList()),
                 base.rows());
         List<byte[]> encodedBatches = batches.stream().map(BatchCodec::encode).toList();
-        assertSameRows(BatchCodec.decodeAll(encodedBatches), base.rows());
+        assertSameRows(
+                EncodedBatch.decodeAll(encodedBatches.stream()
+                        .map(data -> new EncodedBatch(data, 0, data.length))
+                        .toList()),
+                base.rows());
         assertThat(BatchCodec.decode(encodedBatches.getFirst()).rowCount()).isEqualTo(splitRow);
         assertThat(DeltaFile.read(delta.data()).firstSequence()).isEqualTo(17);
         assertThat(delta.metadata().getMaxSequence()).isEqualTo(16 + codedRows.rowCount());

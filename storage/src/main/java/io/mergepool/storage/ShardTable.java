@@ -145,7 +145,7 @@ public final class ShardTable implements AutoCloseable {
             List<EncodedBatch> fileBlocks = DeltaFile.readBlocks(data, data.length);
             long sequence = DeltaFile.getFirstSequence(data);
             // A block is often one small write, and larger batches cost less per row.
-            for (List<EncodedBatch> blocks : BatchCodec.groupBySize(fileBlocks, EncodedBatch::estimateLogicalBytes)) {
+            for (List<EncodedBatch> blocks : BatchCodec.groupBySize(fileBlocks)) {
                 RowBatch rows = EncodedBatch.decodeAll(blocks);
                 consumer.accept(
                         dropped == null ? rows : PartitionVisibility.markDroppedRows(schema, dropped, rows, sequence),

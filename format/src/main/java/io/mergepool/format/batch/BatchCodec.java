@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.ToLongFunction;
 
 /**
  * Converts a {@link RowBatch} to and from compact, self-describing bytes; docs/file-formats.md has the layout. The
@@ -88,13 +87,18 @@ public final class BatchCodec {
         return batch.rowCount();
     }
 
-    /** Cuts {@code batches} into consecutive groups that decode to at most 8 MiB, or consist of one batch. */
-    public static <T> List<List<T>> groupBySize(List<T> batches, ToLongFunction<T> getDecodedBytes) {
-        List<List<T>> groups = new ArrayList<>();
+    /**
+     * Cuts {@code batches} into consecutive groups for {@link EncodedBatch#decodeAll}. The batches of a group have the
+     * same column count, and they decode to at most 8 MiB unless there is only one.
+     */
+    public static List<List<EncodedBatch>> groupBySize(List<EncodedBatch> batches) {
+        List<List<EncodedBatch>> groups = new ArrayList<>();
         long groupBytes = 0;
-        for (T batch : batches) {
-            long decodedBytes = getDecodedBytes.applyAsLong(batch);
-            if (groups.isEmpty() || groupBytes + decodedBytes > MAX_GROUP_BYTES) {
+        for (EncodedBatch batch : batches) {
+            long decodedBytes = batch.estimateLogicalBytes();
+            if (groups.isEmpty()
+                    || groupBytes + decodedBytes > MAX_GROUP_BYTES
+                    || groups.getLast().getFirst().getColumnCount() != batch.getColumnCount()) {
                 groups.add(new ArrayList<>());
                 groupBytes = 0;
             }
@@ -102,15 +106,6 @@ public final class BatchCodec {
             groupBytes += decodedBytes;
         }
         return groups;
-    }
-
-    /** See {@link EncodedBatch#decodeAll}. */
-    public static RowBatch decodeAll(List<byte[]> encodedBatches) {
-        List<EncodedBatch> batches = new ArrayList<>(encodedBatches.size());
-        for (byte[] data : encodedBatches) {
-            batches.add(new EncodedBatch(data, 0, data.length));
-        }
-        return EncodedBatch.decodeAll(batches);
     }
 
     public static RowBatch decode(byte[] data) {

@@ -16,6 +16,8 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * One shard's upserts and tombstones in arrival order, with consecutive sequences; docs/file-formats.md has the layout.
@@ -77,9 +79,11 @@ public record DeltaFile(long firstSequence, List<RowBatch> blocks) {
         long rowCount = 0;
         long tombstoneCount = 0;
         long expandedBytes = 0;
+        Map<Integer, Long> rowCountsByColumnCount = new TreeMap<>();
         for (byte[] encodedBatch : encodedBatches) {
             EncodedBatch block = new EncodedBatch(encodedBatch, 0, encodedBatch.length);
             rowCount += block.getRowCount();
+            rowCountsByColumnCount.merge(block.getColumnCount(), (long) block.getRowCount(), Long::sum);
             tombstoneCount += block.countTombstones();
             expandedBytes += block.getExpandedBytes();
             output.putInt(encodedBatch.length).put(encodedBatch);
@@ -97,6 +101,7 @@ public record DeltaFile(long firstSequence, List<RowBatch> blocks) {
                         .setMaxSequence(firstSequence + rowCount - 1)
                         .setSizeBytes(data.length)
                         .setExpandedBytes(expandedBytes)
+                        .putAllRowCountsByColumnCount(rowCountsByColumnCount)
                         .setChecksum(Bytes.computeCrc32c(data, 0, data.length))
                         .build());
     }

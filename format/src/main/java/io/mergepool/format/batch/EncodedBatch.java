@@ -15,11 +15,8 @@ import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The bytes of a {@link BatchCodec} batch, decoded one column at a time. Malformed bytes fail with CORRUPT_DATA. */
@@ -119,6 +116,10 @@ public final class EncodedBatch {
         return rowCount;
     }
 
+    public int getColumnCount() {
+        return columns.size();
+    }
+
     int countTombstones() {
         return tombstonesOffset == ABSENT
                 ? 0
@@ -130,10 +131,10 @@ public final class EncodedBatch {
         return Arrays.copyOfRange(data, endOffset - encodedBytes, endOffset);
     }
 
-    /** Returns whether the columns have the physical forms of {@code types}. */
+    /** Returns whether the columns have the physical forms of the first of {@code types}. */
     public boolean hasColumnTypes(List<ColumnType> types) {
-        boolean isMatch = types.size() == columns.size();
-        for (int columnIndex = 0; isMatch && columnIndex < types.size(); columnIndex++) {
+        boolean isMatch = types.size() >= columns.size();
+        for (int columnIndex = 0; isMatch && columnIndex < columns.size(); columnIndex++) {
             isMatch = types.get(columnIndex).isBytes() == (columns.get(columnIndex).strings != null);
         }
         return isMatch;
@@ -187,29 +188,12 @@ public final class EncodedBatch {
         return decodeAll(List.of(this));
     }
 
-    /** See {@link RowBatches#appendNullColumns}. */
-    public EncodedBatch appendNullColumns(int columnCount, IntPredicate isBytes) {
-        if (columns.size() >= columnCount) {
-            return this;
-        }
-        byte[] encoded = BatchCodec.encode(RowBatches.appendNullColumns(decode(), columnCount, isBytes));
-        return new EncodedBatch(encoded, 0, encoded.length);
-    }
-
-    /** Decodes one or more batches of a table into one, with NULLs where a batch lacks the last columns. Only a single batch keeps its dictionaries. */
+    /** Decodes one or more batches with the same columns into one. Only a single batch keeps its dictionaries. */
     public static RowBatch decodeAll(List<EncodedBatch> batches) {
-        List<EncodedColumn> widest =
-                Collections.max(batches, Comparator.comparingInt(batch -> batch.columns.size())).columns;
-        List<EncodedBatch> extended = new ArrayList<>(batches);
-        extended.replaceAll(
-                batch -> batch.appendNullColumns(widest.size(), index -> widest.get(index).strings != null));
-        return decodeUniform(extended);
-    }
-
-    private static RowBatch decodeUniform(List<EncodedBatch> batches) {
         List<EncodedColumn> firstColumns = batches.getFirst().columns;
         int rowCount = 0;
         for (EncodedBatch batch : batches) {
+            checkFormat(batch.columns.size() == firstColumns.size(), "column count", batch.columns.size());
             rowCount = Math.addExact(rowCount, batch.rowCount);
         }
         List<ColumnVector> vectors = new ArrayList<>(firstColumns.size());

@@ -71,27 +71,26 @@ public final class RowBatches {
         return isAnySet ? selected : null;
     }
 
-    /** Returns rows {@code [start, start + count)}. */
-    private static ColumnVector createNullColumn(boolean isBytes, int rowCount) {
-        boolean[] nulls = new boolean[rowCount];
-        Arrays.fill(nulls, true);
-        return isBytes
-                ? new BytesVector(new byte[0], new int[rowCount + 1], null, nulls)
-                : new LongVector(new long[rowCount], nulls);
-    }
-
-    /** Returns {@code batch}, which may precede an ADD COLUMN, with NULLs up to {@code columnCount} columns. */
+    /**
+     * Returns {@code batch}, which may precede an ADD COLUMN, with NULLs up to {@code columnCount} columns. The added
+     * columns share their arrays, so the memory that they take does not depend on their number.
+     */
     public static RowBatch appendNullColumns(RowBatch batch, int columnCount, IntPredicate isBytes) {
         if (batch.columns().size() >= columnCount) {
             return batch;
         }
+        boolean[] nulls = new boolean[batch.rowCount()];
+        Arrays.fill(nulls, true);
+        ColumnVector nullStrings = new BytesVector(new byte[0], new int[batch.rowCount() + 1], null, nulls);
+        ColumnVector nullLongs = new LongVector(new long[batch.rowCount()], nulls);
         List<ColumnVector> columns = new ArrayList<>(batch.columns());
         while (columns.size() < columnCount) {
-            columns.add(createNullColumn(isBytes.test(columns.size()), batch.rowCount()));
+            columns.add(isBytes.test(columns.size()) ? nullStrings : nullLongs);
         }
         return new RowBatch(batch.rowCount(), columns, batch.tombstones());
     }
 
+    /** Returns rows {@code [start, start + count)}. */
     public static RowBatch sliceRows(RowBatch batch, int start, int count) {
         if (start == 0) {
             return new RowBatch(count, batch.columns(), batch.tombstones());

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.LogVolume;
@@ -57,9 +58,8 @@ public final class LogApplier implements ShardLog.Subscriber {
     }
 
     @SuppressWarnings("ArrayRecordComponent")
-    private record Batch(byte[] encodedRows, long decodedBytes) {}
-
     private static final Logger LOGGER = LoggerFactory.getLogger(LogApplier.class);
+
     private static final Duration LEDGER_RETRY_DELAY = Duration.ofSeconds(1);
     /** A shard that is further behind gives no credit. Its writers then wait for it, which keeps its reads fast. */
     private static final Duration MAX_PUBLICATION_LAG = Duration.ofMillis(500);
@@ -241,17 +241,14 @@ public final class LogApplier implements ShardLog.Subscriber {
     private Commit publishEntries(List<Delivery> deliveries) {
         long rowCount = 0;
         long expandedBytes = 0;
-        long fixedBytesPerRow = (long) Long.BYTES * shard.getSchema().columns().size();
-        List<Batch> batches = new ArrayList<>();
+        List<byte[]> batches = new ArrayList<>();
         List<ProducerState> requests = new ArrayList<>();
         for (Delivery delivery : deliveries) {
             for (LogEntry entry : delivery.newEntries) {
                 rowCount += entry.getRowCount();
                 expandedBytes += entry.getExpandedBytes();
                 if (entry.getRowCount() > 0) {
-                    batches.add(new Batch(
-                            entry.getRows().toByteArray(),
-                            entry.getExpandedBytes() + entry.getRowCount() * fixedBytesPerRow));
+                    batches.add(entry.getRows().toByteArray());
                 }
                 if (entry.hasProducer()) {
                     requests.add(entry.getProducer());
@@ -265,14 +262,17 @@ public final class LogApplier implements ShardLog.Subscriber {
     }
 
     /** Returns the blocks to flush, also if the rows could not be published. */
-    private List<byte[]> publishBatches(List<Batch> batches, long firstSequence) {
+    private List<byte[]> publishBatches(List<byte[]> batches, long firstSequence) {
         if (tableError == null && shard.isLoaded()) {
             try {
                 List<byte[]> blocks = new ArrayList<>();
                 long sequence = firstSequence;
-                for (List<Batch> group : BatchCodec.groupBySize(batches, Batch::decodedBytes)) {
-                    List<byte[]> pieces = Lists.transform(group, Batch::encodedRows);
-                    RowBatch rows = BatchCodec.decodeAll(pieces);
+                int startIndex = 0;
+                for (List<EncodedBatch> group : BatchCodec.groupBySize(
+                        Lists.transform(batches, data -> new EncodedBatch(data, 0, data.length)))) {
+                    List<byte[]> pieces = batches.subList(startIndex, startIndex + group.size());
+                    startIndex += group.size();
+                    RowBatch rows = EncodedBatch.decodeAll(group);
                     shard.getTable().publish(shard.getTable().prepare(rows), sequence);
                     sequence += rows.rowCount();
                     boolean hasSmallPieces = pieces.size() > 1 && rows.rowCount() / pieces.size() < MIN_BLOCK_ROW_COUNT;
@@ -284,7 +284,7 @@ public final class LogApplier implements ShardLog.Subscriber {
                 shard.handleTableError(error);
             }
         }
-        return batches.stream().map(Batch::encodedRows).toList();
+        return batches;
     }
 
     /** Passes the published deliveries to the flusher. */

@@ -39,6 +39,7 @@ public final class ShardBacklog implements AutoCloseable {
     private final BacklogBound bound;
     private final String tenantName;
     private final TenantUsage tenant;
+    private final TableSchema schema;
     private final MemtableSize.Estimator estimator;
     private final MemoryReservation memtableMemory;
     private final MemoryReservation metadataMemory;
@@ -47,6 +48,7 @@ public final class ShardBacklog implements AutoCloseable {
     private MemtableSize measuredSize = MemtableSize.ZERO;
     private long deltaRowCount;
     private long deltaBytes;
+    private long absentColumnBytes;
     private long fileCount;
     private long storedBytes;
     private long unflushedRowCount;
@@ -60,7 +62,8 @@ public final class ShardBacklog implements AutoCloseable {
         this.bound = context.configuration.backlogBound();
         this.tenantName = manifest.getTenantName();
         this.tenant = backlog.getTenant(manifest.getTenantName());
-        this.estimator = MemtableSize.createEstimator(TableSchema.fromMessage(manifest.getSchema()));
+        this.schema = TableSchema.fromMessage(manifest.getSchema());
+        this.estimator = MemtableSize.createEstimator(schema);
         this.memtableMemory =
                 context.environment.memory().createReservation(manifest.getTenantName(), MemoryUse.MEMTABLE);
         this.metadataMemory =
@@ -85,8 +88,10 @@ public final class ShardBacklog implements AutoCloseable {
     /** Returns the heap size that the delta files of {@code manifest} have in a memtable. */
     public static long estimateLoadBytes(Manifest manifest) {
         List<FileMetadata> deltas = KeyRanges.selectFiles(manifest.getFilesList(), FileKind.DELTA);
-        return MemtableSize.createEstimator(TableSchema.fromMessage(manifest.getSchema()))
-                .estimateBytes(KeyRanges.sumRows(deltas), DeltaFile.sumExpandedBytes(deltas));
+        TableSchema schema = TableSchema.fromMessage(manifest.getSchema());
+        return MemtableSize.createEstimator(schema)
+                        .estimateBytes(KeyRanges.sumRows(deltas), DeltaFile.sumExpandedBytes(deltas))
+                - MemtableSize.estimateAbsentColumnBytes(schema, deltas);
     }
 
     /** Thread-safe. */
@@ -162,6 +167,7 @@ public final class ShardBacklog implements AutoCloseable {
         deltaRowCount = KeyRanges.sumRows(deltas);
         areFilesLoadable = fitsInChunks(deltas);
         deltaBytes = DeltaFile.sumExpandedBytes(deltas);
+        absentColumnBytes = MemtableSize.estimateAbsentColumnBytes(schema, deltas);
         fileCount = (long) deltas.size() + extraRunCount;
         long nextStoredBytes = isClosed ? 0 : KeyRanges.sumBytes(files);
         tenant.storedBytes.addAndGet(nextStoredBytes - storedBytes);
@@ -185,7 +191,7 @@ public final class ShardBacklog implements AutoCloseable {
     private void updateSize() {
         long rowCount = deltaRowCount + unflushedRowCount;
         long memtableBytes = Math.max(
-                estimator.estimateBytes(rowCount, deltaBytes + unflushedBytes),
+                estimator.estimateBytes(rowCount, deltaBytes + unflushedBytes) - absentColumnBytes,
                 rowCount == 0 ? 0 : measuredSize.usedBytes() + measuredSize.growthBytes());
         BacklogSize size =
                 isClosed ? BacklogSize.ZERO : new BacklogSize(rowCount, memtableBytes + unflushedBytes, fileCount);

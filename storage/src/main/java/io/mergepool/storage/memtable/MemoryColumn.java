@@ -1,6 +1,7 @@
 package io.mergepool.storage.memtable;
 
 import io.mergepool.format.ColumnType;
+import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.encoding.BytesDictionary;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnVector;
@@ -37,6 +38,12 @@ final class MemoryColumn {
     private static final int MAX_PREDICTED_DATA_BYTES = 1 << 22;
     /** After this many plain chunks, one tries a dictionary again. */
     private static final int MAX_PLAIN_CHUNK_COUNT = 31;
+
+    /** The pages without any value, such as those of a column that was added after their rows. */
+    private static final SealedPage NULL_LONGS_PAGE = createNullPage(null);
+
+    private static final SealedPage NULL_STRINGS_PAGE = createNullPage(new BytesVector(
+            new byte[ColumnType.WIDE_DECIMAL_BYTES], new int[] {0, ColumnType.WIDE_DECIMAL_BYTES}, null, null));
 
     private final boolean isBytes;
     /** The plain chunks in a row that end with this one. */
@@ -121,9 +128,18 @@ final class MemoryColumn {
     /** A page that takes no more rows. */
     record SealedPage(ColumnPage page, long memoryBytes) {}
 
+    private static SealedPage createNullPage(@Nullable BytesVector dictionary) {
+        int rowCount = Math.max(MemoryChunk.ROW_CAPACITY, ClusteredRows.PAGE_ROW_COUNT);
+        boolean[] nulls = new boolean[rowCount];
+        Arrays.fill(nulls, true);
+        return new SealedPage(new PackedColumn(new long[rowCount], nulls, rowCount, dictionary), Long.BYTES);
+    }
+
     /** Returns the rows in their most compact form. No row may be appended afterwards. */
     SealedPage sealPage() {
-
+        if (RowBatches.countFlags(nulls, rowCount) == rowCount) {
+            return isBytes ? NULL_STRINGS_PAGE : NULL_LONGS_PAGE;
+        }
         if (dictionary == null && data.length - getDataLength() > data.length / 8) {
             data = Arrays.copyOf(data, getDataLength());
         }

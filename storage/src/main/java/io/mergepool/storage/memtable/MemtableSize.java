@@ -2,6 +2,8 @@ package io.mergepool.storage.memtable;
 
 import io.mergepool.format.Column;
 import io.mergepool.format.TableSchema;
+import io.mergepool.protocol.FileMetadata;
+import java.util.List;
 
 /**
  * The heap size of a {@link Memtable}.
@@ -29,15 +31,33 @@ public record MemtableSize(long usedBytes, long growthBytes) {
         }
     }
 
-    public static Estimator createEstimator(TableSchema schema) {
-        long rowBytes = KeyHashIndex.BYTES_PER_ROW + MemoryRun.BYTES_PER_ROW;
-        for (Column column : schema.columns()) {
-            rowBytes += switch (column.type().kind()) {
+    /**
+     * Returns the part of an {@link Estimator}'s result for {@code deltaFiles} that is for columns which were added after
+     * the rows were written. Those take no memory.
+     */
+    public static long estimateAbsentColumnBytes(TableSchema schema, List<FileMetadata> deltaFiles) {
+        List<Column> columns = schema.columns();
+        return deltaFiles.stream()
+                .flatMap(file -> file.getRowCountsByColumnCountMap().entrySet().stream())
+                .mapToLong(entry -> entry.getValue()
+                        * sumValueBytes(columns.subList(Math.min(entry.getKey(), columns.size()), columns.size())))
+                .sum();
+    }
+
+    private static long sumValueBytes(List<Column> columns) {
+        long valueBytes = 0;
+        for (Column column : columns) {
+            valueBytes += switch (column.type().kind()) {
                 case BOOLEAN -> 1;
                 case INT, DATE, VARCHAR -> Integer.BYTES + 1;
                 default -> Long.BYTES;
             };
         }
+        return valueBytes;
+    }
+
+    public static Estimator createEstimator(TableSchema schema) {
+        long rowBytes = KeyHashIndex.BYTES_PER_ROW + MemoryRun.BYTES_PER_ROW + sumValueBytes(schema.columns());
         boolean hasStringKey = false;
         for (int columnIndex : schema.keyColumnIndexes()) {
             rowBytes += Long.BYTES;
