@@ -15,12 +15,16 @@ public final class IndexedColumns {
 
     private IndexedColumns() {}
 
-    /** Returns whether {@code rowCount} values of a column are best read with {@link #readRows}. */
+    /**
+     * Returns whether {@code rowCount} values of a column are best read with {@link #readRows}.
+     *
+     * @param columnIndex a column of the file, which has two more than its table
+     */
     public static boolean isReadFromIndex(BaseFile file, int columnIndex, int rowCount) {
         return rowCount <= MAX_ROW_COUNT
                 && file.hasKeyIndex()
-                && file.schema.columns().get(columnIndex).type().isBytes()
-                && file.schema.keyColumnIndexes().contains(columnIndex);
+                && file.schema.keyColumnIndexes().contains(columnIndex)
+                && file.schema.columns().get(columnIndex).type().isBytes();
     }
 
     /** Returns the values of the first {@code count} of rowIndexes. */

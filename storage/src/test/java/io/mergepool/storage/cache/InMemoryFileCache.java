@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 
 /** Holds files in a map, and fails a read of a file that is not open. */
 public final class InMemoryFileCache implements FileCache {
+    private volatile Predicate<FileMetadata> isLocalFile = _ -> true;
     private final Map<String, byte[]> contents = new ConcurrentHashMap<>();
     private final Map<String, Integer> openCounts = new ConcurrentHashMap<>();
     private volatile Predicate<FileMetadata> hasLocalIndex = _ -> true;
@@ -17,6 +18,15 @@ public final class InMemoryFileCache implements FileCache {
     /** Selects the files whose key index is reported as local. Writes defer their searches in the others. */
     public void setLocalIndexes(Predicate<FileMetadata> condition) {
         hasLocalIndex = condition;
+    }
+
+    public void setLocalFiles(Predicate<FileMetadata> condition) {
+        isLocalFile = condition;
+    }
+
+    @Override
+    public boolean isLocal(FileMetadata file) {
+        return isLocalFile.test(file);
     }
 
     public FileMetadata addFile(EncodedFile file) {
