@@ -2,6 +2,7 @@ package io.mergepool.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.mergepool.common.EventLoop;
 import io.mergepool.common.VirtualEventLoop;
 import io.mergepool.store.InMemoryObjectStore;
@@ -12,8 +13,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaderElectionTest {
     private final VirtualEventLoop loop = new VirtualEventLoop();
@@ -98,10 +102,22 @@ class LeaderElectionTest {
         assertThat(second.isActive).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1700, 3500})
+    void keepsOneSchedulerActiveOnSlowStore(long delayMillis) {
+        first.storeDelay = Duration.ofMillis(delayMillis);
+        second.storeDelay = first.storeDelay;
+        loop.advanceTime(Duration.ofSeconds(30));
+
+        assertThat(loop.runUntil(() -> first.isActive == second.isActive, Duration.ofMinutes(2)))
+                .isFalse();
+    }
+
     /** One scheduler process, whose tasks do not run while it is paused. */
     private final class Candidate implements EventLoop {
         final List<Runnable> delayedTasks = new ArrayList<>();
         long assignmentCount;
+        Duration storeDelay = Duration.ZERO;
         boolean isPaused;
         boolean isActive;
         String leaderAddress = "";
@@ -109,12 +125,21 @@ class LeaderElectionTest {
 
         Candidate(String address) {
             election = new LeaderElection(
-                    new RetryingStore(store, this, new SplittableRandom(1)),
+                    new RetryingStore(createSlowStore(), this, new SplittableRandom(1)),
                     this,
                     address,
                     () -> assignmentCount,
                     value -> isActive = value,
                     value -> leaderAddress = value);
+        }
+
+        private ObjectStore createSlowStore() {
+            return Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
+                Object result = method.invoke(store, arguments);
+                return result instanceof CompletableFuture<?> response && storeDelay.isPositive()
+                        ? response.thenApplyAsync(value -> value, task -> schedule(storeDelay, task))
+                        : result;
+            });
         }
 
         void setPaused(boolean value) {

@@ -1,5 +1,6 @@
 package io.mergepool.store;
 
+import com.google.common.collect.Comparators;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.EventLoop;
 import io.mergepool.common.MergepoolException;
@@ -17,14 +18,20 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One term of a lease object: acquiring, then held, then ended. To contend again, create another Lease. A held lease
- * is invalid while its renewals are late, and valid again once one succeeds.
+ * is invalid while its renewals are late, and valid again once one succeeds. On a slow store, the holder stores a longer
+ * timeout.
  *
  * <p>{@link #isValid} is thread-safe. Call the other methods on the event loop; futures complete there.
  */
 public final class Lease {
-    private record SendTime(long nanos, long epochMillis) {}
+    private record Renewal(SendTime sendTime, Duration timeout) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Lease.class);
+
+    /** A renewal is trusted until the next one has returned, which takes two latencies. */
+    private static final double TIMEOUT_PER_LATENCY = 2.5;
+
+    private static final Duration MAX_EXTENDED_TIMEOUT = Duration.ofSeconds(10);
 
     private final RetryingStore store;
     private final EventLoop loop;
@@ -35,11 +42,16 @@ public final class Lease {
     private final CompletableFuture<Void> acquisition = new CompletableFuture<>();
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final List<CompletableFuture<Void>> unsentUpdates = new ArrayList<>();
-    private volatile LeaseConfiguration configuration;
-    private volatile @Nullable SendTime lastRenewal;
+    private LeaseConfiguration configuration;
+    private volatile @Nullable Renewal lastRenewal;
+    private long lastLatencyNanos;
+    /** The shorter of the last two latencies, so that a single stall extends no timeout. */
+    private long sustainedLatencyNanos;
+
     private @Nullable String etag;
     private EventLoop.@Nullable Timer renewalTimer;
     private boolean isWriting;
+    private boolean hasUnsentTiming;
     private LeaseRecord observedHolder = LeaseRecord.getDefaultInstance();
     private @Nullable String replacedHolderId;
 
@@ -59,8 +71,7 @@ public final class Lease {
         this.key = key;
         this.configuration = configuration;
         this.observer = new LeaseObserver(store, loop, key, configuration);
-        this.record =
-                holder.toBuilder().setTimeoutMillis(configuration.timeout().toMillis());
+        this.record = holder.toBuilder();
         this.lossHandler = lossHandler;
     }
 
@@ -85,11 +96,11 @@ public final class Lease {
         }
     }
 
-    /** Renews a held lease with {@code timing}. Observers learn of it only then, so use this only where two holders are safe. */
+    /** Renews a held lease with {@code timing}.  */
     public void changeTiming(LeaseConfiguration timing) {
         if (!timing.equals(configuration)) {
             configuration = timing;
-            record.setTimeoutMillis(timing.timeout().toMillis());
+            hasUnsentTiming = true;
             renewLease();
         }
     }
@@ -101,13 +112,13 @@ public final class Lease {
 
     /** Returns whether no other process can yet consider this lease expired. */
     public boolean isValid() {
-        SendTime sendTime = lastRenewal;
-        // The monotonic clock of a suspended machine may stand still, so the wall clock counts too.
-        return sendTime != null
-                && loop.getNanoTime() - sendTime.nanos()
-                        < configuration.timeout().toNanos()
-                && loop.getEpochMillis() - sendTime.epochMillis()
-                        < configuration.timeout().toMillis();
+        Renewal renewal = lastRenewal;
+        return renewal != null && renewal.sendTime().isWithin(loop, renewal.timeout());
+    }
+
+    /** Returns whether the lease is held, but invalid because its renewal is late. */
+    public boolean isOverdue() {
+        return lastRenewal != null && !isValid();
     }
 
     /**
@@ -152,7 +163,9 @@ public final class Lease {
         if (termination.isDone()) {
             return;
         }
+        long startNanos = loop.getNanoTime();
         var _ = observer.readLease().whenComplete((observation, error) -> {
+            recordLatency(startNanos);
             if (error != null) {
                 acquisition.completeExceptionally(error);
                 abandon();
@@ -190,15 +203,24 @@ public final class Lease {
             renewalTimer.cancel();
         }
         isWriting = true;
-        LeaseRecord written = record.setVersion(record.getVersion() + 1).build();
+        hasUnsentTiming = false;
+        Duration timeout = computeTimeout();
+        Renewal previous = lastRenewal;
+        if (previous != null && timeout.compareTo(previous.timeout()) < 0) {
+            // Observers apply the shorter timeout as soon as the write lands, whenever its response arrives.
+            lastRenewal = new Renewal(previous.sendTime(), timeout);
+        }
+        LeaseRecord written = record.setVersion(record.getVersion() + 1)
+                .setTimeoutMillis(timeout.toMillis())
+                .build();
         List<CompletableFuture<Void>> updates = takeUnsentUpdates();
-        SendTime sendTime = new SendTime(loop.getNanoTime(), loop.getEpochMillis());
+
         var _ = store.writeLease(key, StoredMessages.encodeMessage(written), expectedEtag)
-                .whenComplete((result, error) -> loop.execute(() -> {
+                .whenComplete((write, error) -> loop.execute(() -> {
                     isWriting = false;
-                    if (error == null && result.isApplied()) {
-                        etag = result.current().orElseThrow().etag();
-                        handleAppliedWrite(written, sendTime);
+                    if (error == null && write.result().isApplied()) {
+                        etag = write.result().current().orElseThrow().etag();
+                        handleAppliedWrite(written, write.sendTime());
                         updates.forEach(update -> update.complete(null));
                     } else {
                         handleFailedWrite(error == null);
@@ -207,16 +229,27 @@ public final class Lease {
                 }));
     }
 
+    private void recordLatency(long startNanos) {
+        long latencyNanos = loop.getNanoTime() - startNanos;
+        sustainedLatencyNanos = Math.min(lastLatencyNanos, latencyNanos);
+        lastLatencyNanos = latencyNanos;
+    }
+
+    private Duration computeTimeout() {
+        Duration extended = Duration.ofNanos((long) (TIMEOUT_PER_LATENCY * sustainedLatencyNanos));
+        return Comparators.max(configuration.timeout(), Comparators.min(extended, MAX_EXTENDED_TIMEOUT));
+    }
+
     private void handleAppliedWrite(LeaseRecord written, SendTime sendTime) {
         if (termination.isDone() || written.getIsRevoked()) {
             abandon();
         } else if (record.getIsRevoked()) {
             renewLease();
         } else {
-            lastRenewal = sendTime;
+            lastRenewal = new Renewal(sendTime, Duration.ofMillis(written.getTimeoutMillis()));
+            recordLatency(sendTime.nanos());
             Duration delay = configuration.renewalInterval().minusNanos(loop.getNanoTime() - sendTime.nanos());
-            boolean hasUnsentChange =
-                    !unsentUpdates.isEmpty() || written.getTimeoutMillis() != record.getTimeoutMillis();
+            boolean hasUnsentChange = !unsentUpdates.isEmpty() || hasUnsentTiming;
             renewalTimer =
                     loop.schedule(delay.isNegative() || hasUnsentChange ? Duration.ZERO : delay, this::renewLease);
             acquisition.complete(null);

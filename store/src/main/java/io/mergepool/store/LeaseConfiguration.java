@@ -8,7 +8,7 @@ import java.time.Duration;
  * Lease timing. The holder stores its timeout in the lease, so observers may have another one.
  *
  * @param renewalInterval also the interval at which observers poll
- * @param timeout how long the holder trusts a renewal, from when it was sent
+ * @param timeout how long the holder trusts a renewal, from when it was sent, unless the store is slow
  * @param silenceTimeout how long an observer waits for a holder that may still run, or that stores no timeout
  * @param margin how much longer an observer waits, to cover the difference between clock rates
  */

@@ -44,6 +44,11 @@ public final class LeaseObserver {
         return store.get(key).thenApply(object -> object.map(this::recordObservation));
     }
 
+    /** Restarts the silence timeout, because this process cannot write and the holder probably cannot either. */
+    public void excuseSilence() {
+        excusedNanos = latest == null ? 0 : latest.unchangedNanos();
+    }
+
     private Observation recordObservation(StoredObject object) {
         long nowNanos = loop.getNanoTime();
         long unchangedNanos = 0;
@@ -56,8 +61,9 @@ public final class LeaseObserver {
         if (latest == null || !latest.etag().equals(object.etag())) {
             excusedNanos = 0;
         } else if (store.isThrottled() || store.findRefusal().isPresent()) {
-            excusedNanos =
-                    Math.min(MAX_EXCUSED_SILENCE.toNanos(), excusedNanos + unchangedNanos - latest.unchangedNanos());
+            excusedNanos = Math.max(
+                    excusedNanos,
+                    Math.min(MAX_EXCUSED_SILENCE.toNanos(), excusedNanos + unchangedNanos - latest.unchangedNanos()));
         }
         latestNanos = nowNanos;
         LeaseRecord lease = StoredMessages.decodeMessage(key, object.body(), LeaseRecord.parser());

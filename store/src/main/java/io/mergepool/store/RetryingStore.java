@@ -29,6 +29,9 @@ public final class RetryingStore implements AutoCloseable {
      */
     public record WriteResult(boolean isApplied, Optional<StoredObject> current) {}
 
+    /** @param sendTime the store did not apply the write before this time */
+    record LeaseWrite(WriteResult result, SendTime sendTime) {}
+
     private final ObjectStore store;
     private final EventLoop loop;
     private final StoreHealth health;
@@ -99,31 +102,44 @@ public final class RetryingStore implements AutoCloseable {
      * @param expectedEtag null if {@code key} must not exist
      */
     public CompletableFuture<WriteResult> writeConditionally(String key, byte[] body, @Nullable String expectedEtag) {
-        return sendConditionalWrite(key, body, expectedEtag, false);
+        return retries.createRequest(() -> writeOnce(key, body, expectedEtag))
+                .setHedging(writeHedging, body.length)
+                .sendRequest();
     }
 
     /** Like {@link #writeConditionally}, but takes precedence on the event loop, and while the store throttles. */
-    CompletableFuture<WriteResult> writeLease(String key, byte[] body, @Nullable String expectedEtag) {
-        return sendConditionalWrite(key, body, expectedEtag, true);
-    }
-
-    private CompletableFuture<WriteResult> sendConditionalWrite(
-            String key, byte[] body, @Nullable String expectedEtag, boolean isUrgent) {
-        return (isUrgent ? leaseRetries : retries)
-                .createRequest(() -> writeOnce(key, body, expectedEtag))
+    CompletableFuture<LeaseWrite> writeLease(String key, byte[] body, @Nullable String expectedEtag) {
+        SendTime firstSendTime = SendTime.readClocks(loop);
+        return leaseRetries
+                .createRequest(() -> {
+                    SendTime sendTime = SendTime.readClocks(loop);
+                    // A body that is only read back may be that of any earlier attempt.
+                    return sendPut(key, body, expectedEtag)
+                            .thenCompose(etag -> resolveOutcome(key, body, expectedEtag, etag)
+                                    .thenApply(result ->
+                                            new LeaseWrite(result, etag.isPresent() ? sendTime : firstSendTime)));
+                })
                 .setHedging(writeHedging, body.length)
-                .setUrgent(isUrgent)
+                .setUrgent(true)
                 .sendRequest();
     }
 
     private CompletableFuture<WriteResult> writeOnce(String key, byte[] body, @Nullable String expectedEtag) {
-        CompletableFuture<Optional<String>> response = expectedEtag == null
+        return sendPut(key, body, expectedEtag).thenCompose(etag -> resolveOutcome(key, body, expectedEtag, etag));
+    }
+
+    private CompletableFuture<Optional<String>> sendPut(String key, byte[] body, @Nullable String expectedEtag) {
+        return expectedEtag == null
                 ? store.putIfAbsent(key, ByteBuffer.wrap(body))
                 : store.putIfMatch(key, ByteBuffer.wrap(body), expectedEtag);
-        return response.thenCompose(etag -> etag.isPresent()
+    }
+
+    private CompletableFuture<WriteResult> resolveOutcome(
+            String key, byte[] body, @Nullable String expectedEtag, Optional<String> newEtag) {
+        return newEtag.isPresent()
                 ? CompletableFuture.completedFuture(
-                        new WriteResult(true, Optional.of(new StoredObject(body, etag.get()))))
-                : store.get(key).thenApply(current -> classifyReadBack(key, body, expectedEtag, current)));
+                        new WriteResult(true, Optional.of(new StoredObject(body, newEtag.get()))))
+                : store.get(key).thenApply(current -> classifyReadBack(key, body, expectedEtag, current));
     }
 
     private static WriteResult classifyReadBack(

@@ -3,6 +3,9 @@ package io.mergepool.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.common.VirtualEventLoop;
 import io.mergepool.protocol.LeaseRecord;
@@ -14,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -28,8 +32,12 @@ class LeaseTest {
     private final List<String> lostHolderIds = new ArrayList<>();
 
     private Lease createLease(String holderId) {
+        return createLease(holderId, bucket);
+    }
+
+    private Lease createLease(String holderId, ObjectStore store) {
         return new Lease(
-                new RetryingStore(bucket, loop, new SplittableRandom(1)),
+                new RetryingStore(store, loop, new SplittableRandom(1)),
                 loop,
                 KEY,
                 LeaseConfiguration.DEFAULT,
@@ -161,5 +169,29 @@ class LeaseTest {
             assertThatThrownBy(() -> StoredMessages.decodeMessage(KEY, damaged, LeaseRecord.parser()))
                     .hasMessage("Object lease fails its checksum");
         }
+    }
+
+    @Test
+    void isValidWithTheFirstRenewalAfterAnOutage() {
+        AtomicBoolean isFailing = new AtomicBoolean();
+        ObjectStore store = Reflection.newProxy(
+                ObjectStore.class,
+                (_, method, arguments) -> isFailing.get() && method.getName().equals("putIfMatch")
+                        ? CompletableFuture.failedFuture(new MergepoolException(ErrorCode.UNAVAILABLE, "Outage"))
+                        : method.invoke(bucket, arguments));
+        Lease lease = createLease("holder", store);
+        loop.runUntil(lease.acquire()::isDone, Duration.ofSeconds(1));
+        isFailing.set(true);
+        loop.advanceTime(Duration.ofSeconds(10));
+        assertThat(lease.isOverdue()).isTrue();
+        isFailing.set(false);
+
+        loop.runUntil(lease::isValid, Duration.ofSeconds(5));
+
+        assertThat(StoredMessages.decodeMessage(
+                                KEY, bucket.get(KEY).join().orElseThrow().body(), LeaseRecord.parser())
+                        .getVersion())
+                .isEqualTo(2);
+        assertThat(lease.isValid()).isTrue();
     }
 }
