@@ -57,6 +57,10 @@ public final class BucketLayout {
         return logPrefix + HexFormat.of().toHexDigits(slot);
     }
 
+    public static long parseSlot(String slotKey) {
+        return HexFormat.fromHexDigitsToLong(slotKey, slotKey.length() - 2 * Long.BYTES, slotKey.length());
+    }
+
     public static String getManifestKey(ShardId shard) {
         return getShardPrefix(shard) + "manifest";
     }

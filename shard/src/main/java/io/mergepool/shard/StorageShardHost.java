@@ -128,10 +128,11 @@ public final class StorageShardHost implements ShardHost {
 
     @Override
     public CompletableFuture<Void> start() {
-        return callAsync(() -> shards.membership
-                .checkNoVersion1Nodes()
+        return callAsync(() -> HostContext.combineFutures(
+                        List.of(shards.membership.checkNoOlderNodes(), shards.log.checkStreams()))
                 .thenCompose(_ -> shards.lease.getLease().acquire())
-                .thenCompose(_ -> shards.membership.readAllLeases())
+                // An older node that starts from now on fails on reading this node's lease.
+                .thenCompose(_ -> shards.membership.checkNoOlderNodes())
                 .thenRun(() -> {
                     shards.membership.pollPeriodically();
                     shards.log.tickPeriodically();

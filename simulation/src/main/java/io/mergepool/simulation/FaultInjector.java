@@ -39,6 +39,8 @@ final class FaultInjector {
         CANCEL_JOB,
         REQUEST_COMPACTION,
         DAMAGE_DERIVED_DATA,
+        DAMAGE_LOG,
+        SLOW_STORE,
         SUSPECT_NODES
     }
 
@@ -157,6 +159,20 @@ final class FaultInjector {
                 cluster.getNodes().forEach(each -> callNode(each, () -> each.host.acquireShard(shard)));
             case SUSPECT_NODES -> suspectNodes(node, shard, simulator.random.nextInt(MAX_SUSPICION_COUNT));
             case DAMAGE_DERIVED_DATA -> cluster.getNodes().forEach(this::damageDerivedData);
+            case DAMAGE_LOG -> {
+                cluster.logDamage.damageObject(simulator.drawMillis(0, MAX_FAULT_MILLIS));
+                // Only a new leader or owner reads the log.
+                cluster.getNodes().stream()
+                        .filter(_ -> simulator.drawBoolean(0.6))
+                        .forEach(each -> each.process.kill());
+            }
+            case SLOW_STORE -> {
+                String name = node.process.getName();
+                cluster.bucket.setResponseDelay(name, simulator.drawMillis(300, 3500));
+                simulator.loop.schedule(
+                        simulator.drawMillis(0, MAX_FAULT_MILLIS),
+                        () -> cluster.bucket.setResponseDelay(name, Duration.ZERO));
+            }
             case CANCEL_JOB ->
                 node.getStatus().getJobsList().stream()
                         .findFirst()

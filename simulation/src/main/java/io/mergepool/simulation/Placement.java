@@ -56,6 +56,7 @@ final class Placement {
                 boolean isExpected = error == null
                         || MergepoolException.hasCode(error, ErrorCode.NOT_OWNER)
                         || MergepoolException.hasCode(error, ErrorCode.UNAVAILABLE)
+                        || cluster.logDamage.isReportOfDamage(error)
                         || (shard.isDropRequested() && MergepoolException.hasCode(error, ErrorCode.NOT_FOUND));
                 cluster.simulator.checkInvariant(
                         isExpected || !node.isProtected(),

@@ -12,7 +12,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -68,6 +70,7 @@ final class SimulatedBucket {
     private final List<Listener> listeners = new ArrayList<>();
     private final List<Runnable> heldRequests = new ArrayList<>();
     private Function<Request, Fault> faultScript = request -> Fault.NONE;
+    private final Map<String, Duration> responseDelaysByName = new HashMap<>();
     private double faultProbability;
 
     SimulatedBucket(Simulator simulator, SimulatedNetwork network) {
@@ -89,6 +92,11 @@ final class SimulatedBucket {
 
     void setFaultScript(Function<Request, Fault> script) {
         faultScript = script;
+    }
+
+    /** Adds {@code delay} to every response to the process {@code name}. */
+    void setResponseDelay(String name, Duration delay) {
+        responseDelaysByName.put(name, delay);
     }
 
     int getHeldRequestCount() {
@@ -189,13 +197,17 @@ final class SimulatedBucket {
         }
 
         private <T> void sendResponse(CompletableFuture<T> response, CompletableFuture<T> result, long maxDelayMillis) {
-            process.schedule(simulator.drawMillis(1, maxDelayMillis), () -> {
-                if (response.isCompletedExceptionally()) {
-                    result.completeExceptionally(response.exceptionNow());
-                } else {
-                    result.complete(response.resultNow());
-                }
-            });
+            process.schedule(
+                    simulator
+                            .drawMillis(1, maxDelayMillis)
+                            .plus(responseDelaysByName.getOrDefault(process.getName(), Duration.ZERO)),
+                    () -> {
+                        if (response.isCompletedExceptionally()) {
+                            result.completeExceptionally(response.exceptionNow());
+                        } else {
+                            result.complete(response.resultNow());
+                        }
+                    });
         }
 
         private CompletableFuture<Optional<String>> putConditionally(

@@ -76,6 +76,7 @@ final class SimulatedClient implements Client {
     /** A request that opens its shard again finds it missing if, and only if, a drop has marked the manifest meanwhile. */
     static boolean isExpectedError(SimulatedCluster cluster, ShardId shard, Throwable error) {
         return isRetriable(error)
+                || cluster.logDamage.isReportOfDamage(error)
                 || (MergepoolException.hasCode(error, ErrorCode.NOT_FOUND)
                         && cluster.bucketChecker.getManifest(shard).getIsDropped());
     }

@@ -32,6 +32,7 @@ final class SimulatedCluster {
     final SimulatedBucket bucket;
     final BucketChecker bucketChecker;
     final AttemptChecker attemptChecker;
+    final LogDamage logDamage;
 
     private final Function<String, ShardHostConfiguration> configurationFactory;
     private final Map<String, SimulatedNode> nodesByName = new TreeMap<>();
@@ -52,6 +53,8 @@ final class SimulatedCluster {
         bucketChecker = new BucketChecker(this);
         attemptChecker = new AttemptChecker(this);
         bucket.addListener(bucketChecker);
+        logDamage = new LogDamage(simulator, bucket);
+        bucket.addListener(logDamage);
         schedulerProcess = new SimulatedProcess(simulator, SCHEDULER_NAME);
         schedulerProcess.kill();
     }

@@ -75,6 +75,14 @@ final class SimulatedNode {
         jobOwner = cluster.attemptChecker.observeOwner(this);
         jobQueue.start();
         startup = host.start().thenRun(() -> isStarted = true);
+        var _ = startup.exceptionally(error -> {
+            if (MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA)) {
+                simulator.checkInvariant(
+                        cluster.logDamage.isReportOfDamage(error), Invariant.NO_UNEXPECTED_ERROR, error::toString);
+                process.kill();
+            }
+            return null;
+        });
         var _ = host.getTermination().thenAccept(isFenced -> {
             simulator.recordEvent(isFenced ? "node fenced" : "node stopped", host.getNodeId());
             process.kill();

@@ -251,4 +251,27 @@ class GroupLogTest {
         script.startNode("fourth");
         assertThat(script.cluster.bucketChecker.isRevoked("old")).isTrue();
     }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesToJoinWhileNodeOfVersion2Renews(boolean startsAfterFirstCheck) {
+        String prefix = BucketLayout.getLeasePrefix(SimulatedCluster.GROUP_NAME);
+        LeaseRecord.Builder lease = LeaseRecord.newBuilder()
+                .setHolderId("old")
+                .setTimeoutMillis(2400)
+                .setNode(NodeLeaseState.newBuilder().setNodeName("old").setUsesGroupLog(true));
+        SimulatedNode refused = script.cluster.startNode("third");
+        if (startsAfterFirstCheck) {
+            script.waitUntil(
+                    () -> !script.cluster.bucket.listKeys(prefix + "third").isEmpty());
+        }
+        for (int version = 1; version < 6; version++) {
+            script.putObject(
+                    prefix + "old",
+                    StoredMessages.encodeMessage(lease.setVersion(version).build()));
+            simulator.advanceTime(Duration.ofSeconds(1));
+        }
+
+        assertThat(refused.startup.exceptionNow()).hasMessageContainingAll("Node old", "format version 2");
+    }
 }

@@ -30,6 +30,7 @@ class RandomScenarioTest {
                         "direct append acknowledged",
                         "read after direct append",
                         "stream changed",
+                        "log damaged",
                         "node fenced",
                         "merge resumed",
                         "report COMPLETED rejected",

@@ -99,9 +99,10 @@ public final class GroupCollector {
                     .toList();
             CompletableFuture<Boolean> isNeeded =
                     keys.isEmpty() ? CompletableFuture.completedFuture(false) : checkLogNeeded(lease);
+            // Deleting from the end leaves no gap, which a reader would report as damage.
             return isNeeded.thenCompose(mustKeep -> mustKeep
                     ? CompletableFuture.completedFuture(null)
-                    : context.store.delete(keys).thenRun(() -> {
+                    : context.store.delete(keys.reversed()).thenRun(() -> {
                         loggedShardsByNodeId.remove(nodeId);
                         logDeletionNanosByNodeId.put(nodeId, context.loop.getNanoTime());
                     }));

@@ -6,6 +6,7 @@ import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
+import io.mergepool.store.Lease;
 import io.mergepool.store.LeaseObserver;
 import io.mergepool.store.LeaseObserver.Observation;
 import io.mergepool.store.StoredMessages;
@@ -43,6 +44,7 @@ public final class GroupLeases {
     private static final double OVERDUE_RENEWAL_COUNT = 1.5;
 
     private final HostContext context;
+    private final Lease ownLease;
     private final String leasePrefix;
     private final Map<String, LeaseObserver> observers = new HashMap<>();
     /** Least recently read first. */
@@ -52,7 +54,8 @@ public final class GroupLeases {
     private volatile List<NodeMember> liveNodes = List.of();
     private long pollCount;
 
-    GroupLeases(HostContext context) {
+    GroupLeases(HostContext context, Lease ownLease) {
+        this.ownLease = ownLease;
         this.context = context;
         this.leasePrefix = BucketLayout.getLeasePrefix(context.configuration.groupName());
     }
@@ -86,14 +89,18 @@ public final class GroupLeases {
         return readListedLeases(_ -> true);
     }
 
-    /** Waits until the leases of format version 1 have expired. Fails if the holder of one is still running. */
-    public CompletableFuture<Void> checkNoVersion1Nodes() {
+    /** Reads all leases, and waits until those of earlier format versions have expired. Fails if the holder of one is running. */
+    public CompletableFuture<Void> checkNoOlderNodes() {
         return readAllLeases()
                 .thenCompose(_ -> HostContext.combineFutures(List.copyOf(unrevokedLeases.values()).stream()
                         .map(Observation::lease)
-                        .filter(lease -> !lease.getNode().getUsesGroupLog())
+                        .filter(lease -> getFormatVersion(lease) < StoredMessages.FORMAT_VERSION)
                         .map(this::awaitExpiry)
                         .toList()));
+    }
+
+    private static int getFormatVersion(LeaseRecord lease) {
+        return Math.max(lease.getNode().getFormatVersion(), lease.getNode().getUsesGroupLog() ? 2 : 1);
     }
 
     private CompletableFuture<Void> awaitExpiry(LeaseRecord lease) {
@@ -104,8 +111,11 @@ public final class GroupLeases {
             if (current.isPresent() && current.get().getVersion() > lease.getVersion() + 1) {
                 throw new MergepoolException(
                         ErrorCode.INVALID_ARGUMENT,
-                        "Node %s of group %s runs a release of format version 1: stop all of the group's nodes before starting this release"
-                                .formatted(lease.getNode().getNodeName(), context.configuration.groupName()));
+                        "Node %s of group %s runs a release of format version %d: stop all of the group's nodes before starting this release"
+                                .formatted(
+                                        lease.getNode().getNodeName(),
+                                        context.configuration.groupName(),
+                                        getFormatVersion(lease)));
             }
             return current.isEmpty() ? CompletableFuture.completedFuture(null) : awaitExpiry(lease);
         });
@@ -176,6 +186,9 @@ public final class GroupLeases {
                 nodeId,
                 _ -> new LeaseObserver(
                         context.store, context.loop, leasePrefix + nodeId, context.configuration.lease()));
+        if (ownLease.isOverdue()) {
+            observer.excuseSilence();
+        }
         return observer.readLease().thenCompose(result -> {
             Observation observation = result.orElseThrow(() ->
                     new MergepoolException(ErrorCode.CORRUPT_DATA, "Lease " + leasePrefix + nodeId + " is missing"));

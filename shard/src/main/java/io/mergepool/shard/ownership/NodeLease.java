@@ -9,6 +9,7 @@ import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.ShardHostConfiguration;
 import io.mergepool.store.Lease;
+import io.mergepool.store.StoredMessages;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +23,8 @@ public final class NodeLease {
         ShardHostConfiguration configuration = context.configuration;
         state = NodeLeaseState.newBuilder()
                 .setNodeName(configuration.nodeName())
-                .setUsesGroupLog(true);
+                .setUsesGroupLog(true)
+                .setFormatVersion(StoredMessages.FORMAT_VERSION);
         lease = new Lease(
                 context.store,
                 context.loop,

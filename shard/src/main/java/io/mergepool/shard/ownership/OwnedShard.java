@@ -81,7 +81,7 @@ public final class OwnedShard {
                 LedgerStates.fromManifest(claimed.manifest()));
         this.writer = new ShardWriter(context, this);
         this.applier = new LogApplier(context, this);
-        this.log = shardSet.log.createShardLog(claimed.manifest(), applier);
+        this.log = shardSet.log.createShardLog(claimed.manifest(), applier, this::handleDamage);
         this.mutationSequencer = new MutationSequencer(context, this, writer);
         this.flusher = new ShardFlusher(context, this, shardSet.flushPolicy);
         this.jobs = new ShardJobs(context, this, shardSet.jobDirectory, shardSet.backlog);
@@ -216,6 +216,13 @@ public final class OwnedShard {
                     "Releasing {} after an error in its table", StoredManifest.describeShard(getManifest()), error);
             var _ = releaseShard();
         });
+    }
+
+    /** Releases the shard. Its requests fail with CORRUPT_DATA until a later claim has replayed its log. */
+    public void handleDamage(Throwable error) {
+        LOGGER.error("Releasing {}: {}", StoredManifest.describeShard(getManifest()), error.getMessage());
+        shardSet.unreadableShards.recordFailure(id, StoredManifest.describeShard(getManifest()), error);
+        var _ = releaseShard();
     }
 
     void handleTick() {

@@ -41,10 +41,13 @@ final class ShardClaims {
     /** Makes this node the owner under a new epoch. Every acknowledged row is in the manifest's files or its log stream. */
     CompletableFuture<StoredManifest> claimShard(ShardId shard) {
         return StoredManifest.readManifest(context.store, shard).thenCompose(result -> {
-            StoredManifest previous = result.filter(stored -> !stored.manifest().getIsDropped())
-                    .orElseThrow(() -> new MergepoolException(
-                            ErrorCode.NOT_FOUND,
-                            "Shard " + BucketLayout.formatShard(shard) + " is dropped or was never created"));
+            // A manifest is created before the catalog names its table, and is never deleted.
+            StoredManifest previous = result.orElseThrow(() -> new MergepoolException(
+                    ErrorCode.CORRUPT_DATA, "Manifest " + BucketLayout.getManifestKey(shard) + " is missing"));
+            if (previous.manifest().getIsDropped()) {
+                throw new MergepoolException(
+                        ErrorCode.NOT_FOUND, "Shard " + BucketLayout.formatShard(shard) + " is dropped");
+            }
             return recoverRows(previous.manifest())
                     .thenCompose(recovered -> previous.swapManifest(context.store, setOwner(recovered)))
                     .exceptionallyCompose(error -> ignoreErrorIfReplaced(previous, error))

@@ -9,6 +9,7 @@ import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.ProducerState;
 import io.mergepool.protocol.ShardId;
+import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.compaction.JobDirectory;
 import io.mergepool.shard.gc.GroupCollector;
@@ -52,6 +53,7 @@ public final class ShardSet {
     final Backlog backlog;
     final FlushPolicy flushPolicy;
     final SnapshotTracker snapshotTracker;
+    final UnreadableShards unreadableShards;
     public final JobDirectory jobDirectory;
     public final GroupCollector groupCollector;
 
@@ -59,7 +61,7 @@ public final class ShardSet {
     private final ShardClaims claims;
 
     private final TableOpener tableOpener;
-    private final UnreadableShards unreadableShards;
+
     /** For other threads; {@code orderedShards} has the same shards in a deterministic order. */
     private final Map<ShardId, OwnedShard> shardsById = new ConcurrentHashMap<>();
 
@@ -77,7 +79,7 @@ public final class ShardSet {
     public ShardSet(HostContext context) {
         this.context = context;
         lease = new NodeLease(context);
-        membership = new GroupLeases(context);
+        membership = new GroupLeases(context, lease.getLease());
         log = new GroupLog(context);
         backlog = new Backlog(
                 context.environment.random(),
@@ -171,7 +173,13 @@ public final class ShardSet {
         }
         lease.checkValid();
         unreadableShards.checkClaimIsDue(id);
-        return claims.claimShard(id).thenCompose(this::openShard);
+        return claims.claimShard(id)
+                .whenComplete((_, error) -> {
+                    if (error != null && MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA)) {
+                        unreadableShards.recordFailure(id, "shard=" + BucketLayout.formatShard(id), error);
+                    }
+                })
+                .thenCompose(this::openShard);
     }
 
     private CompletableFuture<Void> openShard(StoredManifest claimed) {
@@ -188,20 +196,22 @@ public final class ShardSet {
                 OwnedShard shard = new OwnedShard(context, this, claimed, table, shardBacklog);
                 shardsById.put(shard.getId(), shard);
                 orderedShards.add(shard);
-                unreadableShards.removeShard(shard.getId());
+
                 shard.handleManifestChange();
                 LOGGER.info(
                         "{} {}",
                         shard.isLoaded() ? "Serving" : "Merging the backlog, which does not fit in memory, of",
                         StoredManifest.describeShard(manifest));
-                HostContext.forwardOutcome(shard.startServing(), result);
+                HostContext.forwardOutcome(
+                        shard.startServing().thenRun(() -> unreadableShards.removeShard(shard.getId())), result);
             } else {
                 shardBacklog.close();
                 LOGGER.error("Cannot open {}", StoredManifest.describeShard(manifest), error);
                 context.handleResult(
                         claimed.swapManifest(context.store, StoredManifest.removeOwner(manifest, false)), released -> {
                             // If another node has taken the shard meanwhile, it may rightly have deleted the file.
-                            released.ifPresent(_ -> unreadableShards.recordFailure(manifest, error));
+                            released.ifPresent(_ -> unreadableShards.recordFailure(
+                                    manifest.getShard(), StoredManifest.describeShard(manifest), error));
                             result.completeExceptionally(HostContext.unwrapError(error));
                         });
             }

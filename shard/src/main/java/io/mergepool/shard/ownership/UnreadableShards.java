@@ -3,7 +3,6 @@ package io.mergepool.shard.ownership;
 import io.mergepool.common.Backoff;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.HostContext;
 import java.time.Duration;
@@ -13,7 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /**
- * The shards that this node claimed and could not open because a file is missing or damaged. They are claimed again
+ * The shards that this node could not claim, open or replay because a file is missing or damaged. They are claimed again
  * after a backoff, and their requests fail with the cause meanwhile. The event loop writes; any thread reads.
  */
 final class UnreadableShards {
@@ -32,20 +31,16 @@ final class UnreadableShards {
     }
 
     /** Ignores an {@code error} that says nothing about the stored files, such as an outage of the store. */
-    void recordFailure(Manifest manifest, Throwable error) {
+    void recordFailure(ShardId id, String description, Throwable error) {
         // The store rejects a read beyond the end of a truncated object as INVALID_ARGUMENT.
         if (Stream.of(ErrorCode.NOT_FOUND, ErrorCode.CORRUPT_DATA, ErrorCode.INVALID_ARGUMENT)
                 .anyMatch(code -> MergepoolException.hasCode(error, code))) {
-            Failure previous = failures.get(manifest.getShard());
+            Failure previous = failures.get(id);
             int retryIndex = previous == null ? 0 : previous.retryIndex + 1;
             Duration delay = CLAIM_BACKOFF.computeDelay(retryIndex, context.environment.random());
             String message = "Cannot open %s because a stored file is missing or damaged: %s"
-                    .formatted(
-                            StoredManifest.describeShard(manifest),
-                            HostContext.unwrapError(error).getMessage());
-            failures.put(
-                    manifest.getShard(),
-                    new Failure(message, retryIndex, context.loop.getNanoTime() + delay.toNanos()));
+                    .formatted(description, HostContext.unwrapError(error).getMessage());
+            failures.put(id, new Failure(message, retryIndex, context.loop.getNanoTime() + delay.toNanos()));
         }
     }
 

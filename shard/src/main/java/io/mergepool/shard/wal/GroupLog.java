@@ -16,6 +16,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** A node's part in its group's log streams, as a writer, a follower and a leader; see docs/protocol.md. */
 public final class GroupLog {
@@ -98,18 +100,24 @@ public final class GroupLog {
 
     /** Thread-safe. */
     StreamFollower getFollower(int streamIndex) {
-        return followersByStream.computeIfAbsent(
-                streamIndex, _ -> new StreamFollower(context, new LeaderConnection(context, leaders, streamIndex)));
+        return followersByStream.computeIfAbsent(streamIndex, _ -> new StreamFollower(context, leaders, streamIndex));
     }
 
-    public ShardLog createShardLog(Manifest claimed, ShardLog.Subscriber subscriber) {
-        return new ShardLog(context, this, claimed, subscriber);
+    /** @param damageHandler receives CORRUPT_DATA if an object of the log that the shard needs is missing or damaged */
+    public ShardLog createShardLog(
+            Manifest claimed, ShardLog.Subscriber subscriber, Consumer<Throwable> damageHandler) {
+        return new ShardLog(context, this, claimed, subscriber, damageHandler);
     }
 
-    /** Completes once the log accepts no more writes to a shard that this node has claimed in order to drop it. */
+    /**
+     * Completes once the log accepts no more writes to a shard that this node has claimed in order to drop it. A damaged log
+     * does not prevent the drop.
+     */
     public CompletableFuture<Void> closeForDrop(Manifest claimed) {
-        ShardLog log = createShardLog(claimed, DISCARDING_SUBSCRIBER);
-        return log.attachShard(claimed).thenRun(() -> log.detachShard(context.createNotOwnerError(claimed.getShard())));
+        CompletableFuture<Void> closing = new CompletableFuture<>();
+        ShardLog log = createShardLog(claimed, DISCARDING_SUBSCRIBER, _ -> closing.complete(null));
+        HostContext.forwardOutcome(log.attachShard(claimed), closing);
+        return closing.thenRun(() -> log.detachShard(context.createNotOwnerError(claimed.getShard())));
     }
 
     /** Thread-safe. */
@@ -122,6 +130,23 @@ public final class GroupLog {
     /** Thread-safe. */
     public CompletableFuture<LogResponse> handleRequest(LogRequest request) {
         return leaders.handleRequest(request);
+    }
+
+    /** Fails with CORRUPT_DATA if a stream has slots that are newer than its record, as after a restore over a later state. */
+    public CompletableFuture<Void> checkStreams() {
+        return HostContext.combineFutures(IntStream.range(0, MAX_STREAM_COUNT)
+                .mapToObj(streamIndex -> BucketLayout.getStreamPrefix(context.configuration.groupName(), streamIndex))
+                .map(this::checkStream)
+                .toList());
+    }
+
+    /** A missing or damaged record fails only the shards of its stream. */
+    private CompletableFuture<?> checkStream(String prefix) {
+        return StoredStream.readRecord(context.store, prefix)
+                .handle((stream, error) -> error == null && stream.etag() != null)
+                .thenCompose(hasRecord -> hasRecord
+                        ? StoredStream.readCheckedStream(context.store, prefix)
+                        : CompletableFuture.completedFuture(null));
     }
 
     /** Makes sure that every stream has a leader. One whose last shard has left would otherwise never be trimmed. */

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -41,6 +42,7 @@ final class LeaderConnection {
     private final StreamLeaders localLeaders;
     private final int streamIndex;
     private final String prefix;
+    private final Consumer<Throwable> damageHandler;
     private final AtomicLong lastCallNumber = new AtomicLong();
     private volatile Target target = createTarget(StreamRecord.getDefaultInstance());
     private volatile boolean hasResponse;
@@ -50,7 +52,10 @@ final class LeaderConnection {
     private boolean isFindingLeader;
     private boolean isCheckingLeader;
 
-    LeaderConnection(HostContext context, StreamLeaders localLeaders, int streamIndex) {
+    /** @param damageHandler receives CORRUPT_DATA whenever the stream's record is found missing or damaged */
+    LeaderConnection(
+            HostContext context, StreamLeaders localLeaders, int streamIndex, Consumer<Throwable> damageHandler) {
+        this.damageHandler = damageHandler;
         this.context = context;
         this.localLeaders = localLeaders;
         this.streamIndex = streamIndex;
@@ -144,7 +149,11 @@ final class LeaderConnection {
                             ? localLeaders.claimStream(streamIndex, stream)
                             : CompletableFuture.completedFuture(stream.record());
                 });
-        context.handleResult(current, this::handleRecord);
+        context.handleResult(current, this::handleRecord, error -> {
+            isFindingLeader = false;
+            isCheckingLeader = false;
+            damageHandler.accept(error);
+        });
     }
 
     private void handleRecord(StreamRecord record) {

@@ -1,6 +1,7 @@
 package io.mergepool.shard.wal;
 
 import io.mergepool.protocol.StreamRecord;
+import io.mergepool.store.SendTime;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * that request was sent. A successor serves nothing until such a lease has run out. Renewal thus costs GETs, not PUTs.
  */
 final class LeaderLease {
-    private record SendTime(long nanos, long epochMillis) {}
+    private record Renewal(long number, SendTime sendTime) {}
 
     /** Covers the difference between two clocks' rates. */
     private static final double SUCCESSOR_WAIT_FACTOR = 1.1;
@@ -22,11 +23,14 @@ final class LeaderLease {
     private static final double STORE_TIMEOUT = 6;
 
     private static final int MAX_IN_FLIGHT_COUNT = 8;
+    private static final Duration MAX_EXCUSED_LATENCY = Duration.ofSeconds(4);
 
     private final LeaderTerm term;
     private final Duration duration;
     private final Runnable renewalListener;
-    private @Nullable SendTime lastRenewal;
+    private @Nullable Renewal lastRenewal;
+    private long sentRenewalCount;
+    private long lastLatencyNanos;
     private long lastSendNanos;
     private long lastResponseNanos;
     private long lastUseNanos;
@@ -39,6 +43,7 @@ final class LeaderLease {
         lastSendNanos = term.loop.getNanoTime();
         lastResponseNanos = lastSendNanos;
         lastUseNanos = lastSendNanos;
+        lastLatencyNanos = MAX_EXCUSED_LATENCY.toNanos();
     }
 
     /** Returns how long after replacing {@code previous} its leader may still confirm reads. */
@@ -48,21 +53,36 @@ final class LeaderLease {
                 : Duration.ofMillis((long) (SUCCESSOR_WAIT_FACTOR * previous.getLeaseMillis()));
     }
 
-    /** Returns whether no later leader can have acknowledged a write. If unsure, it starts a renewal. */
-    boolean checkValid() {
+    long getSentRenewalCount() {
+        return sentRenewalCount;
+    }
+
+    /**
+     * Returns whether no later leader can have acknowledged a write before a read arrived. If unsure, it starts a renewal. A
+     * renewal that was sent after the read proves this however long it took.
+     *
+     * @param earlierRenewalCount the result of {@link #getSentRenewalCount} when the read arrived
+     */
+    boolean confirmRead(long earlierRenewalCount) {
         lastUseNanos = term.loop.getNanoTime();
-        // The monotonic clock of a suspended machine may stand still, so the wall clock counts too.
+
         boolean isValid = lastRenewal != null
-                && lastUseNanos - lastRenewal.nanos() < duration.toNanos()
-                && term.loop.getEpochMillis() - lastRenewal.epochMillis() < duration.toMillis();
+                && (lastRenewal.number() > earlierRenewalCount
+                        || lastRenewal.sendTime().isWithin(term.loop, duration));
         if (!isValid && inFlightCount == 0) {
             renewLease();
         }
         return isValid;
     }
 
+    /** The timeout is longer by the store's last latency, so a store that is slow for every node deposes no leader. */
     boolean isStoreReachable() {
-        return !term.hasElapsed(lastResponseNanos, STORE_TIMEOUT);
+        return !term.hasElapsed(lastResponseNanos + lastLatencyNanos, STORE_TIMEOUT);
+    }
+
+    void recordResponse(long sendNanos) {
+        lastResponseNanos = term.loop.getNanoTime();
+        lastLatencyNanos = Math.min(lastResponseNanos - sendNanos, MAX_EXCUSED_LATENCY.toNanos());
     }
 
     void handleTick() {
@@ -73,8 +93,8 @@ final class LeaderLease {
     }
 
     private void renewLease() {
-        SendTime sendTime = new SendTime(term.loop.getNanoTime(), term.loop.getEpochMillis());
-        lastSendNanos = sendTime.nanos();
+        Renewal renewal = new Renewal(++sentRenewalCount, SendTime.readClocks(term.loop));
+        lastSendNanos = renewal.sendTime().nanos();
         inFlightCount++;
         String prefix = term.getStream().prefix();
         term.handleResult(
@@ -87,18 +107,18 @@ final class LeaderLease {
                         .exceptionally(_ -> Optional.empty()),
                 record -> {
                     inFlightCount--;
-                    record.ifPresent(current -> handleRecord(current, sendTime));
+                    record.ifPresent(current -> handleRecord(current, renewal));
                 });
     }
 
-    private void handleRecord(StreamRecord record, SendTime sendTime) {
+    private void handleRecord(StreamRecord record, Renewal renewal) {
         if (record.getTerm() != term.number) {
             term.endTerm();
             return;
         }
-        lastResponseNanos = term.loop.getNanoTime();
-        if (lastRenewal == null || sendTime.nanos() - lastRenewal.nanos() >= 0) {
-            lastRenewal = sendTime;
+        recordResponse(renewal.sendTime().nanos());
+        if (lastRenewal == null || renewal.number() > lastRenewal.number()) {
+            lastRenewal = renewal;
         }
         renewalListener.run();
     }

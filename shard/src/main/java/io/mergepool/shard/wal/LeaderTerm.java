@@ -66,13 +66,25 @@ final class LeaderTerm {
     /** Fails with CORRUPT_DATA if the slot is damaged or missing. A later leader may have trimmed it. */
     CompletableFuture<LogSlot> readSlot(long slot) {
         String key = stream.getSlotKey(slot);
-        return store.get(key)
-                .thenApply(object -> StoredMessages.decodeMessage(
-                        key,
-                        object.orElseThrow(() -> new MergepoolException(
-                                        ErrorCode.CORRUPT_DATA, "Log slot " + key + " is missing"))
-                                .body(),
-                        LogSlot.parser()));
+        return store.get(key).thenApply(object -> {
+            LogSlot content = object.map(stored -> StoredMessages.decodeMessage(key, stored.body(), LogSlot.parser()))
+                    .orElseThrow(
+                            () -> new MergepoolException(ErrorCode.CORRUPT_DATA, "Log slot " + key + " is missing"));
+            if (content.equals(LogSlot.getDefaultInstance())
+                    || content.getSectionsList().stream().anyMatch(section -> section.getSlot() != slot)) {
+                throw new MergepoolException(
+                        ErrorCode.CORRUPT_DATA, "Log slot " + key + " holds a fence or another slot");
+            }
+            return content;
+        });
+    }
+
+    /**
+     * Runs {@code reporter} unless the record has changed, which ends the term. To a leader that has been replaced, an intact
+     * log can look damaged.
+     */
+    void confirmDamage(Runnable reporter) {
+        handleResult(editRecord(UnaryOperator.identity()), _ -> reporter.run());
     }
 
     /** Calls {@code handler} on the loop unless the term has ended. A failure ends the term. */

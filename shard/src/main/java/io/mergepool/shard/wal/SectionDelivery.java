@@ -14,7 +14,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
@@ -108,6 +107,10 @@ final class SectionDelivery {
         } else {
             replaySlots.remove(shard);
         }
+        if (endSlot == startSlot && endSlot < committedEndSlot) {
+            shard.findSlotError(startSlot)
+                    .ifPresent(message -> response.putSlotErrors(response.getEndSlotsCount(), message));
+        }
         long sizeBytes = 0;
         for (LogSection section : shard.sections.getSections(Math.min(startSlot, endSlot), endSlot)) {
             if (sizeBytes >= maxBytes) {
@@ -158,7 +161,9 @@ final class SectionDelivery {
                     || (!replaySlots.isEmpty() && shard.lastFetchAttachment != shard.attachment);
             boolean isDue =
                     replaySlot == null ? mayReadAhead && mayReplaySoon : mayReadAhead || missingSlot == startSlot;
-            if (isDue && missingSlot < committedEndSlot) {
+            if (isDue
+                    && missingSlot < committedEndSlot
+                    && shard.findSlotError(missingSlot).isEmpty()) {
                 missingSlots.put(shard, missingSlot);
             }
         }
@@ -176,20 +181,41 @@ final class SectionDelivery {
                         firstSlot, Math.min(committedEndSlot, firstSlot + readSlotCount))
                 .mapToObj(term::readSlot)
                 .toList();
-        term.handleResult(HostContext.combineFutures(reads).handle((_, error) -> Optional.ofNullable(error)), error -> {
+        term.handleResult(HostContext.combineFutures(reads).exceptionally(_ -> null), _ -> {
             long sizeBytes = 1;
-            for (int index = 0; index < reads.size() && !reads.get(index).isCompletedExceptionally(); index++) {
+            int index = 0;
+            for (; index < reads.size() && !reads.get(index).isCompletedExceptionally(); index++) {
                 LogSlot content = reads.get(index).join();
                 addLoadedSlot(firstSlot + index, content, missingSlots);
                 sizeBytes += content.getSerializedSize();
             }
             readSlotCount = Math.clamp(
                     TARGET_READ_BYTES * reads.size() / sizeBytes, 1, Math.min(MAX_READ_SLOT_COUNT, 4 * readSlotCount));
-            error.ifPresent(cause -> LOGGER.error("Cannot replay log stream {}", term.streamIndex, cause));
-            term.scheduleTask(error.isEmpty() ? Duration.ZERO : term.configuration.leaderTimeout(), () -> {
-                isReading = false;
-                readMissingSlots();
-            });
+            long endSlot = firstSlot + index;
+            // A slow owner may report a flush, and the slot be trimmed, while it is being read ahead.
+            if (index == reads.size() || endSlot < term.getStream().record().getStartSlot()) {
+                continueReading();
+            } else {
+                String message = String.valueOf(reads.get(index).exceptionNow().getMessage());
+                term.confirmDamage(() -> reportSlotError(endSlot, message, missingSlots));
+            }
+        });
+    }
+
+    private void reportSlotError(long slot, String message, Map<StreamShard, Long> missingSlots) {
+        LOGGER.error("Cannot replay log stream {}: {}", term.streamIndex, message);
+        missingSlots.forEach((shard, missingSlot) -> {
+            if (missingSlot == slot) {
+                shard.recordSlotError(slot, message);
+            }
+        });
+        continueReading();
+    }
+
+    private void continueReading() {
+        term.scheduleTask(Duration.ZERO, () -> {
+            isReading = false;
+            readMissingSlots();
         });
     }
 

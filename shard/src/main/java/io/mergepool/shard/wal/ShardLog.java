@@ -2,6 +2,7 @@ package io.mergepool.shard.wal;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.FetchPosition;
 import io.mergepool.protocol.LogEntry;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,7 @@ public final class ShardLog {
     private final GroupLog groupLog;
     private final ShardId id;
     private final Subscriber subscriber;
+    private final Consumer<Throwable> damageHandler;
     /** Appended and not yet received, in order. */
     private final Deque<PendingEntry> pendingEntries = new ArrayDeque<>();
     /** Appended while the shard changes its stream. */
@@ -84,7 +87,13 @@ public final class ShardLog {
     double recentRowCount;
     double creditFraction;
 
-    ShardLog(HostContext context, GroupLog groupLog, Manifest manifest, Subscriber subscriber) {
+    ShardLog(
+            HostContext context,
+            GroupLog groupLog,
+            Manifest manifest,
+            Subscriber subscriber,
+            Consumer<Throwable> damageHandler) {
+        this.damageHandler = damageHandler;
         this.context = context;
         this.groupLog = groupLog;
         this.id = manifest.getShard();
@@ -250,7 +259,19 @@ public final class ShardLog {
                         follower.requestFetch(this);
                     }
                 },
-                _ -> sentAppendNumber = Math.min(sentAppendNumber, storedAppendNumber));
+                error -> {
+                    sentAppendNumber = Math.min(sentAppendNumber, storedAppendNumber);
+                    if (isOwnEntry(lastEntry)) {
+                        handleError(error);
+                    }
+                });
+    }
+
+    /** Any error but CORRUPT_DATA is transient, and the call is repeated. */
+    void handleError(Throwable error) {
+        if (!isDetached && MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA)) {
+            damageHandler.accept(error);
+        }
     }
 
     /** Completes, on any thread, when every write that was acknowledged before this call is visible in {@code shards}. */

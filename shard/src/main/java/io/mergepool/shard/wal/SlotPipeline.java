@@ -71,6 +71,8 @@ final class SlotPipeline {
     private long bytesSinceCheckpoint;
     private boolean hasUntrimmableEntries = true;
     private long trimmableEndSlot;
+    private long committedEndSlot;
+    private long lastCommitNanos;
 
     SlotPipeline(LeaderTerm term, Map<ShardId, StreamShard> shards, long firstSlot, Consumer<LogSlot> commitListener) {
         this.term = term;
@@ -80,12 +82,22 @@ final class SlotPipeline {
                 term.loop::getNanoTime, term.configuration.minSlotInterval(), term.configuration.putsPerSecond());
         uploader = new SlotUploader(term.host.environment.store(), term.store, term.loop, budget);
         openSlot = new Slot(firstSlot);
+        committedEndSlot = firstSlot;
+        lastCommitNanos = term.loop.getNanoTime();
         lastCheckpointSlot = firstSlot - MAX_CHECKPOINT_SLOT_COUNT;
     }
 
     /** Returns the slot of the entries that are added in this task. */
     long getOpenSlot() {
         return openSlot.number;
+    }
+
+    long getCommittedEndSlot() {
+        return committedEndSlot;
+    }
+
+    long getLastCommitNanos() {
+        return lastCommitNanos;
     }
 
     long getUncommittedBytes() {
@@ -202,7 +214,8 @@ final class SlotPipeline {
     }
 
     private void sendSlot(Slot slot) {
-        byte[] body = StoredMessages.encodeMessage(slot.content);
+        byte[] body = StoredMessages.encodeMessage(
+                slot.content.toBuilder().setCommittedEndSlot(committedEndSlot).build());
         sentSlots.add(slot);
         double load = SlotBudget.computeLoad(body.length, slot.rowCount, slot.commitHandlers.size());
         slot.sendNanos = term.loop.getNanoTime();
@@ -227,6 +240,8 @@ final class SlotPipeline {
 
     private void commitSlot(Slot slot) {
         uncommittedBytes -= slot.sizeBytes;
+        committedEndSlot = slot.number + 1;
+        lastCommitNanos = term.loop.getNanoTime();
         trimmableEndSlot = Math.max(trimmableEndSlot, slot.neededSlot);
         commitListener.accept(slot.content);
         slot.commitHandlers.forEach(Runnable::run);

@@ -125,11 +125,25 @@ final class StreamAdmission {
                     && ShardLog.getAttachment(manifest.get())
                             == append.getEntries(0).getAttachment()
                     && removedShardCount == removedCountBeforeRead) {
-                addOwnerEntries(append, result);
+                if (manifest.get().getLog().getNextSlot() > 0 && !shards.containsKey(append.getShard())) {
+                    term.confirmDamage(() -> result.completeExceptionally(createLostLogError(manifest.get())));
+                } else {
+                    addOwnerEntries(append, result);
+                }
             } else {
                 refuseAppend(append, "its manifest does not confirm the attachment", result);
             }
         });
+    }
+
+    private MergepoolException createLostLogError(Manifest manifest) {
+        return new MergepoolException(
+                ErrorCode.CORRUPT_DATA,
+                "The log of record %s is missing or was replaced: it lacks shard %s, whose manifest has next_slot=%d"
+                        .formatted(
+                                StoredStream.getRecordKey(term.getStream().prefix()),
+                                BucketLayout.formatShard(manifest.getShard()),
+                                manifest.getLog().getNextSlot()));
     }
 
     private void addOwnerEntries(OwnerAppend append, CompletableFuture<LogResponse> result) {

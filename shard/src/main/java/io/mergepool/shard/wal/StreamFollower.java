@@ -3,6 +3,8 @@ package io.mergepool.shard.wal;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Doubles;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.FetchPosition;
 import io.mergepool.protocol.LogFetch;
 import io.mergepool.protocol.LogRequest;
@@ -42,10 +44,11 @@ final class StreamFollower {
     private long leaderStoredBytes;
     private long byteOffset;
 
-    StreamFollower(HostContext context, LeaderConnection connection) {
+    StreamFollower(HostContext context, StreamLeaders leaders, int streamIndex) {
         this.context = context;
         this.configuration = context.configuration.log();
-        this.connection = connection;
+        this.connection = new LeaderConnection(
+                context, leaders, streamIndex, error -> List.copyOf(shards).forEach(shard -> shard.handleError(error)));
     }
 
     void addShard(ShardLog shard) {
@@ -132,6 +135,9 @@ final class StreamFollower {
             return;
         }
         if (call.isCompletedExceptionally()) {
+            shardFetches.stream()
+                    .filter(fetch -> fetch.shard().hasAttachment(fetch.attachment()))
+                    .forEach(fetch -> fetch.shard().handleError(call.exceptionNow()));
             isFetching = false;
             scheduleFullFetch();
             return;
@@ -157,7 +163,9 @@ final class StreamFollower {
                 continue;
             }
             shard.handleSections(sections.get(shard.getId()), endSlot);
-            if (endSlot == response.getCommittedEndSlot()) {
+            if (response.containsSlotErrors(index)) {
+                shard.handleError(new MergepoolException(ErrorCode.CORRUPT_DATA, response.getSlotErrorsOrThrow(index)));
+            } else if (endSlot == response.getCommittedEndSlot()) {
                 shard.confirmReads(fetch.reads());
             } else if (sections.isEmpty()) {
                 // The leader is reading the store.

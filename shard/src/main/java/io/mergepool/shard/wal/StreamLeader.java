@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
  */
 @SuppressWarnings("UndefinedEquals") // CompletableFuture compares by identity.
 final class StreamLeader {
-    private record Call(LogRequest request, CompletableFuture<LogResponse> result) {}
+    /** @param earlierRenewalCount how many renewals of the lease were sent before the call arrived */
+    private record Call(LogRequest request, CompletableFuture<LogResponse> result, long earlierRenewalCount) {}
 
     private record Parts(
             SlotPipeline pipeline, StreamAdmission admission, SectionDelivery delivery, StreamTrimmer trimmer) {}
@@ -35,6 +36,8 @@ final class StreamLeader {
     private static final Logger LOGGER = LoggerFactory.getLogger(StreamLeader.class);
     /** In leader timeouts. */
     private static final double REFUSED_SLOT_TIMEOUT = 6;
+
+    private static final Duration RECOVERY_RETRY_INTERVAL = Duration.ofSeconds(2);
 
     private final LeaderTerm term;
     private final LeaderLease lease;
@@ -44,6 +47,9 @@ final class StreamLeader {
     private final List<Call> waitingCalls = new ArrayList<>();
 
     private @Nullable Parts parts;
+    /** Why the last recovery failed, until one succeeds. */
+    private @Nullable Throwable recoveryError;
+
     private boolean isResigning;
 
     StreamLeader(LeaderTerm term) {
@@ -60,6 +66,7 @@ final class StreamLeader {
     /** Completes with the stream's record once this node, or another, has claimed the next term. */
     CompletableFuture<StreamRecord> claimStream() {
         Duration wait = LeaderLease.computeSuccessorWait(term.getStream().record());
+        long claimNanos = term.loop.getNanoTime();
         CompletableFuture<Void> claim = term.editRecord(record -> record.setTerm(term.number)
                 .setLeaderId(term.host.nodeId)
                 .setLeaderAddress(term.host.configuration.address())
@@ -67,25 +74,57 @@ final class StreamLeader {
         term.handleResult(claim, _ -> {
             CompletableFuture<Void> expiry = new CompletableFuture<>();
             term.scheduleTask(wait, () -> expiry.complete(null));
-            term.handleResult(
-                    new StreamRecovery(term).recoverStream(),
-                    recovered -> term.handleResult(expiry, _ -> startServing(recovered)));
+            lease.recordResponse(claimNanos);
+            recoverStream(expiry);
             handleTick();
         });
         return claim.handle((_, _) -> term.getStream().record());
+    }
+
+    /** Another leader would find the same damage, so this one keeps the stream, reports it and tries again. */
+    private void recoverStream(CompletableFuture<Void> previousLeaseExpiry) {
+        CompletableFuture<StreamRecovery.Result> recovery = new StreamRecovery(term).recoverStream();
+        term.handleResult(
+                recovery.handle(
+                        (_, error) -> error != null && MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA)),
+                isDamaged -> {
+                    if (isDamaged) {
+                        term.confirmDamage(() -> {
+                            reportDamage(recovery.exceptionNow());
+                            term.scheduleTask(RECOVERY_RETRY_INTERVAL, () -> recoverStream(previousLeaseExpiry));
+                        });
+                    } else {
+                        term.handleResult(
+                                recovery,
+                                recovered -> term.handleResult(previousLeaseExpiry, _ -> startServing(recovered)));
+                    }
+                });
+    }
+
+    private void reportDamage(Throwable error) {
+        if (recoveryError == null) {
+            LOGGER.error("Cannot recover log stream {}: {}", term.streamIndex, error.getMessage());
+        }
+        recoveryError = error;
+        if (isResigning) {
+            term.endTerm();
+        } else {
+            resumeCalls();
+        }
     }
 
     private void startServing(StreamRecovery.Result recovered) {
         LOGGER.info(
                 "Leading log stream {} in term {} from slot {}", term.streamIndex, term.number, recovered.endSlot());
         term.host.metrics.leaderTerms.increment();
+        recoveryError = null;
         Map<ShardId, StreamShard> shards = recovered.shards();
         SectionDelivery delivery = new SectionDelivery(term, shards, recovered.endSlot());
         SlotPipeline pipeline = new SlotPipeline(term, shards, recovered.endSlot(), delivery::addCommittedSlot);
         StreamAdmission admission = new StreamAdmission(term, shards, pipeline);
         parts = new Parts(pipeline, admission, delivery, new StreamTrimmer(term, shards, pipeline, admission));
         if (isResigning) {
-            clearLeader(pipeline);
+            clearLeader(parts);
         }
         // Fetches carry the credit that appends need.
         waitingCalls.sort(Comparator.comparing(call -> !call.request().hasFetch()));
@@ -119,7 +158,7 @@ final class StreamLeader {
                     "The leader of log stream %d cannot reach the store".formatted(term.streamIndex)));
             return;
         }
-        dispatchCall(new Call(request, result));
+        dispatchCall(new Call(request, result, lease.getSentRenewalCount()));
         if (!result.isDone()) {
             unansweredCalls.add(result);
             var _ = result.whenComplete((_, _) -> unansweredCalls.remove(result));
@@ -131,7 +170,11 @@ final class StreamLeader {
         Parts serving = parts;
         if (request.getOperationCase() == LogRequest.OperationCase.OPERATION_NOT_SET) {
             call.result().complete(LogResponse.getDefaultInstance());
-        } else if (serving == null || isResigning || (request.getFetch().getIsForRead() && !lease.checkValid())) {
+        } else if (recoveryError != null) {
+            call.result().completeExceptionally(recoveryError);
+        } else if (serving == null
+                || isResigning
+                || (request.getFetch().getIsForRead() && !lease.confirmRead(call.earlierRenewalCount()))) {
             waitingCalls.add(call);
         } else if (request.hasDirectAppend()) {
             serving.admission().appendDirectly(request.getDirectAppend(), call.result());
@@ -157,15 +200,20 @@ final class StreamLeader {
         // Before this term serves, the previous lease may still be running, and the record must keep a successor
         // waiting.
         if (!isResigning && parts != null) {
-            clearLeader(parts.pipeline());
+            clearLeader(parts);
         }
         isResigning = true;
         return term.termination;
     }
 
-    private void clearLeader(SlotPipeline pipeline) {
-        pipeline.runAfterCommit(() -> term.handleResult(
-                term.editRecord(record -> record.clearLeaderId().clearLeaderAddress()), _ -> term.endTerm()));
+    private void clearLeader(Parts serving) {
+        serving.pipeline()
+                .runAfterCommit(() -> term.handleResult(
+                        term.editRecord(record -> serving.trimmer()
+                                .setCommittedEndSlot(record)
+                                .clearLeaderId()
+                                .clearLeaderAddress()),
+                        _ -> term.endTerm()));
     }
 
     void endTerm() {

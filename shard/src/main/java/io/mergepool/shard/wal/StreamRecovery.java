@@ -1,5 +1,6 @@
 package io.mergepool.shard.wal;
 
+import com.google.common.primitives.Longs;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.LogSection;
@@ -7,15 +8,19 @@ import io.mergepool.protocol.LogSegment;
 import io.mergepool.protocol.LogSlot;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StreamRecord;
+import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
+import io.mergepool.store.ObjectStore.StoredObject;
 import io.mergepool.store.StoredMessages;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 
@@ -51,25 +56,57 @@ final class StreamRecovery {
 
     private CompletableFuture<Long> findEndSlot() {
         StreamRecord record = stream.record();
-        if (record.getSegmentsCount() == 0) {
-            return CompletableFuture.completedFuture(0L);
-        }
         return term.store.list(stream.getSlotPrefix()).thenCompose(objects -> {
+            stream.checkSlotTerms(objects);
+            if (record.getSegmentsCount() == 0) {
+                return CompletableFuture.completedFuture(0L);
+            }
             objects.forEach(object -> sizesByKey.put(object.key(), object.sizeBytes()));
-            return fenceFirstEmptySlot(Math.max(
-                    record.getStartSlot(), record.getSegmentsList().getLast().getFirstSlot()));
+            long emptySlot = findEmptySlot(Longs.max(
+                    record.getStartSlot(),
+                    record.getSegmentsList().getLast().getFirstSlot(),
+                    record.getCommittedEndSlot()));
+            return skipCommittedSlots(emptySlot).thenCompose(this::fenceFirstEmptySlot);
         });
     }
 
-    private CompletableFuture<Long> fenceFirstEmptySlot(long startSlot) {
-        long slot = LongStream.iterate(startSlot, previous -> previous + 1)
-                .filter(each -> sizesByKey.getOrDefault(stream.getSlotKey(each), 0L) <= FENCE.length)
+    private long findEmptySlot(long startSlot) {
+        return LongStream.iterate(startSlot, previous -> previous + 1)
+                .filter(slot -> sizesByKey.getOrDefault(stream.getSlotKey(slot), 0L) <= FENCE.length)
                 .findFirst()
                 .orElseThrow();
+    }
+
+    /** A gap ends the log only if the slots beyond it were sent before it was committed. Otherwise its object is lost. */
+    private CompletableFuture<Long> skipCommittedSlots(long emptySlot) {
+        String lastKey = sizesByKey.keySet().stream()
+                .filter(key -> sizesByKey.getOrDefault(key, 0L) > FENCE.length)
+                .max(Comparator.naturalOrder())
+                .orElse("");
+        if (lastKey.compareTo(stream.getSlotKey(emptySlot)) <= 0) {
+            return CompletableFuture.completedFuture(emptySlot);
+        }
+        long lastSlot = BucketLayout.parseSlot(lastKey);
+        // A slot of format version 2 has no committed_end_slot.
+        long firstInFlightSlot = lastSlot + 1 - term.configuration.maxInFlightSlotCount();
+        return term.readSlot(lastSlot)
+                .thenApply(content -> Longs.max(emptySlot, firstInFlightSlot, content.getCommittedEndSlot()));
+    }
+
+    private CompletableFuture<Long> fenceFirstEmptySlot(long startSlot) {
+        long slot = findEmptySlot(startSlot);
+        String key = stream.getSlotKey(slot);
         return term.store
-                .writeConditionally(stream.getSlotKey(slot), FENCE, null)
-                .thenCompose(result ->
-                        result.isApplied() ? CompletableFuture.completedFuture(slot) : fenceFirstEmptySlot(slot + 1));
+                .writeConditionally(key, FENCE, null)
+                .thenCompose(result -> isFence(key, result.current())
+                        ? CompletableFuture.completedFuture(slot)
+                        : fenceFirstEmptySlot(slot + 1));
+    }
+
+    /** The fence of an earlier format version differs from {@link #FENCE}. */
+    private static boolean isFence(String key, Optional<StoredObject> object) {
+        return object.map(stored -> StoredMessages.decodeMessage(key, stored.body(), LogSlot.parser()))
+                .equals(Optional.of(LogSlot.getDefaultInstance()));
     }
 
     private CompletableFuture<Void> readToCheckpoint(long endSlot) {
@@ -87,9 +124,12 @@ final class StreamRecovery {
         }
         if (reads.isEmpty()) {
             throw new MergepoolException(
-                    ErrorCode.CORRUPT_DATA, "The log under " + stream.prefix() + " has no checkpoint");
+                    ErrorCode.CORRUPT_DATA,
+                    "Log slot %s is missing: no earlier slot has a checkpoint"
+                            .formatted(stream.getSlotKey(endSlot + lastSlots.size())));
         }
-        return HostContext.combineFutures(reads).thenCompose(_ -> {
+        // The failed read of a slot before the checkpoint does not matter here.
+        return HostContext.combineFutures(reads).exceptionally(_ -> null).thenCompose(_ -> {
             for (CompletableFuture<LogSlot> read : reads) {
                 lastSlots.addFirst(read.join());
                 if (read.join().hasCheckpoint()) {

@@ -5,9 +5,13 @@ import io.mergepool.protocol.LogVolume;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StreamShardState;
 import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A leader's state of one shard. The stored part is a function of the log and of the owner's flush reports. */
 final class StreamShard {
+    private record SlotError(long slot, long attachment, String message) {}
+
     final ShardId id;
     final long generation;
     long attachment;
@@ -25,6 +29,7 @@ final class StreamShard {
     long lastCreditNanos;
     long lastFetchNanos;
     long lastFetchAttachment;
+    private @Nullable SlotError slotError;
 
     StreamShard(StreamShardState state) {
         id = state.getShard();
@@ -76,6 +81,17 @@ final class StreamShard {
     long findMissingSlot(long startSlot) {
         long missingSlot = sections.findMissingSlot(startSlot);
         return missingSlot < endSlot ? missingSlot : Long.MAX_VALUE;
+    }
+
+    void recordSlotError(long slot, String message) {
+        slotError = new SlotError(slot, attachment, message);
+    }
+
+    /** Returns why {@code slot} is unreadable. The next attachment reads it again, because it may have been restored. */
+    Optional<String> findSlotError(long slot) {
+        return Optional.ofNullable(slotError)
+                .filter(error -> error.slot() == slot && error.attachment() == attachment)
+                .map(SlotError::message);
     }
 
     LogVolume getVolume() {

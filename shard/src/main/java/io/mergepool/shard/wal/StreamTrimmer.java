@@ -1,17 +1,19 @@
 package io.mergepool.shard.wal;
 
 import io.mergepool.protocol.ShardId;
+import io.mergepool.protocol.StreamRecord;
 import io.mergepool.store.ObjectStore.ObjectSummary;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 
-/** Deletes the slots that no shard needs, and finds the shards that have left the stream. */
+/** Records where the log starts and ends, deletes the slots that no shard needs, and finds the shards that have left the stream. */
 final class StreamTrimmer {
     // In leader timeouts.
     private static final double MANIFEST_CHECK_INTERVAL = 10;
     private static final double TRIM_INTERVAL = 10;
+    private static final double IDLE_DURATION = 1;
 
     private static final long TRIM_INTERVAL_BYTES = 32L << 20;
 
@@ -23,6 +25,7 @@ final class StreamTrimmer {
     private long lastTrimStoredBytes;
     private long nextSweepNanos;
     private boolean isDeleting;
+    private long recordedEndSlot;
 
     StreamTrimmer(LeaderTerm term, Map<ShardId, StreamShard> shards, SlotPipeline pipeline, StreamAdmission admission) {
         this.term = term;
@@ -31,9 +34,16 @@ final class StreamTrimmer {
         this.admission = admission;
         lastTrimNanos = term.loop.getNanoTime();
         nextSweepNanos = lastTrimNanos;
+        recordedEndSlot = pipeline.getCommittedEndSlot();
     }
 
     void handleTick() {
+        // No later slot proves that the last one of an idle stream was stored.
+        if (recordedEndSlot < pipeline.getCommittedEndSlot()
+                && term.hasElapsed(pipeline.getLastCommitNanos(), IDLE_DURATION)) {
+            term.handleResult(term.editRecord(this::setCommittedEndSlot), _ -> {});
+            recordedEndSlot = pipeline.getCommittedEndSlot();
+        }
         if (isDeleting
                 || (!term.hasElapsed(lastTrimNanos, TRIM_INTERVAL)
                         && pipeline.getStoredBytes() - lastTrimStoredBytes < TRIM_INTERVAL_BYTES)) {
@@ -45,6 +55,11 @@ final class StreamTrimmer {
         pipeline.checkpointIfFlushed();
         isDeleting = true;
         term.handleResult(trimSlots().thenCompose(_ -> sweepSlots()), _ -> isDeleting = false);
+    }
+
+    StreamRecord.Builder setCommittedEndSlot(StreamRecord.Builder record) {
+        recordedEndSlot = pipeline.getCommittedEndSlot();
+        return record.setCommittedEndSlot(recordedEndSlot);
     }
 
     private void checkSilentShard(StreamShard shard) {
@@ -75,7 +90,7 @@ final class StreamTrimmer {
             while (record.getSegmentsCount() > 1 && record.getSegments(1).getFirstSlot() <= startSlot) {
                 record.removeSegments(0);
             }
-            return record.setStartSlot(startSlot);
+            return setCommittedEndSlot(record).setStartSlot(startSlot);
         });
         return edit.thenCompose(_ -> term.store.delete(keys));
     }

@@ -1,10 +1,13 @@
 package io.mergepool.shard.wal;
 
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.protocol.WalObject;
 import io.mergepool.protocol.WalSection;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
+import io.mergepool.store.ObjectStore.ObjectSummary;
 import io.mergepool.store.ObjectStore.StoredObject;
 import io.mergepool.store.RetryingStore.WriteResult;
 import io.mergepool.store.StoredMessages;
@@ -23,6 +26,7 @@ public final class Version1LogRecovery {
     public static final byte[] FENCE = StoredMessages.encodeMessage(WalObject.getDefaultInstance());
 
     private static final int READ_AHEAD_SLOT_COUNT = 32;
+    private static final int MAX_IN_FLIGHT_SLOT_COUNT = 16;
     private static final Duration CACHE_DURATION = Duration.ofSeconds(10);
 
     private final HostContext context;
@@ -78,9 +82,23 @@ public final class Version1LogRecovery {
             context.handleResult(content, this::handleSlot, result::completeExceptionally);
         }
 
-        /** Returns the fence, or the owner's object if that arrived first. */
+        /** Returns the fence, or the owner's object if that arrived first. Fails with CORRUPT_DATA if that object is lost. */
         private CompletableFuture<Optional<StoredObject>> createFence(String key) {
-            return context.store.writeConditionally(key, FENCE, null).thenApply(WriteResult::current);
+            return context.store
+                    .list(prefix)
+                    .thenCompose(objects -> hasCommittedSlot(objects)
+                            ? context.store
+                                    .get(key)
+                                    .thenApply(object -> Optional.of(object.orElseThrow(() -> new MergepoolException(
+                                            ErrorCode.CORRUPT_DATA, "Log slot " + key + " is missing"))))
+                            : context.store.writeConditionally(key, FENCE, null).thenApply(WriteResult::current));
+        }
+
+        /** Returns whether one of {@code objects} can only have been sent after the current slot was stored. */
+        private boolean hasCommittedSlot(List<ObjectSummary> objects) {
+            return objects.stream()
+                    .anyMatch(object -> object.sizeBytes() > FENCE.length
+                            && BucketLayout.parseSlot(object.key()) >= slot + MAX_IN_FLIGHT_SLOT_COUNT);
         }
 
         private void handleSlot(WalObject object) {

@@ -1,0 +1,120 @@
+package io.mergepool.simulation;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.LogSlot;
+import io.mergepool.protocol.StreamRecord;
+import io.mergepool.shard.BucketLayout;
+import io.mergepool.store.StoredMessages;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Loses, damages or rolls back one object of the first log stream at a time, and later restores it as an operator would. */
+final class LogDamage implements SimulatedBucket.Listener {
+    private static final String PREFIX = BucketLayout.getStreamPrefix(SimulatedCluster.GROUP_NAME, 0);
+    static final String RECORD_KEY = PREFIX + "leader";
+    static final String SLOT_PREFIX = PREFIX + "slots/";
+
+    private final Simulator simulator;
+    private final SimulatedBucket bucket;
+    private final List<StreamRecord> records = new ArrayList<>();
+    private final Set<String> damagedKeys = new HashSet<>();
+    private boolean isDamaged;
+
+    LogDamage(Simulator simulator, SimulatedBucket bucket) {
+        this.simulator = simulator;
+        this.bucket = bucket;
+    }
+
+    @Override
+    public void handleWrite(String key, byte[] body) {
+        if (key.equals(RECORD_KEY) && !isDamaged) {
+            records.add(StoredMessages.decodeMessage(key, body, StreamRecord.parser()));
+        }
+    }
+
+    @Override
+    public void handleDelete(String key) {}
+
+    void expectDamage(String key) {
+        damagedKeys.add(key);
+    }
+
+    /** Returns whether {@code error} is CORRUPT_DATA and names an object that has been damaged. */
+    boolean isReportOfDamage(Throwable error) {
+        return MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA)
+                && damagedKeys.stream().anyMatch(String.valueOf(error.getMessage())::contains);
+    }
+
+    /** Does nothing if no object's loss could be detected. */
+    void damageObject(Duration duration) {
+        List<String> slotKeys = isDamaged
+                ? List.of()
+                : bucket.listKeys(SLOT_PREFIX).stream()
+                        .filter(key -> !readSlot(key).equals(LogSlot.getDefaultInstance()))
+                        .toList();
+        if (slotKeys.isEmpty()) {
+            return;
+        }
+        switch (simulator.random.nextInt(6)) {
+            case 0 -> replaceObject(RECORD_KEY, Optional.empty(), duration);
+            case 1 -> rollBackRecord(slotKeys.getLast(), duration);
+            default -> damageSlot(slotKeys, duration);
+        }
+    }
+
+    private void rollBackRecord(String lastSlotKey, Duration duration) {
+        long lastTerm = Long.parseLong(lastSlotKey.substring(SLOT_PREFIX.length(), lastSlotKey.lastIndexOf('-')), 16);
+        records.reversed().stream()
+                .filter(record -> record.getTerm() < lastTerm)
+                .findFirst()
+                .ifPresent(record ->
+                        replaceObject(RECORD_KEY, Optional.of(StoredMessages.encodeMessage(record)), duration));
+    }
+
+    /** Selects one of the last slots that the record or a later slot proves to be committed. */
+    private void damageSlot(List<String> slotKeys, Duration duration) {
+        long committedEndSlot = Math.max(
+                records.getLast().getCommittedEndSlot(),
+                readSlot(slotKeys.getLast()).getCommittedEndSlot());
+        List<String> keys = slotKeys.stream()
+                .filter(key -> BucketLayout.parseSlot(key) < committedEndSlot)
+                .toList();
+        if (!keys.isEmpty()) {
+            int distance = IntStream.generate(() -> simulator.random.nextInt(keys.size()))
+                    .limit(3)
+                    .min()
+                    .orElseThrow();
+            Optional<byte[]> content = simulator.drawBoolean(0.8) ? Optional.empty() : Optional.of(new byte[9]);
+            replaceObject(keys.reversed().get(distance), content, duration);
+        }
+    }
+
+    private LogSlot readSlot(String key) {
+        return StoredMessages.decodeMessage(key, bucket.readObject(key).orElseThrow(), LogSlot.parser());
+    }
+
+    private void replaceObject(String key, Optional<byte[]> content, Duration duration) {
+        simulator.recordEvent("log damaged", key);
+        Optional<byte[]> original = bucket.readObject(key);
+        isDamaged = true;
+        expectDamage(key);
+        setObject(key, content);
+        simulator.loop.schedule(duration, () -> {
+            setObject(key, original);
+            isDamaged = false;
+        });
+    }
+
+    private void setObject(String key, Optional<byte[]> content) {
+        content.map(body -> bucket.getContents().put(key, ByteBuffer.wrap(body)))
+                .orElseGet(() -> bucket.getContents().delete(List.of(key)))
+                .join();
+    }
+}
