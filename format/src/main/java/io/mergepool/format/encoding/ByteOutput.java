@@ -7,6 +7,8 @@ public final class ByteOutput {
     /** Bytes beyond a reservation that an encoder may overwrite, so that it can store whole words. */
     public static final int PADDING_BYTES = 64;
 
+    private static final int MAX_GROWN_LENGTH = Integer.MAX_VALUE - 8;
+
     private byte[] data;
     private int size;
 
@@ -25,7 +27,8 @@ public final class ByteOutput {
     /** A method of its own, so that the JIT compiler does not copy it into every write. */
     private void growArray(int length) {
         int requiredLength = Math.addExact(Math.addExact(size, length), PADDING_BYTES);
-        data = Arrays.copyOf(data, Math.max(requiredLength, data.length + (data.length >> 1)));
+        data = Arrays.copyOf(data, Math.max(requiredLength, (int)
+                Math.min(MAX_GROWN_LENGTH, data.length + (long) (data.length >> 1))));
     }
 
     /** Returns the backing array, which the next write may replace. */

@@ -11,10 +11,12 @@ import io.mergepool.query.expression.ScalarFunctions;
 import io.mergepool.query.value.SqlValues;
 import io.mergepool.query.vector.Batch;
 import io.mergepool.query.vector.ColumnAppender;
+import io.mergepool.query.vector.LargeValues;
 import io.mergepool.query.vector.WideDecimals;
 import io.mergepool.storage.scan.ScanBuffers;
 import java.math.RoundingMode;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +32,13 @@ abstract class CallKernel implements VectorExpression {
     final Expression.Call call;
     final ScanBuffers buffers;
     final ColumnAppender bytesResult;
+    private final LongConsumer reserveBytes;
     private final VectorExpression[] argumentKernels;
     private final ColumnVector[] argumentVectors;
 
     CallKernel(Expression.Call call, VectorCompiler compiler) {
         this.call = call;
+        this.reserveBytes = compiler.getReservation();
         this.buffers = compiler.createBuffers();
         this.bytesResult = new ColumnAppender(call.type(), compiler.getReservation());
         this.argumentKernels = new VectorExpression[call.arguments().size()];
@@ -74,6 +78,9 @@ abstract class CallKernel implements VectorExpression {
                 values[index] = argument instanceof Expression.Constant constant
                         ? constant.value()
                         : SqlValues.readValue(argument.type(), arguments[index], rowIndex);
+                if (values[index] instanceof String text) {
+                    LargeValues.checkActive(text.length(), reserveBytes);
+                }
             }
             Object result = ScalarFunctions.evaluateCall(call, values);
             if (type.isBytes()) {

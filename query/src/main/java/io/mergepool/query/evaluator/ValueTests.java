@@ -8,6 +8,7 @@ import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.LikePattern;
 import io.mergepool.query.expression.ScalarFunction;
+import io.mergepool.query.vector.LargeValues;
 import io.mergepool.storage.column.ValueOrder;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -134,7 +135,10 @@ public final class ValueTests {
         try {
             LikePattern pattern = LikePattern.compile(patternText, escape);
             return new BytesTest(
-                    (data, start, end) -> pattern.matches(data, start, end) != isNegated,
+                    (data, start, end) -> {
+                        LargeValues.checkActive(end - start, reserveBytes);
+                        return pattern.matches(data, start, end) != isNegated;
+                    },
                     (_, _) -> ValueTest.Coverage.SOME,
                     null,
                     reserveBytes);

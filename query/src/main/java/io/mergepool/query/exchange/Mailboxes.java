@@ -107,13 +107,17 @@ public final class Mailboxes {
     public void sendMessage(int receiverIndex, QueryMessage.Builder content) {
         QueryMessage message =
                 content.setQueryId(queryId).setSenderIndex(nodeIndex).build();
-        if (message.getSerializedSize() > MAX_MESSAGE_BYTES) {
+        checkMessageSize(message.getSerializedSize());
+        getLink(receiverIndex).sendMessage(message);
+    }
+
+    static void checkMessageSize(long sizeBytes) {
+        if (sizeBytes > MAX_MESSAGE_BYTES) {
             throw new MergepoolException(
                     ErrorCode.QUERY_LIMIT_EXCEEDED,
                     "The query's plan, or one of its rows, has %d bytes; the limit between nodes is %d"
-                            .formatted(message.getSerializedSize(), MAX_MESSAGE_BYTES));
+                            .formatted(sizeBytes, MAX_MESSAGE_BYTES));
         }
-        getLink(receiverIndex).sendMessage(message);
     }
 
     /** Takes rows or a credit. Does not block. */

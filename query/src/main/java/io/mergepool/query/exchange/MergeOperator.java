@@ -50,6 +50,7 @@ public final class MergeOperator implements Operator {
     private final PriorityQueue<Cursor> cursors;
     private final Queue<Cursor> emptyCursors = new ArrayDeque<>();
     private long remainingRowCount;
+    private long reservedOutputBytes;
 
     MergeOperator(
             Pipeline rows,
@@ -80,7 +81,8 @@ public final class MergeOperator implements Operator {
         }
         cursors.forEach(cursor -> cursor.sourceIndex = -1);
         InterleavedRows rows = new InterleavedRows();
-        for (long sizeBytes = 0;
+        long sizeBytes = 0;
+        for (;
                 remainingRowCount > 0
                         && emptyCursors.isEmpty()
                         && !cursors.isEmpty()
@@ -93,6 +95,8 @@ public final class MergeOperator implements Operator {
             sizeBytes += cursor.averageRowBytes;
             (cursor.rowIndex < cursor.batch.rowCount() ? cursors : emptyCursors).add(cursor);
         }
+        worker.getReservation().accept(Math.max(0, sizeBytes - reservedOutputBytes));
+        reservedOutputBytes = Math.max(reservedOutputBytes, sizeBytes);
         RowBatch batch = rows.buildBatch(output.getTypes().size());
         return batch != null ? output.wrapImmutableRows(batch) : null;
     }

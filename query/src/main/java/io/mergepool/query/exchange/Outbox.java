@@ -1,9 +1,11 @@
 package io.mergepool.query.exchange;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
+import io.mergepool.memory.MemoryReservation;
 import io.mergepool.protocol.ExchangeCredit;
 import io.mergepool.protocol.ExchangeRows;
 import io.mergepool.query.task.Worker;
@@ -72,7 +74,7 @@ final class Outbox {
         if (rows != null) {
             message.setSizeBytes(BATCH_OVERHEAD_BYTES + RowBatches.estimateSizeBytes(rows));
             if (firstReceiver != mailboxes.nodeIndex || endReceiver > firstReceiver + 1) {
-                message.setBatch(UnsafeByteOperations.unsafeWrap(BatchCodec.encode(rows)));
+                message.setBatch(encodeRows(rows, message.getSizeBytes()));
             }
         }
         synchronized (this) {
@@ -87,6 +89,15 @@ final class Outbox {
         }
         if (message.getIsLast()) {
             waiters.wakeAll();
+        }
+    }
+
+    private ByteString encodeRows(RowBatch rows, long sizeBytes) {
+        Mailboxes.checkMessageSize(sizeBytes);
+        try (MemoryReservation memory = mailboxes.memory.createChild()) {
+            // The encoder's buffer, and its result.
+            memory.reserveBytes(2 * sizeBytes);
+            return UnsafeByteOperations.unsafeWrap(BatchCodec.encode(rows));
         }
     }
 

@@ -2,14 +2,19 @@ package io.mergepool.query.expression;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
-import com.google.common.base.Splitter;
 import com.google.common.math.LongMath;
 import io.mergepool.query.SqlLimits;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 
 /** String functions on values that are not NULL. Positions and lengths count code points; positions start at 1. */
 final class TextFunctions {
+
+    /** More characters to trim are looked up in a set. */
+    private static final int MAX_SEARCHED_CHARACTER_COUNT = 32;
 
     private TextFunctions() {}
 
@@ -28,17 +33,20 @@ final class TextFunctions {
     }
 
     static long findPosition(String searchedText, String text) {
-        int index = text.indexOf(searchedText);
+        int index = new TextSearch(searchedText).findTerm(text, 0);
         return index < 0 ? 0 : text.codePointCount(0, index) + 1;
     }
 
     static String trimCharacters(String text, String characters, boolean trimsStart, boolean trimsEnd) {
+        IntPredicate isTrimmed = characters.length() <= MAX_SEARCHED_CHARACTER_COUNT
+                ? character -> characters.indexOf(character) >= 0
+                : characters.codePoints().collect(BitSet::new, BitSet::set, BitSet::or)::get;
         int start = 0;
         int end = text.length();
-        while (trimsStart && start < end && characters.indexOf(text.codePointAt(start)) >= 0) {
+        while (trimsStart && start < end && isTrimmed.test(text.codePointAt(start))) {
             start += Character.charCount(text.codePointAt(start));
         }
-        while (trimsEnd && start < end && characters.indexOf(text.codePointBefore(end)) >= 0) {
+        while (trimsEnd && start < end && isTrimmed.test(text.codePointBefore(end))) {
             end -= Character.charCount(text.codePointBefore(end));
         }
         return text.substring(start, end);
@@ -50,16 +58,24 @@ final class TextFunctions {
     }
 
     static String replaceText(String text, String searchedText, String replacement) {
-        if (searchedText.isEmpty()) {
-            return text;
+        List<String> parts = splitText(text, searchedText);
+        checkLength(text.length() + (parts.size() - 1L) * (replacement.length() - searchedText.length()));
+        return String.join(replacement, parts);
+    }
+
+    /** An empty {@code separator} occurs nowhere. */
+    private static List<String> splitText(String text, String separator) {
+        TextSearch search = new TextSearch(separator);
+        List<String> parts = new ArrayList<>();
+        int start = 0;
+        for (int end = separator.isEmpty() ? -1 : search.findTerm(text, 0);
+                end >= 0;
+                end = search.findTerm(text, start)) {
+            parts.add(text.substring(start, end));
+            start = end + separator.length();
         }
-        long length = text.length();
-        for (int index = text.indexOf(searchedText); index >= 0; ) {
-            length += replacement.length() - searchedText.length();
-            index = text.indexOf(searchedText, index + searchedText.length());
-        }
-        checkLength(length);
-        return text.replace(searchedText, replacement);
+        parts.add(text.substring(start));
+        return parts;
     }
 
     private static void checkLength(long length) {
@@ -96,8 +112,7 @@ final class TextFunctions {
         if (position == 0) {
             throw createInvalidArgument("The position of SPLIT_PART is 0; expected a positive or negative number");
         }
-        List<String> parts =
-                separator.isEmpty() ? List.of(text) : Splitter.on(separator).splitToList(text);
+        List<String> parts = splitText(text, separator);
         long index = position > 0 ? position - 1 : parts.size() + position;
         return 0 <= index && index < parts.size() ? parts.get((int) index) : "";
     }

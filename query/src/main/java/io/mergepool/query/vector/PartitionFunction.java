@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.vector.BytesVector;
+import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.storage.scan.ScanBuffers;
 import java.util.Arrays;
 import java.util.List;
@@ -53,8 +54,19 @@ public interface PartitionFunction {
                     source = selected.selectRows(batch, rows, count);
                 }
             }
-            BytesVector keys = keyCodec.encodeKeyColumns(
-                    keyIndexes.stream().map(source::getColumn).toList(), count);
+            List<ColumnVector> keyColumns =
+                    keyIndexes.stream().map(source::getColumn).toList();
+            if (keyCodec.getFixedLength() < 0) {
+                // A join or a dictionary repeats a long value at no cost, so such keys are encoded one at a time.
+                for (int index = 0; index < count; index++) {
+                    byte[] key = keyCodec.encodeKey(keyColumns, index);
+                    partitions[rows[index]] =
+                            shardPartitions[KeyCodec.getShardIndex(key, 0, key.length, shardPartitions.length)];
+                    LargeValues.checkActive(key.length, reserveBytes);
+                }
+                return;
+            }
+            BytesVector keys = keyCodec.encodeKeyColumns(keyColumns, count);
             int[] offsets = keys.offsets();
             for (int index = 0; index < count; index++) {
                 partitions[rows[index]] = shardPartitions[
