@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.format.batch.RowBatchBuilder;
+import io.mergepool.memory.MemoryManager;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.TableDefinition;
 import java.time.Duration;
@@ -31,6 +32,11 @@ class LimitsTest {
             throws Exception {
         SqlServerFixture server =
                 new SqlServerFixture(new InMemoryWarehouse(), new SqlLimits(memoryBytes, queryTimeout, idleTimeout));
+        writeRows(server);
+        return server;
+    }
+
+    private static void writeRows(SqlServerFixture server) throws Exception {
         server.executeUpdate("CREATE TABLE t (k INT PRIMARY KEY, s VARCHAR)");
         TableDefinition table = server.warehouse.findTable("acme", "t").orElseThrow();
         RowBatchBuilder rows = new RowBatchBuilder(table.schema().getColumnTypes());
@@ -38,7 +44,6 @@ class LimitsTest {
             rows.appendUpsert(key, "x".repeat(2000));
         }
         server.warehouse.write(table, rows.build(), null).join();
-        return server;
     }
 
     @Test
@@ -147,6 +152,50 @@ class LimitsTest {
             List<List<Object>> rows = server.queryRows("SELECT k, s || k FROM t ORDER BY k");
             assertThat(rows).hasSize(ROW_COUNT);
             assertThat(rows).allMatch(row -> row.get(1).equals("x".repeat(2000) + row.get(0)));
+        }
+    }
+
+    @Test
+    void streamsResultOfFortyTimesTheMemoryLimit() throws Exception {
+        try (SqlServerFixture server = startServer(MEMORY_LIMIT_BYTES, LONG_TIMEOUT, LONG_TIMEOUT);
+                FlightStream stream = server.flightClient.getStream(
+                        SqlServerFixture.createTicket(
+                                "SELECT s || k || d FROM t, (VALUES (1), (2), (3), (4), (5), (6), (7), (8), (9)) AS v (d)"),
+                        SqlServerFixture.createHeaders("acme"))) {
+            long sizeBytes = 0;
+            long rowCount = 0;
+            while (stream.next()) {
+                sizeBytes += stream.getRoot().getVector(0).getBufferSize();
+                rowCount += stream.getRoot().getRowCount();
+            }
+            assertThat(rowCount).isEqualTo(9L * ROW_COUNT);
+            assertThat(sizeBytes).isGreaterThan(40L * MEMORY_LIMIT_BYTES);
+        }
+    }
+
+    @Test
+    void refusesQueryAboveTheMemoryOfTheNode() throws Exception {
+        MemoryManager memory = new MemoryManager(32 << 20, 32 << 20, Runnable::run);
+        try (SqlServerFixture server = new SqlServerFixture(
+                new InMemoryWarehouse(), new SqlLimits(1L << 40, LONG_TIMEOUT, LONG_TIMEOUT), memory)) {
+            writeRows(server);
+
+            assertThatThrownBy(() -> server.queryRows("SELECT count(DISTINCT s || k) FROM t"))
+                    .hasMessageContaining("memory");
+            server.waitUntilReleased();
+            assertThat(server.queryText("SELECT length(max(s || k)) FROM t")).isEqualTo("2004");
+        }
+    }
+
+    @Test
+    void countsSelectedKeysTowardMemoryLimit() throws Exception {
+        try (SqlServerFixture server = startServer(MEMORY_LIMIT_BYTES, LONG_TIMEOUT, LONG_TIMEOUT)) {
+            server.executeUpdate("CREATE TABLE pairs (x INT, y INT, PRIMARY KEY (x, y))");
+            String values = IntStream.range(0, 300).mapToObj(Integer::toString).collect(Collectors.joining(","));
+
+            assertThatThrownBy(() ->
+                            server.queryRows("SELECT * FROM pairs WHERE x IN (%s) AND y IN (%1$s)".formatted(values)))
+                    .hasMessageContaining("memory limit of " + MEMORY_LIMIT_BYTES + " bytes");
         }
     }
 

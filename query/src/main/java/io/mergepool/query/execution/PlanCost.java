@@ -18,9 +18,10 @@ record PlanCost(long nodeCount, boolean computesText) {
         long nodeCount = 0;
         boolean computesText = false;
         for (Expression expression : listExpressions(plan)) {
-            nodeCount += Expressions.countNodes(expression);
+            nodeCount += Expressions.measureSize(expression);
             computesText |= TextVolume.hasTextCall(expression);
         }
+
         for (PlanNode input : plan.getInputs()) {
             PlanCost cost = measurePlan(input);
             nodeCount += cost.nodeCount;

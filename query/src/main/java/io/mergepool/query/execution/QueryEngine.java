@@ -3,6 +3,7 @@ package io.mergepool.query.execution;
 import com.google.common.base.Ascii;
 import io.grpc.Context;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.TenantSemaphore;
 import io.mergepool.format.batch.BatchIterator;
@@ -31,6 +32,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -156,8 +158,22 @@ public final class QueryEngine implements AutoCloseable {
 
     private BatchIterator coordinateQuery(PlanNode plan, QueryOptions options, PlanFragment.Builder message) {
         long startNanos = System.nanoTime();
-        ScanPlans scanPlans = new ScanPlans();
-        SequencedMap<QueryNode, List<ShardId>> shardsByNode = scanPlans.assignShards(plan, cluster);
+        MemoryReservation reservation =
+                memory.createReservation(options.tenantName(), MemoryUse.STATEMENT, options.memoryLimitBytes());
+        ScanPlans scanPlans = new ScanPlans(reservation);
+        PlanCost cost = PlanCost.measurePlan(plan);
+        SequencedMap<QueryNode, List<ShardId>> shardsByNode;
+        try {
+            reservation.reserveBytes(cost.estimateHeapBytes());
+            shardsByNode = scanPlans.assignShards(plan, cluster);
+        } catch (RuntimeException error) {
+            reservation.close();
+            metrics.recordQuery(
+                    options.tenantName(),
+                    System.nanoTime() - startNanos,
+                    Optional.of(GrpcErrors.toMergepoolException(error)));
+            throw error;
+        }
         List<QueryNode> nodes = List.copyOf(shardsByNode.keySet());
         List<List<ShardId>> shards = List.copyOf(shardsByNode.values());
         boolean isBulk = !scanPlans.movesFewRows(plan);
@@ -174,6 +190,7 @@ public final class QueryEngine implements AutoCloseable {
                 message.build(),
                 shards,
                 scanPlans,
+                reservation,
                 options,
                 index -> cluster.getLink(nodes.get(index), isBulk));
         TaskGroup tasks = fragment.tasks;
@@ -208,14 +225,10 @@ public final class QueryEngine implements AutoCloseable {
             tasks.awaitFuture(fragment.awaitWrites(cluster));
             return new ResultBatches(fragment, fragment.exchanges.openResult(fragment.runPlan(plan, cluster)));
         };
-        PlanCost cost = PlanCost.measurePlan(plan);
-        return tasks.callInside(() -> {
-            tasks.getMemory().reserveBytes(cost.estimateHeapBytes());
-            return message.getReadsStatistics() || !(isBulk || cost.isCostly())
-                    ? start.get()
-                    : (isBulk ? bulkQueryPermits : costlyLookupPermits)
-                            .callWithPermits(options.tenantName(), 1, tasks::awaitFuture, start);
-        });
+        return tasks.callInside(() -> message.getReadsStatistics() || !(isBulk || cost.isCostly())
+                ? start.get()
+                : (isBulk ? bulkQueryPermits : costlyLookupPermits)
+                        .callWithPermits(options.tenantName(), 1, tasks::awaitFuture, start));
     }
 
     private Fragment registerFragment(
@@ -223,11 +236,11 @@ public final class QueryEngine implements AutoCloseable {
             PlanFragment message,
             List<List<ShardId>> shards,
             ScanPlans scanPlans,
+            MemoryReservation reservation,
             @Nullable QueryOptions options,
             IntFunction<QueryLink> connector) {
         String tenantName = message.getTenantName();
-        MemoryReservation reservation =
-                memory.createReservation(tenantName, MemoryUse.STATEMENT, message.getMemoryLimitBytes());
+
         TaskGroup tasks = new TaskGroup(
                 scheduler,
                 tenantName,
@@ -276,11 +289,14 @@ public final class QueryEngine implements AutoCloseable {
             return;
         }
         peerLinks.addFragment(queryId, message.getNodeIndex(), coordinatorLink);
+        MemoryReservation reservation =
+                memory.createReservation(message.getTenantName(), MemoryUse.STATEMENT, message.getMemoryLimitBytes());
         Fragment fragment = registerFragment(
                 queryId,
                 message,
                 List.of(),
-                new ScanPlans(),
+                new ScanPlans(reservation),
+                reservation,
                 null,
                 index -> index == Mailboxes.COORDINATOR
                         ? coordinatorLink

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import io.mergepool.memory.MemoryReservation;
 import io.mergepool.protocol.PlanFragment;
 import io.mergepool.protocol.QueryNode;
 import io.mergepool.protocol.ShardId;
@@ -28,8 +29,16 @@ final class ScanPlans {
 
     private final IdentityHashMap<PlanNode.Scan, ScanPlan> plans = new IdentityHashMap<>(2);
 
+    private final MemoryReservation memory;
+
+    /** @param memory the query's reservation, which holds the keys that the scans select */
+    ScanPlans(MemoryReservation memory) {
+        this.memory = memory;
+    }
+
     ScanPlan getPlan(PlanNode.Scan scan) {
-        return plans.computeIfAbsent(scan, _ -> ScanPlan.create(scan.table().schema(), scan.filter()));
+        return plans.computeIfAbsent(
+                scan, _ -> ScanPlan.create(scan.table().schema(), scan.filter(), memory::reserveBytes));
     }
 
     /** Returns the shards that {@code plan} reads by their owner, starting with this node, which may have none. */

@@ -13,6 +13,8 @@ import java.util.function.Function;
 
 /** Structural operations on expressions. None of them simplifies or evaluates. */
 public final class Expressions {
+    public static final int CHARACTERS_PER_NODE = 64;
+
     private Expressions() {}
 
     /** Returns the arguments of an AND, nothing for TRUE, and otherwise {@code condition} alone. */
@@ -81,6 +83,22 @@ public final class Expressions {
             }
         }
         return nodeCount;
+    }
+
+    /** Like {@link #countNodes}, with each 64 characters of a constant as a further node, so that it follows the encoded size. */
+    public static long measureSize(Expression expression) {
+        return switch (expression) {
+            case Constant constant
+            when constant.value() instanceof String text -> 1L + text.length() / CHARACTERS_PER_NODE;
+            case Call call -> {
+                long size = 1;
+                for (Expression argument : call.arguments()) {
+                    size += measureSize(argument);
+                }
+                yield size;
+            }
+            default -> 1;
+        };
     }
 
     /** Returns false only if no row can make {@code expression} raise an error. */

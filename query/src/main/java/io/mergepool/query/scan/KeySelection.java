@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,11 +31,20 @@ import org.jspecify.annotations.Nullable;
 final class KeySelection {
     private static final int MAX_BOX_COUNT = 100_000;
 
+    /** Bounds the time of all intersections, which no timeout interrupts. */
+    private static final int MAX_INTERSECTION_COUNT = 10 * MAX_BOX_COUNT;
+
+    /** Each key repeats the values of all its columns, so a short condition can select gigabytes of keys. */
+    private static final int MAX_KEY_BYTES = 8 << 20;
+
+    private static final int HEAP_BYTES_PER_BOX = 128;
+
     private final TableSchema schema;
     private final KeyCodec keyCodec;
 
     private List<Box> boxes;
     private boolean isExact = true;
+    private long intersectionCount;
 
     /** Selects every key. */
     KeySelection(TableSchema schema) {
@@ -74,7 +84,13 @@ final class KeySelection {
     }
 
     /** Sets the keys or key ranges of {@code request}; returns false if they hold more than the conditions select. */
-    boolean applyTo(ScanRequest.Builder request) {
+    boolean applyTo(ScanRequest.Builder request, LongConsumer reserveBytes) {
+        for (int columnCount = schema.keyColumnIndexes().size() - 1;
+                estimateKeyBytes() > MAX_KEY_BYTES;
+                columnCount--) {
+            retainLeadingColumns(columnCount);
+        }
+        reserveBytes.accept(2 * estimateKeyBytes() + (long) HEAP_BYTES_PER_BOX * boxes.size());
         if (Iterables.all(boxes, box -> box.countPoints() == box.intervals().size())) {
             SortedSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
             boxes.forEach(box -> keys.add(encodePrefix(box, box.intervals().size(), null)));
@@ -92,6 +108,41 @@ final class KeySelection {
             request.addAllKeyRanges(merged);
         }
         return isExact;
+    }
+
+    private long estimateKeyBytes() {
+        long totalBytes = 0;
+        for (Box box : boxes) {
+            long keyBytes = 0;
+            for (Interval interval : box.intervals()) {
+                keyBytes += Math.max(estimateValueBytes(interval.lower()), estimateValueBytes(interval.upper()));
+            }
+            // A box has a range with two ends for each column after its single values.
+            long rangeCount = box.intervals().stream()
+                    .skip(box.countPoints())
+                    .filter(interval -> !interval.equals(Interval.UNBOUNDED))
+                    .count();
+            totalBytes += keyBytes * (box.countPoints() == box.intervals().size() ? 1 : 2 * Math.max(1, rangeCount));
+        }
+        return totalBytes;
+    }
+
+    private static int estimateValueBytes(@Nullable Object value) {
+        return value == null ? 0 : value instanceof String text ? text.length() : Long.BYTES;
+    }
+
+    /** Widens the selection to all values of the key columns after the first {@code columnCount}. */
+    private void retainLeadingColumns(int columnCount) {
+        isExact = false;
+        boxes = boxes.stream()
+                .map(box -> box.intervals().subList(0, columnCount))
+                .distinct()
+                .map(intervals -> {
+                    Box box = createUnboundedBox();
+                    Collections.copy(box.intervals(), intervals);
+                    return box;
+                })
+                .toList();
     }
 
     /** Returns the union of {@code ranges} in ascending order, without overlapping or adjacent ranges. */
@@ -209,10 +260,12 @@ final class KeySelection {
     }
 
     private List<Box> intersectBoxes(List<Box> left, List<Box> right) {
-        if ((long) left.size() * right.size() > MAX_BOX_COUNT) {
+        long pairCount = (long) left.size() * right.size();
+        if (pairCount > MAX_BOX_COUNT || intersectionCount + pairCount > MAX_INTERSECTION_COUNT) {
             isExact = false;
             return left;
         }
+        intersectionCount += pairCount;
         List<Box> result = new ArrayList<>();
         for (Box first : left) {
             for (Box second : right) {

@@ -32,6 +32,11 @@ public record ScanPlan(
         boolean isEmpty,
         List<ScalarValue> distributionValues) {
     public static ScanPlan create(TableSchema schema, Expression condition) {
+        return create(schema, condition, _ -> {});
+    }
+
+    /** @param reserveBytes is called before a list of keys or key ranges is built */
+    public static ScanPlan create(TableSchema schema, Expression condition, LongConsumer reserveBytes) {
         List<Expression> conjuncts = Expressions.splitConjuncts(condition);
         List<Expression> otherConjuncts = new ArrayList<>();
         List<ScalarValue> keyPrefix = findKeyPrefix(schema, conjuncts);
@@ -58,7 +63,7 @@ public record ScanPlan(
             }
         }
         ScanRequest.Builder request = ScanRequest.newBuilder();
-        boolean isExact = keys.applyTo(request);
+        boolean isExact = keys.applyTo(request, reserveBytes);
         return new ScanPlan(
                 schema, request.build(), isExact ? otherConjuncts : conjuncts, keys.isEmpty(), distributionValues);
     }

@@ -34,6 +34,9 @@ final class BindContext {
     private static final int MAX_QUERY_COUNT = 1000;
     private static final int MAX_PLAN_DEPTH = 400;
 
+    /** Folding may copy a constant at each of its uses. A request holds half of this. */
+    private static final long MAX_TEXT_LENGTH = 2L * SqlLimits.MAX_WRITE_BYTES;
+
     final ParsedStatement statement;
     final Catalog catalog;
     final ColumnAllocator allocator = new ColumnAllocator();
@@ -52,6 +55,7 @@ final class BindContext {
     private int timeReadCount;
     private int queryCount;
     private long nodeCount;
+    private long textLength;
     private int depth;
 
     /** @param hasBoundParameters false while a statement is described, with NULL for each parameter */
@@ -70,6 +74,7 @@ final class BindContext {
         }
         parameters = values;
         nodeCount = 0;
+        textLength = 0;
         queryCount = 0;
     }
 
@@ -89,6 +94,7 @@ final class BindContext {
     Operand getParameter(int index) {
         hasReadParameter = true;
         Object value = parameters[index];
+        countText(value);
         return value == null || value instanceof String || value instanceof Double
                 ? new Operand.Untyped(value, index)
                 : Operand.of(TypeRules.createLiteral(value));
@@ -189,14 +195,31 @@ final class BindContext {
     /** Accounts for one more use of {@code operand}. Nesting operators that repeat an operand is exponential. */
     Operand countCopy(Operand operand) {
         switch (operand) {
-            case Operand.Typed typed -> countNodes(Expressions.countNodes(typed.expression()) - 1);
+            case Operand.Typed(Expression expression) -> {
+                int copiedNodeCount = Expressions.countNodes(expression);
+                countNodes(copiedNodeCount - 1);
+                addTextLength(
+                        (Expressions.measureSize(expression) - copiedNodeCount) * Expressions.CHARACTERS_PER_NODE);
+            }
             case Operand.Row row -> row.elements().forEach(this::countCopy);
             case Operand.Interval interval ->
                 Operand.ofAll(List.of(interval.months(), interval.days(), interval.micros()))
                         .forEach(this::countCopy);
-            case Operand.Untyped _ -> {}
+            case Operand.Untyped untyped -> countText(untyped.value());
         }
         return operand;
+    }
+
+    private void countText(@Nullable Object value) {
+        addTextLength(value instanceof String text ? text.length() : 0);
+    }
+
+    private void addTextLength(long addedLength) {
+        textLength += addedLength;
+        if (textLength > MAX_TEXT_LENGTH) {
+            throw createInvalidArgument("The statement expands to more than the limit of %d characters of text values"
+                    .formatted(MAX_TEXT_LENGTH));
+        }
     }
 
     void countNodes(int addedCount) {

@@ -83,7 +83,8 @@ final class ExpressionBinder {
     private Operand bindNode(ExpressionSyntax syntax) {
         return switch (syntax) {
             case ExpressionSyntax.Literal literal -> Operand.of(TypeRules.createLiteral(literal.value()));
-            case ExpressionSyntax.UntypedLiteral literal -> new Operand.Untyped(literal.text(), Operand.NO_PARAMETER);
+            case ExpressionSyntax.UntypedLiteral literal ->
+                context.countCopy(new Operand.Untyped(literal.text(), Operand.NO_PARAMETER));
             case ExpressionSyntax.Parameter parameter -> context.getParameter(parameter.index());
             case ExpressionSyntax.ColumnName name -> bindName(name);
             case ExpressionSyntax.Wildcard _ ->

@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,6 +26,7 @@ final class JoinGraph {
     private final List<List<Expression>> restrictions = new ArrayList<>();
     private final List<EquivalenceClass> classes = new ArrayList<>();
     private final List<Edge> edges = new ArrayList<>();
+    private final CopyBudget copies;
 
     /** Expressions that are all equal, one for each of {@code inputIndexes}. */
     record EquivalenceClass(Map<Integer, Expression> membersByInputIndex, BitSet inputIndexes) {}
@@ -32,7 +34,8 @@ final class JoinGraph {
     /** Any other condition on several inputs. */
     record Edge(Expression condition, BitSet inputIndexes) {}
 
-    JoinGraph(List<Relation> inputs, List<Expression> conjuncts) {
+    JoinGraph(List<Relation> inputs, List<Expression> conjuncts, CopyBudget copies) {
+        this.copies = copies;
         for (Relation input : inputs) {
             input.getColumns().forEach(column -> inputIndexesByColumnId.put(column.index(), restrictions.size()));
             restrictions.add(new ArrayList<>());
@@ -49,9 +52,9 @@ final class JoinGraph {
             } else {
                 edges.add(new Edge(conjunct, inputIndexes));
                 inputIndexes.stream()
-                        .forEach(index -> restrictions
-                                .get(index)
-                                .add(Predicates.deriveRestriction(
+                        .forEach(index -> addImpliedRestriction(
+                                index,
+                                Predicates.deriveRestriction(
                                         conjunct, inputs.get(index).getColumnIds())));
             }
         }
@@ -84,9 +87,18 @@ final class JoinGraph {
             if (earlierMember != null) {
                 restrictions.get(inputIndex).add(Calls.createPredicate(ScalarFunction.EQUAL, earlierMember, member));
             }
-            restrictions.get(inputIndex).addAll(Predicates.transferComparisons(comparisons, representative, member));
+            Set<Expression> statedRestrictions = new HashSet<>(restrictions.get(inputIndex));
+            Predicates.transferComparisons(comparisons, representative, member).stream()
+                    .filter(comparison -> !statedRestrictions.contains(comparison))
+                    .forEach(comparison -> addImpliedRestriction(inputIndex, comparison));
         }
         classes.add(equivalenceClass);
+    }
+
+    private void addImpliedRestriction(int inputIndex, Expression restriction) {
+        if (copies.tryAddCopy(restriction)) {
+            restrictions.get(inputIndex).add(restriction);
+        }
     }
 
     private BitSet findInputs(Expression expression) {

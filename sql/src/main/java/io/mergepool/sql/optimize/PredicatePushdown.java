@@ -5,6 +5,7 @@ import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.Call;
 import io.mergepool.query.expression.Expression.ColumnReference;
+import io.mergepool.query.expression.Expressions;
 import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.plan.JoinKind;
 import io.mergepool.sql.relation.Calls;
@@ -25,6 +26,7 @@ final class PredicatePushdown {
     private final CardinalityEstimator estimator;
 
     private final Map<Integer, Integer> useCountsBySharedId = new HashMap<>();
+    private final CopyBudget copies = new CopyBudget();
 
     /** Prepares to optimize {@code root} and its subtrees. */
     PredicatePushdown(CardinalityEstimator estimator, Relation root) {
@@ -64,7 +66,10 @@ final class PredicatePushdown {
                 yield new Relation.Compute(
                         pushConditions(
                                 compute.input(),
-                                substitution.applyToAll(removeMatching(remaining, substitution::isCheapFor))),
+                                substitution.applyToAll(removeMatching(
+                                        remaining,
+                                        conjunct -> substitution.isCheapFor(conjunct)
+                                                && copies.tryAddSize(substitution.measureGrowth(conjunct))))),
                         compute.expressions().stream()
                                 .map(Simplifier::simplifyExpression)
                                 .toList(),
@@ -89,7 +94,13 @@ final class PredicatePushdown {
                         order.sortKeys(),
                         order.offset(),
                         order.rowLimit());
-            case Relation.Union union -> pushIntoUnion(union, removeMatching(remaining, _ -> true));
+            case Relation.Union union ->
+                pushIntoUnion(
+                        union,
+                        removeMatching(
+                                remaining,
+                                conjunct -> copies.tryAddSize(
+                                        (union.inputs().size() - 1) * Expressions.measureSize(conjunct))));
             case Relation.Shared shared ->
                 new Relation.Shared(shared.sharedId(), pushConditions(shared.input(), List.of()), shared.columns());
             case Relation.Join join -> pushIntoJoin(reduceOuterJoin(join, conjuncts), remaining);
@@ -174,9 +185,14 @@ final class PredicatePushdown {
         for (Expression conjunct : conjuncts) {
             Predicates.Equality equality = Predicates.findEquality(conjunct, leftIds);
             if (equality != null) {
-                rightConjuncts.addAll(Predicates.transferComparisons(guarantees, equality.left(), equality.right()));
+                Predicates.transferComparisons(guarantees, equality.left(), equality.right()).stream()
+                        .filter(copies::tryAddCopy)
+                        .forEach(rightConjuncts::add);
             }
-            rightConjuncts.add(Predicates.deriveRestriction(conjunct, rightIds));
+            Expression restriction = Predicates.deriveRestriction(conjunct, rightIds);
+            if (copies.tryAddCopy(restriction)) {
+                rightConjuncts.add(restriction);
+            }
         }
         return new Relation.Join(
                 join.kind(), left, pushConditions(join.right(), rightConjuncts), conjuncts, join.mark());
@@ -200,7 +216,7 @@ final class PredicatePushdown {
         List<Expression> finalConjuncts =
                 conjuncts.stream().filter(PredicatePushdown::checksRowCount).toList();
         conjuncts.removeAll(finalConjuncts);
-        JoinGraph graph = new JoinGraph(inputs, conjuncts);
+        JoinGraph graph = new JoinGraph(inputs, conjuncts, copies);
         for (int index = 0; index < inputs.size(); index++) {
             inputs.set(
                     index,

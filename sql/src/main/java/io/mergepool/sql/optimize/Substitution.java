@@ -30,13 +30,18 @@ final class Substitution {
 
     /** Returns whether the result stays small. Substituting through nested queries can double it at each level. */
     boolean isCheapFor(Expression expression) {
+        long addedSize = measureGrowth(expression);
+        return addedSize == 0 || Math.max(addedSize, Expressions.countNodes(expression)) <= MAX_ADDED_NODE_COUNT;
+    }
+
+    /** Returns the size that the substitution adds to {@code expression}, or any size above the limit of {@link #isCheapFor}. */
+    long measureGrowth(Expression expression) {
         List<Expression> replacements = new ArrayList<>();
         Expressions.visitColumns(expression, column -> replacements.add(definitions.getOrDefault(column, column)));
-        int addedNodeCount = 0;
+        long addedNodeCount = 0;
         for (int index = 0; index < replacements.size() && addedNodeCount <= MAX_ADDED_NODE_COUNT; index++) {
-            addedNodeCount += Expressions.countNodes(replacements.get(index)) - 1;
+            addedNodeCount += Expressions.measureSize(replacements.get(index)) - 1;
         }
-        return addedNodeCount == 0
-                || Math.max(addedNodeCount, Expressions.countNodes(expression)) <= MAX_ADDED_NODE_COUNT;
+        return addedNodeCount;
     }
 }

@@ -18,6 +18,9 @@ public final class Calls {
     /** Keeps a short statement from folding into many large strings. */
     private static final int MAX_FOLDED_TEXT_GROWTH = 256;
 
+    /** Matching takes more than linear time, and planning has no timeout. */
+    private static final int MAX_FOLDED_MATCH_LENGTH = 4096;
+
     private Calls() {}
 
     /** A call that fails is not folded, because no row may reach it. */
@@ -29,6 +32,9 @@ public final class Calls {
                 return call;
             }
             textLength += constant.value() instanceof String text ? text.length() : 0;
+        }
+        if (function == ScalarFunction.LIKE && textLength > MAX_FOLDED_MATCH_LENGTH) {
+            return call;
         }
         try {
             Object value = evaluateConstant(call);
