@@ -46,11 +46,15 @@ final class BlobServer implements AutoCloseable {
                 "The blob service needs s3_access_key and s3_secret_key in --secrets-file");
 
         try {
-            closer.register(DataDirectory.open(config));
+            DataDirectory directory = closer.register(DataDirectory.open(config));
             ChunkCache cache = closer.register(new ChunkCache(config.cacheBytes()));
             Network network = closer.register(new Network(tls, listener.getMaxConnectionCount()));
             BodyStore bodies = closer.register(new BodyStore(
-                    BodyFiles.open(config.dataDirectory().resolve("bodies"), config.spaceLimits(), FileChannel::open),
+                    BodyFiles.open(
+                            config.dataDirectory().resolve("bodies"),
+                            config.spaceLimits(),
+                            FileChannel::open,
+                            directory.getHeaderKey()),
                     registry));
             Peers peers = closer.register(new Peers(config, secrets.clusterSecret(), network));
             ObjectIndex index = new ObjectIndex(id -> {

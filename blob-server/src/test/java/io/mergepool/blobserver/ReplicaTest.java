@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.mergepool.blobserver.disk.BodyFiles;
 import io.mergepool.blobserver.disk.BodyStore;
 import io.mergepool.blobserver.disk.BodyStoreTest;
+import io.mergepool.blobserver.disk.HeaderKey;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.store.ObjectStore;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -70,9 +71,13 @@ final class ReplicaTest {
     }
 
     private void flipByte(int serverIndex) throws IOException {
+        flipByte(serverIndex, 2_000_000);
+    }
+
+    private void flipByte(int serverIndex, int offset) throws IOException {
         for (Path file : cluster.listFiles(serverIndex, "bodies")) {
             byte[] bytes = Files.readAllBytes(file);
-            bytes[2_000_000] ^= 1;
+            bytes[offset] ^= 1;
             Files.write(file, bytes, StandardOpenOption.WRITE);
         }
     }
@@ -90,6 +95,18 @@ final class ReplicaTest {
             flipByte(index);
         }
         assertHasBody(connectTo(0), "key");
+    }
+
+    @Test
+    void readsChunkOfWhichEachReplicaHasAnotherBlockDamaged() throws IOException {
+        cluster.startAll();
+        connectTo(0).put("key", BODY).join();
+        for (int index = 0; index < 3; index++) {
+            flipByte(index, 1_200_000 + 200_000 * index);
+        }
+
+        assertHasBody(connectTo(0), "key");
+        assertThat(cluster.sumMetric("corrupt.replicas")).isPositive();
     }
 
     @Test
@@ -160,7 +177,14 @@ final class ReplicaTest {
         cluster.stopServer(0);
         // The state that a server leaves if it is killed between syncing a body and committing it.
         try (BodyStore bodies = new BodyStore(
-                BodyFiles.open(cluster.getDataDirectory(0).resolve("bodies"), cluster.spaceLimits, FileChannel::open),
+                BodyFiles.open(
+                        cluster.getDataDirectory(0).resolve("bodies"),
+                        cluster.spaceLimits,
+                        FileChannel::open,
+                        HeaderKey.parse(Files.readAllLines(
+                                                cluster.getDataDirectory(0).resolve("identity"))
+                                        .getLast())
+                                .orElseThrow()),
                 new SimpleMeterRegistry())) {
             BodyStoreTest.writeBody(bodies, 100);
             assertThat(bodies.listBodyIds()).hasSize(2);

@@ -139,6 +139,14 @@ final class S3ProtocolTest {
     }
 
     @Test
+    void closesConnectionAfterUnauthenticatedRequest() throws IOException {
+        String request = "GET /mergepool/key HTTP/1.1\r\n";
+
+        assertThat(exchangeText((request + "\r\n").repeat(5) + request + "Connection: close\r\n\r\n"))
+                .containsOnlyOnce("HTTP/1.1 403");
+    }
+
+    @Test
     void rejectsMalformedRequests() throws IOException {
         assertThat(exchangeText("not HTTP\r\n\r\n")).startsWith("HTTP/1.1 400");
         assertThat(exchangeText("GET /mergepool/%zz HTTP/1.1\r\nConnection: close\r\n\r\n"))

@@ -15,15 +15,17 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Opens a data directory that an earlier build wrote: a Raft snapshot, log entries after it, a segment with a deleted
- * body, and a file with one body. bin/create-stored-cluster rewrites the archive.
+ * body, and a file with one body. bin/create-stored-cluster writes the archive of the current format.
  */
 @Timeout(120)
 final class StoredDirectoryTest {
     private static final Path ARCHIVE = Path.of("src/test/resources/data-directory-v2.zip");
+    private static final Path CURRENT_ARCHIVE = Path.of("src/test/resources/data-directory-v3.zip");
     private static final Map<String, Integer> SIZES_BY_KEY =
             new TreeMap<>(Map.of("empty", 0, "in-log", 70_000, "in-snapshot", 100, "large", 1_100_000));
 
@@ -49,8 +51,8 @@ final class StoredDirectoryTest {
             store.put("in-log", createBody("in-log")).join();
             store.delete(List.of("deleted")).join();
             cluster.stopAll();
-            Files.deleteIfExists(ARCHIVE);
-            try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE, Map.of("create", "true"))) {
+            Files.deleteIfExists(CURRENT_ARCHIVE);
+            try (FileSystem archive = FileSystems.newFileSystem(CURRENT_ARCHIVE, Map.of("create", "true"))) {
                 TestCluster.copyDirectory(cluster.getDataDirectory(0), archive.getPath("data"));
             }
         }
@@ -65,12 +67,34 @@ final class StoredDirectoryTest {
     }
 
     @Test
-    void opensDirectoryOfFormatVersion2(@TempDir Path clusterDirectory) throws IOException {
-        if (Boolean.getBoolean("mergepool.createStoredCluster")) {
-            writeArchive(clusterDirectory);
+    @EnabledIfSystemProperty(named = "mergepool.createStoredCluster", matches = "true")
+    void createsArchiveOfCurrentFormatVersion() throws IOException {
+        writeArchive(directory);
+    }
+
+    @Test
+    void refusesBodiesWithoutTheirHeaderKey() throws IOException {
+        try (TestCluster cluster = extractArchive().startAll()) {
+            cluster.stopAll();
+            Path identity = cluster.getDataDirectory(0).resolve("identity");
+
+            Files.writeString(identity, Files.readString(identity).replace("first_file=", "first_file=1"));
+            assertThatThrownBy(cluster::startAll).hasMessageContainingAll("header_key", "damaged");
+            Files.delete(identity);
+            assertThatThrownBy(cluster::startAll).hasMessageContaining("identity is missing");
         }
+    }
+
+    @Test
+    void opensDirectoryOfFormatVersion2() throws IOException {
         try (TestCluster cluster = extractArchive().startAll()) {
             ObjectStore store = cluster.createClient();
+            store.put("new", createBody("in-log")).join();
+            cluster.stopAll();
+            cluster.startAll();
+            assertThat(ByteBuffer.wrap(store.get("new").join().orElseThrow().body()))
+                    .isEqualTo(createBody("in-log"));
+            store.delete(List.of("new")).join();
 
             assertThat(store.list("").join())
                     .extracting(ObjectStore.ObjectSummary::key)
@@ -87,9 +111,9 @@ final class StoredDirectoryTest {
         try (TestCluster cluster = new TestCluster(directory, 1)) {
             Files.writeString(
                     Files.createDirectories(cluster.getDataDirectory(0)).resolve("identity"),
-                    "format_version=3 name=blob-0 servers=blob-0");
+                    "format_version=4 name=blob-0 servers=blob-0");
 
-            assertThatThrownBy(cluster::startAll).hasMessageContainingAll("format_version=3", "format_version=2");
+            assertThatThrownBy(cluster::startAll).hasMessageContainingAll("format_version=4", "format_version=3");
         }
     }
 }

@@ -25,6 +25,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,7 @@ public final class BodyFiles {
     private final Path directory;
     private final BlobServerConfig.SpaceLimits limits;
     private final FileOpener opener;
+    private final HeaderKey headerKey;
     private final FileStore fileStore;
     private final boolean isDirectIoSupported;
     private final NavigableSet<BodyFile> releasedByLength =
@@ -64,18 +66,26 @@ public final class BodyFiles {
     private long nextFileNumber;
     private long usedBytes;
     private long releasedBytes;
+    /** What admitted uploads have yet to write, and the file system therefore still reports as free. */
+    private final AtomicLong unwrittenBytes = new AtomicLong();
 
-    private BodyFiles(Path directory, BlobServerConfig.SpaceLimits limits, FileOpener opener) throws IOException {
+    private final Object uploadAdmissionLock = new Object();
+
+    private BodyFiles(Path directory, BlobServerConfig.SpaceLimits limits, FileOpener opener, HeaderKey headerKey)
+            throws IOException {
         this.directory = directory;
+        this.headerKey = headerKey;
+        this.nextFileNumber = headerKey.getFirstFileNumber();
         this.limits = limits;
         this.opener = opener;
         this.fileStore = Files.getFileStore(directory);
         this.isDirectIoSupported = probeDirectIo(directory);
     }
 
-    public static BodyFiles open(Path directory, BlobServerConfig.SpaceLimits limits, FileOpener opener)
+    public static BodyFiles open(
+            Path directory, BlobServerConfig.SpaceLimits limits, FileOpener opener, HeaderKey headerKey)
             throws IOException {
-        return new BodyFiles(directory, limits, opener);
+        return new BodyFiles(directory, limits, opener, headerKey);
     }
 
     private static boolean probeDirectIo(Path directory) throws IOException {
@@ -98,15 +108,21 @@ public final class BodyFiles {
     synchronized List<BodyFile> loadFiles() throws IOException {
         // A process that was killed may have created files without syncing the directory.
         syncDirectory();
+        List<BodyFile> files = listFiles(directory);
+        for (BodyFile file : files) {
+            usedBytes += file.lengthBytes();
+            nextFileNumber = Math.max(nextFileNumber, file.number() + 1);
+        }
+        return files;
+    }
+
+    static List<BodyFile> listFiles(Path directory) throws IOException {
         List<BodyFile> files = new ArrayList<>();
         try (Stream<Path> paths = Files.list(directory)) {
             for (Path path : paths.toList()) {
                 String name = path.getFileName().toString();
                 if (FILE_NAME.matcher(name).matches()) {
-                    BodyFile file = new BodyFile(Long.parseLong(name), Files.size(path), true);
-                    files.add(file);
-                    usedBytes += file.lengthBytes();
-                    nextFileNumber = Math.max(nextFileNumber, file.number() + 1);
+                    files.add(new BodyFile(Long.parseLong(name), Files.size(path), true));
                 }
             }
         }
@@ -134,6 +150,28 @@ public final class BodyFiles {
         return file;
     }
 
+    /**
+     * Like {@link #allocateFile}, for a file that is filled without further checks. Its {@code lengthBytes} count as
+     * taken until the caller has passed them to {@link #releaseUnwrittenBytes}.
+     */
+    BodyFile allocateUploadFile(long lengthBytes, TransferClass transferClass) throws IOException {
+        synchronized (uploadAdmissionLock) {
+            BodyFile file = allocateFile(lengthBytes, transferClass);
+            unwrittenBytes.addAndGet(lengthBytes);
+            return file;
+        }
+    }
+
+    void releaseUnwrittenBytes(long byteCount) {
+        unwrittenBytes.addAndGet(-byteCount);
+    }
+
+    private long getFreeBytes() throws IOException {
+        // In this order, a concurrent write counts twice instead of not at all.
+        long pendingBytes = unwrittenBytes.get();
+        return fileStore.getUsableSpace() - pendingBytes;
+    }
+
     /** Throws a 507 S3Error if more of the reserve is in use than {@code transferClass} may take. */
     void checkSpace(@Nullable TransferClass transferClass) throws IOException {
         checkStoredBytes(0, transferClass);
@@ -157,9 +195,9 @@ public final class BodyFiles {
         }
         // The other half of --min-free-bytes is for the Raft log.
         long minFreeBytes = limits.minFreeBytes() - computeUsableReserve(limits.minFreeBytes() / 2, transferClass);
-        if (fileStore.getUsableSpace() - requiredBytes < minFreeBytes) {
+        if (getFreeBytes() - requiredBytes < minFreeBytes) {
             deleteReleasedFiles(Duration.ZERO);
-            long freeBytes = fileStore.getUsableSpace();
+            long freeBytes = getFreeBytes();
             if (freeBytes - requiredBytes < minFreeBytes) {
                 throw S3Error.createStorageFull(
                         "The disk is full: directory=%s, freeBytes=%d, --min-free-bytes=%d, requiredBytes=%d"
@@ -285,6 +323,10 @@ public final class BodyFiles {
         String message = "Cannot write a replica: " + error.getMessage();
         boolean isFull = message.contains("No space left") || message.contains("quota exceeded");
         return isFull ? S3Error.createStorageFull(message) : new UncheckedIOException(message, error);
+    }
+
+    HeaderKey getHeaderKey() {
+        return headerKey;
     }
 
     long getMaxStoredBytes() {

@@ -12,8 +12,9 @@ import java.util.Optional;
 import java.util.zip.CRC32C;
 
 /**
- * The first page of a record, which is one replica on disk. It holds, big-endian: magic (4 bytes), start clock (8), nonce (8), size (8), the body's CRC32C
- * (4), one CRC32C per block, zeros, and in the last 4 bytes the CRC32C of the rest of the page.
+ * The first page of a record, which is one replica on disk. It holds, big-endian: magic (4 bytes), start clock (8),
+ * nonce (8), size (8), the body's CRC32C (4), one CRC32C per block, zeros, the {@link HeaderKey}'s MAC of all that (32),
+ * and the CRC32C of the rest of the page (4). Format version 2 has zeros in place of the MAC.
  */
 final class BodyHeader {
     static final int LENGTH = Chunks.PAGE_BYTES;
@@ -22,6 +23,10 @@ final class BodyHeader {
     private static final int MIN_BLOCK_BYTES = 64 * 1024;
     private static final int MAX_BLOCK_COUNT = 1_000;
     private static final int CHECKSUM_OFFSET = LENGTH - Integer.BYTES;
+    private static final int MAC_OFFSET = CHECKSUM_OFFSET - HeaderKey.MAC_BYTES;
+    /** Above the size of any object, and low enough that no offset overflows. */
+    private static final long MAX_SIZE_BYTES = 1L << 36;
+
     private static final byte[] ZEROS = new byte[LENGTH];
 
     private final BodyId id;
@@ -98,11 +103,14 @@ final class BodyHeader {
         return (int) Math.ceilDiv(sizeBytes, computeBlockBytes(sizeBytes));
     }
 
-    /** Returns an empty result unless {@code page} holds an intact header. */
-    static Optional<BodyHeader> decode(ByteBuf page) {
+    /** Returns an empty result unless {@code page}, of file {@code fileNumber}, holds an intact and authentic header. */
+    static Optional<BodyHeader> decode(ByteBuf page, HeaderKey key, long fileNumber) {
         if (page.readableBytes() < LENGTH
                 || page.readInt() != MAGIC
-                || page.getInt(CHECKSUM_OFFSET) != ObjectChecksums.compute(page.nioBuffer(0, CHECKSUM_OFFSET))) {
+                || page.getInt(CHECKSUM_OFFSET) != ObjectChecksums.compute(page.nioBuffer(0, CHECKSUM_OFFSET))
+                || (key.coversFile(fileNumber)
+                        && !ByteBuffer.wrap(key.computeMac(page.nioBuffer(0, MAC_OFFSET)))
+                                .equals(page.nioBuffer(MAC_OFFSET, HeaderKey.MAC_BYTES)))) {
             return Optional.empty();
         }
         BodyId id = BodyId.newBuilder()
@@ -110,6 +118,9 @@ final class BodyHeader {
                 .setNonce(page.readLong())
                 .build();
         long sizeBytes = page.readLong();
+        if (sizeBytes <= 0 || sizeBytes > MAX_SIZE_BYTES) {
+            return Optional.empty();
+        }
         int checksum = page.readInt();
         int[] blockChecksums = new int[computeBlockCount(sizeBytes)];
         Arrays.setAll(blockChecksums, _ -> page.readInt());
@@ -117,7 +128,7 @@ final class BodyHeader {
     }
 
     /** Returns a chunk that the caller releases. */
-    ByteBuf encode() {
+    ByteBuf encode(HeaderKey key) {
         ByteBuf page = Chunks.allocateChunk(LENGTH)
                 .writeInt(MAGIC)
                 .writeLong(id.getStartClockMillis())
@@ -127,7 +138,8 @@ final class BodyHeader {
         for (int blockChecksum : blockChecksums) {
             page.writeInt(blockChecksum);
         }
-        page.writeBytes(ZEROS, 0, CHECKSUM_OFFSET - page.writerIndex());
+        page.writeBytes(ZEROS, 0, MAC_OFFSET - page.writerIndex());
+        page.writeBytes(key.computeMac(page.nioBuffer()));
         return page.writeInt(ObjectChecksums.compute(page.nioBuffer()));
     }
 

@@ -103,7 +103,7 @@ public final class BodyStore implements Closeable {
             offset = replica.fileOffset()
                     + BodyHeader.computeRecordBytes(replica.header().getSizeBytes());
         }
-        replicas.sealFile(sharedFile, offset == 0);
+        replicas.sealFile(sharedFile, offset == 0 || !files.getHeaderKey().coversFile(file.number()));
     }
 
     /** Returns the first record that starts within {@code length} bytes from {@code offset} and ends in the file. */
@@ -113,7 +113,10 @@ public final class BodyStore implements Closeable {
             files.readPages(sharedFile.getFile(), offset, pages);
             for (int position = 0; position + BodyHeader.LENGTH <= pages.writerIndex(); position += BodyHeader.LENGTH) {
                 long bodyOffset = offset + position + BodyHeader.LENGTH;
-                Optional<BodyHeader> header = BodyHeader.decode(pages.slice(position, BodyHeader.LENGTH))
+                Optional<BodyHeader> header = BodyHeader.decode(
+                                pages.slice(position, BodyHeader.LENGTH),
+                                files.getHeaderKey(),
+                                sharedFile.getFile().number())
                         .filter(decoded -> bodyOffset + decoded.getSizeBytes()
                                 <= sharedFile.getFile().lengthBytes());
                 if (header.isPresent()) {
@@ -178,6 +181,11 @@ public final class BodyStore implements Closeable {
             moves.forEach(CompletableFuture::join);
             movedCount = moves.size();
         }
+    }
+
+    /** Returns the unit in which a body of {@code sizeBytes} is verified. */
+    public static int computeBlockBytes(long sizeBytes) {
+        return BodyHeader.computeBlockBytes(sizeBytes);
     }
 
     /** Returns verified bytes, which the caller releases. Fails if this server has no intact replica. */

@@ -3,22 +3,33 @@ package io.mergepool.blobserver.disk;
 import static java.util.Objects.requireNonNull;
 
 import io.mergepool.blobserver.BlobServerConfig;
+import io.mergepool.blobserver.disk.BodyFiles.BodyFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 
 /** Locks a server's directory and checks that it belongs to this server, format and membership. */
 public final class DataDirectory implements Closeable {
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
+    /** Differs only in that it has no {@link HeaderKey}. */
+    private static final int PREVIOUS_FORMAT_VERSION = 2;
 
     private final FileChannel lockChannel;
+    private final HeaderKey headerKey;
 
-    private DataDirectory(FileChannel lockChannel) {
+    private DataDirectory(FileChannel lockChannel, HeaderKey headerKey) {
         this.lockChannel = lockChannel;
+        this.headerKey = headerKey;
+    }
+
+    public HeaderKey getHeaderKey() {
+        return headerKey;
     }
 
     public static DataDirectory open(BlobServerConfig config) throws IOException {
@@ -29,10 +40,10 @@ public final class DataDirectory implements Closeable {
                 FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
             BlobServerConfig.checkSetting(tryLock(channel), "Another server uses --data-directory=" + directory);
-            checkIdentity(config, directory.resolve("identity"));
+            HeaderKey headerKey = loadIdentity(config, directory);
             syncPath(directory);
             syncPath(requireNonNull(directory.getParent()));
-            return new DataDirectory(channel);
+            return new DataDirectory(channel, headerKey);
         } catch (IOException | RuntimeException error) {
             channel.close();
             throw error;
@@ -47,22 +58,40 @@ public final class DataDirectory implements Closeable {
         }
     }
 
-    private static void checkIdentity(BlobServerConfig config, Path file) throws IOException {
-        String expected = "format_version=%d name=%s servers=%s"
-                .formatted(FORMAT_VERSION, config.name(), String.join(",", config.getServerNames()));
-        String stored = Files.exists(file) ? Files.readString(file).strip() : "";
-        if (stored.isEmpty()) {
-            Files.writeString(
-                    file,
-                    expected + "\n",
-                    StandardOpenOption.CREATE,
-                    StandardOpenOption.WRITE,
-                    StandardOpenOption.SYNC);
-            return;
+    /** Checks the identity file. A new directory, or one of the previous format, gets its key here. */
+    private static HeaderKey loadIdentity(BlobServerConfig config, Path directory) throws IOException {
+        Path file = directory.resolve("identity");
+        List<String> lines =
+                Files.exists(file) ? Files.readString(file).strip().lines().toList() : List.of();
+        String expected = formatIdentity(config, FORMAT_VERSION);
+        if (lines.isEmpty() || lines.equals(List.of(formatIdentity(config, PREVIOUS_FORMAT_VERSION)))) {
+            List<BodyFile> bodyFiles = BodyFiles.listFiles(directory.resolve("bodies"));
+            BlobServerConfig.checkSetting(
+                    !lines.isEmpty() || bodyFiles.isEmpty(),
+                    "%s is missing or empty, and the bodies cannot be read without it. Restore it, or replace the disk"
+                            .formatted(file));
+            HeaderKey key = HeaderKey.generate(bodyFiles.stream()
+                    .mapToLong(bodyFile -> bodyFile.number() + 1)
+                    .max()
+                    .orElse(0));
+            Path temporaryFile =
+                    Files.writeString(directory.resolve("identity.new"), expected + "\n" + key.format() + "\n");
+            syncPath(temporaryFile);
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            return key;
         }
         BlobServerConfig.checkSetting(
-                stored.equals(expected),
-                "%s holds \"%s\", but this release, --name and --peer give \"%s\"".formatted(file, stored, expected));
+                lines.getFirst().equals(expected),
+                "%s holds \"%s\", but this release, --name and --peer give \"%s\""
+                        .formatted(file, lines.getFirst(), expected));
+        return HeaderKey.parse(lines.getLast())
+                .orElseThrow(() -> new IOException(
+                        "The header_key in %s is damaged. Restore the file, or replace the disk".formatted(file)));
+    }
+
+    private static String formatIdentity(BlobServerConfig config, int formatVersion) {
+        return "format_version=%d name=%s servers=%s"
+                .formatted(formatVersion, config.name(), String.join(",", config.getServerNames()));
     }
 
     /** Makes a file's contents, or a directory's entries, durable. */

@@ -27,6 +27,7 @@ final class FileBodyWriter implements BodyWriter {
     private final BodyHeader.Builder headerBuilder;
     private CompletableFuture<Void> lastWrite = completedFuture(null);
     private long appendedBytes;
+    private long unwrittenBytes;
     private @Nullable BodyFile file;
     private @Nullable FileChannel channel;
 
@@ -81,7 +82,8 @@ final class FileBodyWriter implements BodyWriter {
         headerBuilder.addChunk(chunk);
         try {
             if (offset == 0) {
-                file = files.allocateFile(BodyHeader.computeRecordBytes(sizeBytes), transferClass);
+                file = files.allocateUploadFile(BodyHeader.computeRecordBytes(sizeBytes), transferClass);
+                unwrittenBytes = BodyHeader.computeRecordBytes(sizeBytes);
                 channel = files.openForWriting(file);
             }
             limiter.runTask(transferClass.isLatencyCritical(), () -> {
@@ -98,7 +100,7 @@ final class FileBodyWriter implements BodyWriter {
     private void completeFile(int expectedChecksum) throws IOException {
         BodyHeader header = headerBuilder.build(expectedChecksum);
         BodyFile completedFile = requireNonNull(file);
-        ByteBuf headerPage = header.encode();
+        ByteBuf headerPage = header.encode(files.getHeaderKey());
         try (FileChannel output = requireNonNull(channel)) {
             writePages(Chunks.getPages(headerPage), 0);
             output.force(false);
@@ -122,6 +124,12 @@ final class FileBodyWriter implements BodyWriter {
             pages.limit(Math.min(length, pages.position() + maxWriteBytes));
             requireNonNull(channel).write(pages, position + pages.position());
         }
+        releaseUnwrittenBytes(length);
+    }
+
+    private void releaseUnwrittenBytes(long byteCount) {
+        files.releaseUnwrittenBytes(byteCount);
+        unwrittenBytes -= byteCount;
     }
 
     private void discardFile() {
@@ -132,6 +140,7 @@ final class FileBodyWriter implements BodyWriter {
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         } finally {
+            releaseUnwrittenBytes(unwrittenBytes);
             file = null;
             channel = null;
         }

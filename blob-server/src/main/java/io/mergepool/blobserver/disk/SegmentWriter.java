@@ -202,12 +202,12 @@ final class SegmentWriter implements AutoCloseable {
         }
     }
 
-    private static void writeRecords(FileChannel channel, List<PlacedAppend> group) throws IOException {
+    private void writeRecords(FileChannel channel, List<PlacedAppend> group) throws IOException {
         List<ByteBuf> headerPages = new ArrayList<>();
         ByteBuffer[] pages = new ByteBuffer[2 * group.size()];
         try {
             for (int index = 0; index < group.size(); index++) {
-                headerPages.add(group.get(index).replica().header().encode());
+                headerPages.add(group.get(index).replica().header().encode(files.getHeaderKey()));
                 pages[2 * index] = Chunks.getPages(headerPages.getLast());
                 pages[2 * index + 1] = Chunks.getPages(group.get(index).append().chunk());
             }

@@ -56,6 +56,7 @@ public final class Peer {
     private final SlowStart slowStart = new SlowStart(System::nanoTime);
     private volatile String lastFailure = "not connected yet";
     private volatile @Nullable RaftStatus firstStatus;
+    private volatile RaftStatus latestStatus = RaftStatus.getDefaultInstance();
     private volatile Runnable failureListener = () -> {};
 
     Peer(Network network, HostAndPort address, PeerHandshake handshake, Duration silenceTimeout) {
@@ -81,6 +82,16 @@ public final class Peer {
     @Nullable
     public RaftStatus getFirstStatus() {
         return firstStatus;
+    }
+
+    /** Returns the peer's answer to the last successful heartbeat. */
+    public RaftStatus getLatestStatus() {
+        return latestStatus;
+    }
+
+    /** Returns whether the peer could commit entries if it is the leader. */
+    public boolean canLead() {
+        return isResponsive() && !latestStatus.getIsLogStalled();
     }
 
     /** Returns the recent mean duration of a heartbeat. */
@@ -133,7 +144,7 @@ public final class Peer {
     /**
      * Sets the peer's only failure listener.
      *
-     * @param listener runs each time the peer becomes unresponsive; must not block
+     * @param listener runs each time the peer becomes unresponsive or reports a stalled log; must not block
      */
     public void setFailureListener(Runnable listener) {
         failureListener = listener;
@@ -168,9 +179,13 @@ public final class Peer {
         if (firstStatus == null) {
             firstStatus = status;
         }
+        latestStatus = status;
         slowStart.recordSuccess();
         if (!isResponsive.getAndSet(true)) {
             LOG.info("Peer is responsive: server={}", getName());
+        }
+        if (status.getIsLogStalled()) {
+            failureListener.run();
         }
     }
 

@@ -61,6 +61,7 @@ final class IndexStateMachine extends BaseStateMachine {
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
     private final CompletableFuture<String> failure = new CompletableFuture<>();
     private volatile boolean hasSnapshot;
+    private volatile boolean isSnapshotDamaged;
     private volatile @Nullable FutureTask<SingleFileSnapshotInfo> snapshotWrite;
 
     IndexStateMachine(ObjectIndex index) {
@@ -117,6 +118,14 @@ final class IndexStateMachine extends BaseStateMachine {
         }
         CommandBatchResult result = index.applyBatch(batch, entry.getIndex());
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+        if (isSnapshotDamaged) {
+            try {
+                // The first call starts the write, and the call for a later entry publishes it.
+                var _ = takeSnapshot();
+            } catch (IOException error) {
+                LOGGER.warn("Cannot replace the damaged snapshot: {}", error.toString());
+            }
+        }
         return completedFuture(Message.valueOf(UnsafeByteOperations.unsafeWrap(result.toByteArray())));
     }
 
@@ -158,7 +167,26 @@ final class IndexStateMachine extends BaseStateMachine {
         DataDirectory.syncPath(requireNonNull(file.getParent()));
         storage.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file, digest), written.getTermIndex()));
         hasSnapshot = true;
+        isSnapshotDamaged = false;
         return written.getIndex();
+    }
+
+    /** Returns whether the latest snapshot file is damaged. The next entries that are applied then write a new one. */
+    boolean requestSnapshotIfDamaged() throws IOException {
+        SingleFileSnapshotInfo latest = storage.getLatestSnapshot();
+        if (!isSnapshotDamaged && latest != null && !isIntact(latest)) {
+            LOGGER.warn(
+                    "Replacing a damaged snapshot: file={}", latest.getFile().getPath());
+            isSnapshotDamaged = true;
+        }
+        return isSnapshotDamaged;
+    }
+
+    private static boolean isIntact(SingleFileSnapshotInfo snapshot) throws IOException {
+        MD5Hash expectedDigest = snapshot.getFile().getFileDigest();
+        return expectedDigest == null
+                || expectedDigest.equals(MD5FileUtil.computeMd5ForFile(
+                        snapshot.getFile().getPath().toFile()));
     }
 
     private Path getSnapshotPath(TermIndex lastEntry) {
@@ -201,8 +229,7 @@ final class IndexStateMachine extends BaseStateMachine {
         }
         hasSnapshot = true;
         Path file = latest.getFile().getPath();
-        MD5Hash expectedDigest = latest.getFile().getFileDigest();
-        if (expectedDigest != null && !expectedDigest.equals(MD5FileUtil.computeMd5ForFile(file.toFile()))) {
+        if (!isIntact(latest)) {
             throw new IOException("Corrupt snapshot: file=" + file);
         }
         try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {

@@ -141,7 +141,7 @@ public final class MetadataService implements Closeable {
         return raft.getLeaderName()
                 .filter(leader -> !leader.equals(name))
                 .map(peers::getPeer)
-                .filter(Peer::isResponsive);
+                .filter(Peer::canLead);
     }
 
     public CompletableFuture<MetadataResponse> executeAsLeader(MetadataRequest request) {
@@ -155,6 +155,7 @@ public final class MetadataService implements Closeable {
     public boolean isServing() {
         return isCaughtUp()
                 && reachesMajority()
+                && !raft.isDiskStalled()
                 && (raft.isLeader() || findRemoteLeader().isPresent());
     }
 

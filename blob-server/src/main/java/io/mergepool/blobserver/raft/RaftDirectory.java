@@ -1,5 +1,7 @@
 package io.mergepool.blobserver.raft;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.mergepool.blobserver.disk.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,6 +10,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Completes Ratis's durability. Ratis syncs the contents of its log and term files, but neither the directory in which it
@@ -22,11 +25,17 @@ final class RaftDirectory {
     private final Path logDirectory;
     private FileTime observedTime = FileTime.fromMillis(0);
     private long observedNanos;
-    private boolean isSynced;
+    /** The modification time up to which the directory is known to be synced. */
+    private volatile @Nullable FileTime syncedTime;
 
     RaftDirectory(Path groupDirectory) {
         this.groupDirectory = groupDirectory;
         this.logDirectory = groupDirectory.resolve("current");
+    }
+
+    /** Returns whether {@link #syncLogDirectory} has nothing to do. Never waits for a sync. */
+    boolean isLogDirectorySynced() throws IOException {
+        return Files.getLastModifiedTime(logDirectory).equals(syncedTime);
     }
 
     /** Syncs the directory of the log segments and the term file, if it may have changed. */
@@ -36,11 +45,19 @@ final class RaftDirectory {
         if (!modifiedTime.equals(observedTime)) {
             observedTime = modifiedTime;
             observedNanos = System.nanoTime();
-            isSynced = false;
+            syncedTime = null;
         }
-        if (!isSynced) {
+        if (syncedTime == null) {
             DataDirectory.syncPath(logDirectory);
-            isSynced = nowNanos - observedNanos > TIMESTAMP_RESOLUTION.toNanos();
+            syncedTime = nowNanos - observedNanos > TIMESTAMP_RESOLUTION.toNanos() ? modifiedTime : null;
+        }
+    }
+
+    /** Deletes what Ratis has received of snapshots that it did not install. It keeps one directory for each attempt. */
+    void deleteIncompleteSnapshots() throws IOException {
+        Path temporaryDirectory = groupDirectory.resolve("tmp");
+        if (Files.exists(temporaryDirectory)) {
+            MoreFiles.deleteDirectoryContents(temporaryDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
         }
     }
 

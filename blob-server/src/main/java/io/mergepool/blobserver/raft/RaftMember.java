@@ -43,6 +43,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
@@ -60,17 +61,22 @@ public final class RaftMember implements Closeable {
             RaftGroupId.valueOf(UUID.nameUUIDFromBytes("mergepool-blob".getBytes(StandardCharsets.UTF_8)));
 
     private final Peers peers;
+    private final Duration uploadTimeout;
     private final RaftServer server;
     private final RaftServer.Division division;
     private final RaftRequestHandler requestHandler;
     private final RaftDirectory raftDirectory;
     private final IndexStateMachine stateMachine;
+    private final RaftTransport transport;
+    private final StallDetector leaderStall;
+    private final StallDetector diskStall;
 
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong lastCallId = new AtomicLong();
 
     public RaftMember(BlobServerConfig config, ObjectIndex index, Peers peers) throws IOException {
         this.peers = peers;
+        this.uploadTimeout = config.timing().uploadTimeout();
         List<String> names = config.getServerNames();
         RecoveryGate gate = new RecoveryGate(
                 names.size(),
@@ -78,11 +84,18 @@ public final class RaftMember implements Closeable {
                 () -> peers.getPeers().stream()
                         .map(Peer::getFirstStatus)
                         .filter(Objects::nonNull)
+                        .toList(),
+                () -> peers.getPeers().stream()
+                        .filter(Peer::isResponsive)
+                        .map(Peer::getLatestStatus)
                         .toList());
+        leaderStall = new StallDetector(config.timing().electionTimeout().multipliedBy(2));
+        diskStall = new StallDetector(config.timing().electionTimeout().multipliedBy(10));
         stateMachine = new IndexStateMachine(index);
         Path directory = config.dataDirectory().resolve("raft");
         raftDirectory = new RaftDirectory(directory.resolve(GROUP_ID.getUuid().toString()));
-        RaftTransport transport = new RaftTransport(peers, gate, raftDirectory);
+        raftDirectory.deleteIncompleteSnapshots();
+        transport = new RaftTransport(peers, gate, raftDirectory, this::replaceDamagedSnapshot);
         RaftProperties properties = createProperties(directory, config.timing());
         // A power loss can tear the last entry, and by default Ratis then refuses to start. A truncated log is an old
         // disk, which the gate makes safe; a single server cannot tell a torn entry from lost ones.
@@ -108,6 +121,7 @@ public final class RaftMember implements Closeable {
         try {
             server.start();
             division = server.getDivision(GROUP_ID);
+            checkLogStart();
             raftDirectory.syncAll();
         } catch (IOException | RuntimeException error) {
             server.close();
@@ -119,12 +133,39 @@ public final class RaftMember implements Closeable {
         requestHandler = new RaftRequestHandler(division, gate, raftDirectory);
     }
 
+    /** Ratis drops a segment whose first entry is damaged. The server would then vote and lead, but apply nothing. */
+    private void checkLogStart() throws IOException {
+        SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
+        long snapshotIndex = snapshot == null ? RaftLog.INVALID_LOG_INDEX : snapshot.getIndex();
+        long startIndex = division.getRaftLog().getStartIndex();
+        if (startIndex > snapshotIndex + 1) {
+            throw new IOException(
+                    "Log entries are missing: snapshotIndex=%d, logStartIndex=%d".formatted(snapshotIndex, startIndex));
+        }
+    }
+
+    private void replaceDamagedSnapshot() throws IOException {
+        if (stateMachine.requestSnapshotIfDamaged()) {
+            try {
+                var _ = commitBatch(CommandBatch.newBuilder()
+                        .setUploadTimeoutMillis(uploadTimeout.toMillis())
+                        .build());
+            } catch (ExecutionException | TimeoutException error) {
+                throw new IOException("Cannot commit the entry that replaces the damaged snapshot", error);
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+
     private static RaftProperties createProperties(Path directory, BlobServerConfig.Timing timing) {
         RaftProperties properties = new RaftProperties();
         long electionMillis = timing.electionTimeout().toMillis();
         RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
-        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, convertMillis(electionMillis));
-        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, convertMillis(electionMillis * 8 / 5));
+        // LeaderFailover replaces a failed leader. Ratis's own timeouts also limit a vote, which takes three syncs in
+        // series.
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, convertMillis(electionMillis * 3));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, convertMillis(electionMillis * 4));
         // By default a leader that lost its majority is no candidate for 10 s, although it may have the only full log.
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, convertMillis(electionMillis));
         // By default Ratis shuts down after a pause of 60 s.
@@ -216,9 +257,21 @@ public final class RaftMember implements Closeable {
                 .setLastEntryIndex(lastEntry == null ? -1 : lastEntry.getIndex())
                 .setUnresponsiveLeaderName(getLeaderName()
                         .filter(name -> !name.equals(server.getId().toString())
-                                && !peers.getPeer(name).isResponsive())
+                                && !peers.getPeer(name).canLead())
                         .orElse(""))
+                .setIsLogStalled(leaderStall.checkStall(
+                        division.getRaftLog().getFlushIndex(),
+                        division.getInfo().isLeader()
+                                ? transport.getFollowerMajorityIndex()
+                                : RaftLog.INVALID_LOG_INDEX,
+                        System.nanoTime()))
                 .build();
+    }
+
+    /** Returns whether the disk has synced none of the log's new entries for ten election timeouts. */
+    boolean isDiskStalled() {
+        RaftLog log = division.getRaftLog();
+        return diskStall.checkStall(log.getFlushIndex(), log.getNextIndex() - 1, System.nanoTime());
     }
 
     boolean isLeader() {

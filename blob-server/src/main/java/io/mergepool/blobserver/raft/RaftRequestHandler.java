@@ -59,10 +59,19 @@ final class RaftRequestHandler implements AutoCloseable {
             case REQUEST_VOTE -> callOn(executor, () -> handleVote(request.getRequestVote()));
             default -> callOn(executor, () -> handleSnapshot(request.getInstallSnapshot()));
         };
-        return reply.thenCompose(message -> callOn(Runnable::run, () -> {
-            directory.syncLogDirectory();
-            return RaftTransport.serializeMessage(message);
-        }));
+        return reply.thenCompose(message -> syncDirectory().thenApply(_ -> RaftTransport.serializeMessage(message)));
+    }
+
+    /** The calling thread may be an event loop, which also answers heartbeats and must not wait for the disk. */
+    @SuppressWarnings("FutureReturnValueIgnored") // thenCompose unwraps the nested future.
+    private CompletableFuture<Boolean> syncDirectory() {
+        return callOn(Runnable::run, directory::isLogDirectorySynced)
+                .thenCompose(isSynced -> isSynced
+                        ? CompletableFuture.completedFuture(true)
+                        : callOn(executor, () -> {
+                            directory.syncLogDirectory();
+                            return true;
+                        }));
     }
 
     void startElection(StartLeaderElectionRequestProto request) throws IOException {
@@ -121,6 +130,10 @@ final class RaftRequestHandler implements AutoCloseable {
             // Ratis would discard the queued writes, whose appends would then never end (RATIS-2902).
             if (pendingAppendCount.get() > 0) {
                 throw new IOException("Cannot install a snapshot yet: pendingAppendCount=" + pendingAppendCount);
+            }
+            if (request.getSnapshotChunk().getRequestIndex() == 0
+                    && request.getLeaderTerm() >= division.getInfo().getCurrentTerm()) {
+                directory.deleteIncompleteSnapshots();
             }
             return division.getRaftServer().installSnapshot(request);
         });

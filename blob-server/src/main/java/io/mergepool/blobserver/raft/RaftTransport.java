@@ -2,6 +2,7 @@ package io.mergepool.blobserver.raft;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.mergepool.blobserver.BlobServerConfig;
 import io.mergepool.blobserver.S3Error;
 import io.mergepool.blobserver.network.Peer;
 import io.mergepool.blobserver.network.Peers;
@@ -12,6 +13,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -37,7 +39,9 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.function.CheckedRunnable;
 
 /**
  * Sends Ratis's requests over the peer connections, behind the {@link RecoveryGate}. Ratis loads {@link Type} by name.
@@ -61,9 +65,16 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     private final Peers peers;
     private final RecoveryGate gate;
     private final RaftDirectory directory;
+    private final CheckedRunnable<IOException> snapshotRejectionListener;
     private final Map<String, FollowerInfo> followers = new ConcurrentHashMap<>();
 
-    RaftTransport(Peers peers, RecoveryGate gate, RaftDirectory directory) {
+    /** @param snapshotRejectionListener runs when a responsive follower has refused the last chunk of a snapshot */
+    RaftTransport(
+            Peers peers,
+            RecoveryGate gate,
+            RaftDirectory directory,
+            CheckedRunnable<IOException> snapshotRejectionListener) {
+        this.snapshotRejectionListener = snapshotRejectionListener;
         this.directory = directory;
         this.peers = peers;
         this.gate = gate;
@@ -102,8 +113,28 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
-        return InstallSnapshotReplyProto.parseFrom(callPeer(
-                request.getServerRequest(), PeerRequest.newBuilder().setInstallSnapshot(serializeMessage(request))));
+        try {
+            return InstallSnapshotReplyProto.parseFrom(callPeer(
+                    request.getServerRequest(),
+                    PeerRequest.newBuilder().setInstallSnapshot(serializeMessage(request))));
+        } catch (IOException error) {
+            if (request.getSnapshotChunk().getDone()
+                    && peers.getPeer(request.getServerRequest().getReplyId().toStringUtf8())
+                            .isResponsive()) {
+                snapshotRejectionListener.run();
+            }
+            throw error;
+        }
+    }
+
+    /** On the leader, returns the last log index that a majority of the servers have stored without counting this one. */
+    long getFollowerMajorityIndex() {
+        return followers.values().stream()
+                .map(FollowerInfo::getMatchIndex)
+                .sorted(Comparator.reverseOrder())
+                .skip(BlobServerConfig.computeMajority(1 + peers.getPeers().size()) - 1L)
+                .findFirst()
+                .orElse(RaftLog.INVALID_LOG_INDEX);
     }
 
     @Override

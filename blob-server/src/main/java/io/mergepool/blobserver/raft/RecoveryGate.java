@@ -1,6 +1,5 @@
 package io.mergepool.blobserver.raft;
 
-import io.mergepool.blobserver.BlobServerConfig;
 import io.mergepool.protocol.blob.RaftStatus;
 import java.io.IOException;
 import java.util.Collections;
@@ -13,9 +12,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a server with an empty or old disk from breaking the promises that it has forgotten.
  *
- * <p>A server cannot tell that its disk is old, so after every start it takes no part in Raft until enough other servers
- * have reported their term and last log entry that one of them belongs to every majority this server was ever in. From
- * then on it acts as if it had voted in the highest reported term and held the most up-to-date reported log.
+ * <p>A server cannot tell that its disk is old, so after every start it takes no part in Raft until all other servers
+ * have reported their term and last log entry. A majority of them would not do: the remaining one could be a leader or a
+ * candidate that still counts this server's earlier reply. From then on the server acts as if it had voted in the highest
+ * reported term and held the most up-to-date reported log.
  */
 final class RecoveryGate {
     /** Raft's order of logs: by the last entry's term, then by its index. */
@@ -24,13 +24,21 @@ final class RecoveryGate {
 
     private final int requiredReportCount;
     private final Supplier<List<RaftStatus>> reportSupplier;
+    private final Supplier<List<RaftStatus>> currentReportSupplier;
     private volatile @Nullable RaftStatus lowerBound;
 
-    /** @param reportSupplier returns one status for each other server that has answered this process */
-    RecoveryGate(int serverCount, boolean isDisabled, Supplier<List<RaftStatus>> reportSupplier) {
-        this.requiredReportCount =
-                Math.min(serverCount - 1, serverCount - BlobServerConfig.computeMajority(serverCount) + 1);
+    /**
+     * @param reportSupplier returns one status for each other server that has answered this process
+     * @param currentReportSupplier returns the latest status of each other server that is responsive
+     */
+    RecoveryGate(
+            int serverCount,
+            boolean isDisabled,
+            Supplier<List<RaftStatus>> reportSupplier,
+            Supplier<List<RaftStatus>> currentReportSupplier) {
+        this.requiredReportCount = serverCount - 1;
         this.reportSupplier = reportSupplier;
+        this.currentReportSupplier = currentReportSupplier;
         if (isDisabled || requiredReportCount == 0) {
             lowerBound =
                     RaftStatus.newBuilder().setTerm(-1).setLastEntryTerm(-1).build();
@@ -52,6 +60,9 @@ final class RecoveryGate {
                 .setLastEntryTerm(request.getCandidateLastEntry().getTerm())
                 .setLastEntryIndex(request.getCandidateLastEntry().getIndex())
                 .build();
+        if (LOG_ORDER.compare(candidate, bound) < 0) {
+            bound = refreshLowerBound();
+        }
         if (LOG_ORDER.compare(candidate, bound) < 0) {
             throw new IOException("The candidate's log is older than another server's: minLastEntryIndex="
                     + bound.getLastEntryIndex());
@@ -76,10 +87,31 @@ final class RecoveryGate {
             throw new IOException("Recovering: reportCount=%d, requiredReportCount=%d"
                     .formatted(reports.size(), requiredReportCount));
         }
-        RaftStatus bound = Collections.max(reports, LOG_ORDER).toBuilder()
-                .setTerm(reports.stream().mapToLong(RaftStatus::getTerm).max().orElseThrow())
-                .build();
+        RaftStatus bound = combineReports(reports);
         lowerBound = bound;
         return bound;
+    }
+
+    /**
+     * A reported entry may exist no longer, because it was uncommitted and its disk is lost. No candidate could then
+     * qualify. New reports of all servers are as safe as those that a restart would collect.
+     */
+    private synchronized RaftStatus refreshLowerBound() throws IOException {
+        RaftStatus bound = getLowerBound();
+        List<RaftStatus> reports = currentReportSupplier.get();
+        if (reports.size() == requiredReportCount) {
+            RaftStatus current = combineReports(reports);
+            if (LOG_ORDER.compare(current, bound) < 0) {
+                bound = current.toBuilder().setTerm(bound.getTerm()).build();
+                lowerBound = bound;
+            }
+        }
+        return bound;
+    }
+
+    private static RaftStatus combineReports(List<RaftStatus> reports) {
+        return Collections.max(reports, LOG_ORDER).toBuilder()
+                .setTerm(reports.stream().mapToLong(RaftStatus::getTerm).max().orElseThrow())
+                .build();
     }
 }

@@ -102,6 +102,35 @@ public final class Replicas {
 
     /** Returns verified bytes from this server or else from another holder. The caller releases them. */
     public CompletableFuture<ByteBuf> readChunk(Body body, long offset, int length) {
+        int blockBytes = BodyStore.computeBlockBytes(body.getSizeBytes());
+        CompletableFuture<ByteBuf> result = readFromOneHolder(body, offset, length);
+        return offset % blockBytes + length <= blockBytes
+                ? result
+                : result.exceptionallyCompose(_ -> readBlocks(body, offset, length, blockBytes));
+    }
+
+    /** Every holder may have another of the blocks damaged. */
+    private CompletableFuture<ByteBuf> readBlocks(Body body, long offset, int length, int blockBytes) {
+        ByteBuf chunk = Chunks.allocateChunk(length);
+        CompletableFuture<ByteBuf> result = CompletableFuture.completedFuture(chunk);
+        for (long start = offset; start < offset + length; start += blockBytes - start % blockBytes) {
+            long blockOffset = start;
+            int blockLength = (int) Math.min(offset + length - start, blockBytes - start % blockBytes);
+            result = result.thenCompose(_ -> readFromOneHolder(body, blockOffset, blockLength))
+                    .thenApply(block -> {
+                        chunk.writeBytes(block);
+                        block.release();
+                        return chunk;
+                    });
+        }
+        return result.whenComplete((_, error) -> {
+            if (error != null) {
+                chunk.release();
+            }
+        });
+    }
+
+    private CompletableFuture<ByteBuf> readFromOneHolder(Body body, long offset, int length) {
         CompletableFuture<ByteBuf> result = bodies.readChunk(body.getId(), offset, length);
         for (String holder : body.getHoldersList()) {
             if (!holder.equals(config.name())) {

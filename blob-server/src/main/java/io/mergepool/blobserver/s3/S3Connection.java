@@ -83,6 +83,11 @@ public final class S3Connection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+        if (!context.channel().isOpen()) {
+            // The decoder still delivers the rest of what it has read.
+            ReferenceCountUtil.release(message);
+            return;
+        }
         try {
             if (message instanceof HttpRequest request) {
                 beginRequest(context, request);
@@ -119,12 +124,15 @@ public final class S3Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void beginRequest(ChannelHandlerContext context, HttpRequest httpRequest) {
-        if (exchange != null && !exchange.isResponseComplete()) {
+        // A client that does not read its responses would make them accumulate.
+        if (exchange != null
+                && (!exchange.isResponseComplete() || !context.channel().isWritable())) {
             throw new IllegalStateException("HTTP pipelining is not supported");
         }
         exchange = new S3Exchange(context, httpRequest, metrics);
         S3Request request = S3Request.parse(httpRequest);
         SignatureVerifier.Signature signature = verifier.verifyRequest(request);
+        exchange.allowKeepAlive();
         PayloadDecoder decoder = new PayloadDecoder(
                 request, signature, data -> requireNonNull(incoming).operation().acceptData(data));
         incoming = new IncomingRequest(operations.createOperation(request, exchange), decoder);

@@ -28,9 +28,10 @@ import org.jspecify.annotations.Nullable;
 final class S3Exchange {
     private final ChannelHandlerContext context;
     private final String operationName;
-    private final boolean isKeepAlive;
+    private final boolean isKeepAliveRequested;
     private final S3Metrics metrics;
     private final long startNanos = System.nanoTime();
+    private volatile boolean isKeepAlive;
     private volatile boolean isRequestComplete;
     private volatile boolean isResponseStarted;
     private volatile boolean isResponseComplete;
@@ -39,7 +40,7 @@ final class S3Exchange {
     S3Exchange(ChannelHandlerContext context, HttpRequest request, S3Metrics metrics) {
         this.context = context;
         this.operationName = S3Metrics.getOperationName(request);
-        this.isKeepAlive =
+        this.isKeepAliveRequested =
                 HttpUtil.isKeepAlive(request) && request.decoderResult().isSuccess();
         this.metrics = metrics;
     }
@@ -52,6 +53,11 @@ final class S3Exchange {
 
     static String formatDate(long epochMillis) {
         return DateFormatter.format(Date.from(Instant.ofEpochMilli(epochMillis)));
+    }
+
+    /** Call it once the request is authenticated. Otherwise the response closes the connection. */
+    void allowKeepAlive() {
+        isKeepAlive = isKeepAliveRequested;
     }
 
     Executor getEventLoop() {

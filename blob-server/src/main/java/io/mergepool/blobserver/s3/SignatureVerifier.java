@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -111,6 +112,10 @@ public final class SignatureVerifier {
 
     private static String createCanonicalRequest(S3Request request, String signedHeaders) {
         List<String> signedNames = Splitter.on(';').splitToList(signedHeaders);
+        if (new HashSet<>(signedNames).size() < signedNames.size()
+                || !signedHeaders.equals(signedHeaders.toLowerCase(Locale.ROOT))) {
+            throw new S3Error(403, "AccessDenied", "SignedHeaders must name each header once, in lower case");
+        }
         for (Map.Entry<String, String> header : request.headers()) {
             String name = header.getKey().toLowerCase(Locale.ROOT);
             if ((name.startsWith("x-amz-") || name.equals("host")) && !signedNames.contains(name)) {

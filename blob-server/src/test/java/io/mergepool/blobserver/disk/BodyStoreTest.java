@@ -3,6 +3,7 @@ package io.mergepool.blobserver.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import io.mergepool.blobserver.BlobServerConfig;
 import io.mergepool.blobserver.FakeDisk;
 import io.mergepool.blobserver.ObjectStoreContract;
@@ -15,6 +16,7 @@ import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -39,15 +41,17 @@ public final class BodyStoreTest {
     @TempDir
     private Path directory;
 
+    private HeaderKey headerKey = HeaderKey.generate(0);
     private final FakeDisk disk = new FakeDisk();
     private BlobServerConfig.SpaceLimits limits = new BlobServerConfig.SpaceLimits(Long.MAX_VALUE, 0);
 
     private BodyStore openStore() throws IOException {
-        return new BodyStore(BodyFiles.open(directory, limits, disk), new SimpleMeterRegistry());
+        return new BodyStore(BodyFiles.open(directory, limits, disk, headerKey), new SimpleMeterRegistry());
     }
 
     private BodyStore openImage(Path imageDirectory) throws IOException {
-        return new BodyStore(BodyFiles.open(imageDirectory, limits, FileChannel::open), new SimpleMeterRegistry());
+        return new BodyStore(
+                BodyFiles.open(imageDirectory, limits, FileChannel::open, headerKey), new SimpleMeterRegistry());
     }
 
     private static BodyId createId(int sizeBytes) {
@@ -97,6 +101,62 @@ public final class BodyStoreTest {
             writeBody(store, sizeBytes);
             store.releaseBody(createId(sizeBytes));
         }
+    }
+
+    /** Returns a page that a client can compute, with the magic, a size and the page's CRC32C. */
+    private static byte[] createForgedHeader(long sizeBytes) {
+        ByteBuffer page = ByteBuffer.allocate(BodyHeader.LENGTH)
+                .put("MPB1".getBytes(StandardCharsets.US_ASCII))
+                .putLong(0)
+                .putLong(7)
+                .putLong(sizeBytes);
+        int checksumOffset = BodyHeader.LENGTH - Integer.BYTES;
+        return page.putInt(checksumOffset, ObjectChecksums.compute(page.slice(0, checksumOffset)))
+                .array();
+    }
+
+    @Test
+    void takesNoBytesOfClientForRecord() throws IOException {
+        Files.write(
+                directory.resolve("0"),
+                Bytes.concat(new byte[BodyHeader.LENGTH], createForgedHeader(100), new byte[BodyHeader.LENGTH]));
+
+        try (BodyStore store = openStore()) {
+            assertThat(store.listBodyIds()).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0x3337393272595500L, -4096, Long.MAX_VALUE, Long.MIN_VALUE})
+    void opensFileOfFormatVersion2WithForgedSize(long sizeBytes) throws IOException {
+        try (BodyStore store = openStore()) {
+            writeBody(store, 100);
+        }
+        Files.write(directory.resolve("0"), createForgedHeader(sizeBytes), StandardOpenOption.APPEND);
+        headerKey = HeaderKey.generate(1);
+
+        try (BodyStore store = openStore()) {
+            assertThat(store.listBodyIds()).containsExactly(createId(100));
+            assertHasBody(store, 100);
+            store.releaseBody(createId(100));
+            assertThat(directory.resolve("0"))
+                    .as("a file without MACs is not reused")
+                    .doesNotExist();
+        }
+    }
+
+    /** The sizes are far above what other programs write to the file system meanwhile. No body is written. */
+    @Test
+    void countsAdmittedUploadsAgainstFreeSpace() throws IOException {
+        long uploadBytes = Files.getFileStore(directory).getUsableSpace() / 10 * 7;
+        BodyFiles files = BodyFiles.open(directory, limits, disk, headerKey);
+        files.allocateUploadFile(uploadBytes, TransferClass.BULK);
+
+        assertThatThrownBy(() -> files.allocateUploadFile(uploadBytes, TransferClass.BULK))
+                .hasMessageContaining("The disk is full");
+        files.releaseUnwrittenBytes(uploadBytes);
+        assertThat(files.allocateUploadFile(uploadBytes, TransferClass.BULK).lengthBytes())
+                .isEqualTo(uploadBytes);
     }
 
     @Test

@@ -32,9 +32,9 @@ final class RecoveryGateTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 1", "3, 2", "4, 2", "5, 3"})
-    void needsReportFromEveryFormerMajority(int serverCount, int requiredReportCount) throws IOException {
-        RecoveryGate gate = new RecoveryGate(serverCount, false, () -> reports);
+    @CsvSource({"2, 1", "3, 2", "4, 3", "5, 4"})
+    void needsReportFromEveryOtherServer(int serverCount, int requiredReportCount) throws IOException {
+        RecoveryGate gate = new RecoveryGate(serverCount, false, () -> reports, List::of);
         while (reports.size() < requiredReportCount) {
             assertThatThrownBy(() -> gate.checkLeader(9)).hasMessageStartingWith("Recovering");
             assertThatThrownBy(() -> gate.checkCandidate(createVoteRequest(9, 9, 9)))
@@ -45,10 +45,26 @@ final class RecoveryGateTest {
     }
 
     @Test
+    void stopsRequiringEntryThatNoServerHas() throws IOException {
+        addReport(5, 5, 101);
+        addReport(5, 5, 90);
+        RecoveryGate gate = new RecoveryGate(3, false, () -> reports, () -> reports);
+        gate.checkLeader(5);
+
+        reports.removeFirst();
+        assertThatThrownBy(() -> gate.checkCandidate(createVoteRequest(6, 5, 100)))
+                .hasMessageContaining("log is older");
+        addReport(0, -1, -1);
+        gate.checkCandidate(createVoteRequest(6, 5, 100));
+        assertThatThrownBy(() -> gate.checkCandidate(createVoteRequest(6, 5, 89)))
+                .hasMessageContaining("log is older");
+    }
+
+    @Test
     void keepsPromisesThatTheServerMayHaveForgotten() throws IOException {
         addReport(7, 4, 200);
         addReport(5, 5, 100);
-        RecoveryGate gate = new RecoveryGate(3, false, () -> reports);
+        RecoveryGate gate = new RecoveryGate(3, false, () -> reports, List::of);
 
         assertThatThrownBy(() -> gate.checkLeader(6)).hasMessageStartingWith("Stale leader");
         assertThatThrownBy(() -> gate.checkCandidate(createVoteRequest(7, 5, 100)))
