@@ -144,6 +144,14 @@ final class Attempt {
         if (grant.hasSpecification() && grant.getToken().getAttemptNumber() > 1) {
             LOGGER.info("Retrying: {}, checkpointRowCount={}", describeAttempt(), renewedCheckpoint.getInputRowCount());
         }
+        if (grant.hasSpecification() && job.getGroupName().isEmpty()) {
+            // Only release 0.1.0 names no group. It does not check the executor's format, and would refuse the outputs.
+            reportError(new MergepoolException(
+                    ErrorCode.UNAVAILABLE,
+                    "The storage node reads only format version 1, but this executor writes version "
+                            + BaseFiles.FORMAT_VERSION));
+            return;
+        }
         if (isInterruptRequested) {
             reportInterruption(grant.getCheckpoint());
             return;

@@ -33,23 +33,35 @@ class AttemptTest {
     private int announcementCount;
     private int completionCount;
 
-    private final Attempt attempt =
-            new Attempt(loop, JobDescriptor.getDefaultInstance(), owner, merge, new Attempt.Listener() {
-                @Override
-                public void announceEnd() {
-                    announcementCount++;
-                }
+    private Attempt attempt = createAttempt("default");
 
-                @Override
-                public void releaseSlot(Reason reason, String failureCause) {
-                    endReasons.add(reason);
-                }
+    private Attempt createAttempt(String groupName) {
+        return new Attempt(
+                loop, JobDescriptor.newBuilder().setGroupName(groupName).build(), owner, merge, new Attempt.Listener() {
+                    @Override
+                    public void announceEnd() {
+                        announcementCount++;
+                    }
 
-                @Override
-                public void handleCompletion() {
-                    completionCount++;
-                }
-            });
+                    @Override
+                    public void releaseSlot(Reason reason, String failureCause) {
+                        endReasons.add(reason);
+                    }
+
+                    @Override
+                    public void handleCompletion() {
+                        completionCount++;
+                    }
+                });
+    }
+
+    @Test
+    void leavesJobOfFormatVersion1NodeToOtherExecutors() {
+        attempt = createAttempt("");
+        beginAttempt();
+
+        assertEnded(Outcome.INTERRUPTED, Checkpoint.getDefaultInstance(), Reason.UNREACHABLE);
+    }
 
     @ParameterizedTest
     @CsvSource({"1, 0", "6, 1"})

@@ -11,6 +11,7 @@ import io.mergepool.protocol.ExecutorDirective;
 import io.mergepool.protocol.ExecutorUpdate;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
+import io.mergepool.protocol.JobDescriptor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,7 +73,9 @@ class ExecutorWorkerTest {
 
     private void assignJob(long assignmentId) {
         directives.onNext(ExecutorDirective.newBuilder()
-                .addAssignments(Assignment.newBuilder().setAssignmentId(assignmentId))
+                .addAssignments(Assignment.newBuilder()
+                        .setAssignmentId(assignmentId)
+                        .setJob(JobDescriptor.newBuilder().setGroupName("default")))
                 .build());
         loop.advanceTime(Duration.ZERO);
     }

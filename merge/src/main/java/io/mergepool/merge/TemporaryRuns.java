@@ -1,11 +1,12 @@
 package io.mergepool.merge;
 
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.format.EncodedFile;
 import io.mergepool.format.RandomAccessSource;
 import io.mergepool.format.encoding.BufferPool;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -54,7 +55,8 @@ final class TemporaryRuns implements AutoCloseable {
                 offset += spillFile.write(ByteBuffer.wrap(data, offset, Math.min(MAX_TRANSFER_BYTES, size - offset)));
             }
         } catch (IOException error) {
-            throw new UncheckedIOException("Cannot write to spillDirectory " + spillDirectory + ": " + error, error);
+            throw new MergepoolException(
+                    ErrorCode.UNAVAILABLE, "Cannot write to spillDirectory " + spillDirectory + ": " + error, error);
         }
         buffers.releaseBuffer(data);
         spilledBytes += size;
@@ -80,7 +82,7 @@ final class TemporaryRuns implements AutoCloseable {
                     readBytes += count;
                 }
             } catch (IOException error) {
-                throw new UncheckedIOException("Cannot read the spill file: " + error, error);
+                throw new MergepoolException(ErrorCode.UNAVAILABLE, "Cannot read the spill file: " + error, error);
             }
         }
     }
@@ -93,7 +95,8 @@ final class TemporaryRuns implements AutoCloseable {
                 spillFile.close();
             }
         } catch (IOException error) {
-            throw new UncheckedIOException("Cannot close the spill file in " + spillDirectory, error);
+            throw new MergepoolException(
+                    ErrorCode.UNAVAILABLE, "Cannot close the spill file in " + spillDirectory, error);
         }
     }
 }

@@ -2,7 +2,10 @@ package io.mergepool.merge;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.EncodedFile;
@@ -21,6 +24,8 @@ import io.mergepool.format.vector.Values;
 import io.mergepool.protocol.Checkpoint;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.MergeSpecification;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -211,5 +216,17 @@ class LargeMergeTest {
         }
 
         assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void reportsUnusableSpillDirectoryAsUnavailable() throws IOException {
+        Path regularFile = Files.createFile(spillDirectory.resolve("file"));
+        EncodedFile run = new EncodedFile(
+                new byte[10], FileMetadata.newBuilder().setSizeBytes(10).build());
+
+        try (TemporaryRuns runs = new TemporaryRuns(regularFile, 0, BufferPool.UNPOOLED)) {
+            assertThatThrownBy(() -> runs.storeRun(run))
+                    .matches(error -> MergepoolException.hasCode(error, ErrorCode.UNAVAILABLE));
+        }
     }
 }

@@ -271,6 +271,8 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
     }
 
     private final class NodePeer implements SchedulerLink.Peer<NodeUpdate, NodeDirective> {
+        private final long senderId = random.nextLong();
+        private long streamCount;
         private int maxOmittedHeartbeatCount;
         private int omittedHeartbeatCount;
 
@@ -279,6 +281,8 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
             return NodeUpdate.newBuilder()
                     .setIsHeartbeat(true)
                     .setNodeAddress(nodeAddress)
+                    .setSenderId(senderId)
+                    .setStreamNumber(++streamCount)
                     .build();
         }
 

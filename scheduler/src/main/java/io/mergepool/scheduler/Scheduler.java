@@ -37,10 +37,12 @@ import io.mergepool.scheduler.share.SlotAssignment;
 import io.mergepool.scheduler.share.Tenant;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -77,6 +79,7 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
     private final Autoscaler autoscaler;
 
     private final Set<NodeSession> nodeSessions = new LinkedHashSet<>();
+    private final Map<Long, NodeSession> nodesBySenderId = new HashMap<>();
     private final Set<ExecutorSession> executorSessions = new LinkedHashSet<>();
     private final Set<RelaySession> relaySessions = new LinkedHashSet<>();
     private final Set<PeerSession<?>> sessionsWithDirective = new LinkedHashSet<>();
@@ -242,6 +245,9 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
                 closeNode(node, "The first update has no node_address");
                 return;
             }
+            if (!replaceEarlierStream(node, update)) {
+                return;
+            }
             node.address = update.getNodeAddress();
         }
         if (node.groupName.isEmpty()) {
@@ -276,6 +282,23 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
         }
     }
 
+    /**
+     * Keeps only a node's latest stream. Late messages of an abandoned one would take jobs over, and its end would then
+     * remove them. Returns false if it closed {@code node}.
+     */
+    private boolean replaceEarlierStream(NodeSession node, NodeUpdate registration) {
+        node.senderId = registration.getSenderId();
+        node.streamNumber = registration.getStreamNumber();
+        if (node.streamNumber == 0) {
+            return true;
+        }
+        NodeSession other = nodesBySenderId.get(node.senderId);
+        if (other != null) {
+            closeNode(other.streamNumber < node.streamNumber ? other : node, "The node has opened a later stream");
+        }
+        return nodesBySenderId.putIfAbsent(node.senderId, node) == null;
+    }
+
     private void handleExecutorUpdate(ExecutorSession executor, ExecutorUpdate update) {
         if (executor.name.isEmpty() && !registerExecutor(executor, update.getRegistration())) {
             return;
@@ -302,8 +325,7 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
         for (AssignmentEnd end : update.getEndedAssignmentsList()) {
             SlotAssignment assignment = executor.assignments.get(end.getAssignmentId());
             if (assignment != null) {
-                executor.recordEnd(end.getReason(), loop.getNanoTime());
-                jobs.endAssignment(assignment, end);
+                executor.recordEnd(end.getReason(), jobs.endAssignment(assignment, end), loop.getNanoTime());
             }
         }
     }
@@ -341,6 +363,7 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
     private void closeNode(NodeSession node, String cause) {
         if (nodeSessions.remove(node)) {
             node.closeStream(cause);
+            nodesBySenderId.remove(node.senderId, node);
             jobs.removeNode(node);
             lostNodes.recordDisconnection(node.status, loop.getNanoTime());
         }
@@ -428,6 +451,7 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
         double elapsedSeconds = (nowNanos - lastTickNanos) / 1e9;
         lastTickNanos = nowNanos;
         jobs.releaseExpiredHolds();
+        executors.updateSuspensions(nowNanos);
         fairShare.updateShares(jobs.getTenants(), executors.getActiveSlotCount(), elapsedSeconds, nowNanos);
         fillFreeSlots();
         if (!recovery.isRunning(nowNanos) || executors.getFreeSlotCount() == 0) {

@@ -65,7 +65,17 @@ public final class SchedulerFixture {
         final StreamObserver<NodeUpdate> updates = connector.connectNode(directives);
 
         public FakeNode() {
-            sendHeartbeat();
+            this(0);
+        }
+
+        /** All nodes with a {@code streamNumber} above 0 are streams of one process. */
+        FakeNode(long streamNumber) {
+            updates.onNext(NodeUpdate.newBuilder()
+                    .setNodeAddress("node:1")
+                    .setStreamNumber(streamNumber)
+                    .setIsHeartbeat(true)
+                    .build());
+            loop.schedule(Duration.ofSeconds(2), this::sendHeartbeat);
         }
 
         public void sendUpdate(NodeUpdate.Builder update) {

@@ -12,12 +12,15 @@ import io.mergepool.protocol.JobDescriptor;
 import io.mergepool.protocol.NodeUpdate;
 import io.mergepool.scheduler.SchedulerFixture.FakeExecutor;
 import io.mergepool.scheduler.SchedulerFixture.FakeNode;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SchedulerTest {
     private final SchedulerFixture pool = new SchedulerFixture();
@@ -301,6 +304,78 @@ class SchedulerTest {
 
         assertThat(loadedExecutor.listJobIds()).contains("early0");
         assertThat(failingExecutor.listJobIds()).containsExactly("late0");
+    }
+
+    @Test
+    void preemptsOnWorkingExecutorWhileAnotherFailsEveryJob() {
+        FakeExecutor workingExecutor = startExecutor(2);
+        node.submitJobs("long", 2);
+        FakeExecutor faultyExecutor = pool.new FakeExecutor("faulty", 2);
+        node.submitJobs("short", 1);
+
+        for (int step = 0; step < 300; step++) {
+            while (!faultyExecutor.listJobIds().isEmpty()) {
+                faultyExecutor.endOldestJob(Reason.UNREACHABLE);
+            }
+            pool.advanceSeconds(0.1);
+        }
+
+        assertThat(workingExecutor.listJobIds()).contains("short0");
+    }
+
+    @Test
+    void keepsSlotsOfExecutorsThatAllFailOneNodesJobs() {
+        List<FakeExecutor> executors =
+                List.of(pool.new FakeExecutor("a", 2), pool.new FakeExecutor("b", 2), pool.new FakeExecutor("c", 2));
+        node.submitJobs("tenant", 2);
+
+        for (int step = 0; step < 300; step++) {
+            for (FakeExecutor executor : executors) {
+                while (!executor.listJobIds().isEmpty()) {
+                    executor.endOldestJob(Reason.UNREACHABLE);
+                }
+            }
+            pool.advanceSeconds(0.1);
+            assertThat(pool.scheduler.getSummary().getSlotCount()).isEqualTo(6);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ignoresLateMessagesOfNodesEarlierStream(boolean isRegistrationLate) {
+        FakeNode early = isRegistrationLate ? null : pool.new FakeNode(1);
+        pool.new FakeNode(2).submitJobs("tenant", 4);
+        FakeNode abandoned = isRegistrationLate ? pool.new FakeNode(1) : early;
+
+        abandoned.submitJobs("tenant", 4);
+        abandoned.updates.onCompleted();
+
+        assertThat(pool.scheduler.getSummary().getQueuedJobCount()).isEqualTo(4);
+    }
+
+    @Test
+    void appliesLowerPolicyVersionOfRestoredCatalog() {
+        FakeExecutor executor = startExecutor(1);
+        node.setPolicy(createPolicy("tenant", 9).setIsCompactionPaused(true));
+        node.updates.onCompleted();
+
+        FakeNode restoredNode = pool.new FakeNode();
+        restoredNode.setPolicy(createPolicy("tenant", 3));
+        restoredNode.submitJobs("tenant", 1);
+
+        assertThat(executor.listJobIds()).containsExactly("tenant0");
+    }
+
+    @Test
+    @ExpectedFailure("Groups of one name in two buckets share their tenants' pool policies")
+    void ignoresPauseOfGroupWithSameNameInAnotherBucket() {
+        FakeExecutor executor = startExecutor(1);
+        pool.new FakeNode().setPolicy(createPolicy("tenant", 9).setIsCompactionPaused(true));
+
+        node.setPolicy(createPolicy("tenant", 3));
+        node.submitJobs("tenant", 1);
+
+        assertThat(executor.listJobIds()).containsExactly("tenant0");
     }
 
     @Test

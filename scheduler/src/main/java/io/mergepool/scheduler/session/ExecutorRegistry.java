@@ -37,6 +37,21 @@ public final class ExecutorRegistry {
         addToIndex(executor);
     }
 
+    /**
+     * Takes the slots of faulty executors out of the pool, as long as another executor works. They are always free, so
+     * jobs would go to them in turn, and neither preemption nor the autoscaler would see those jobs wait.
+     */
+    public void updateSuspensions(long nowNanos) {
+        boolean hasWorkingExecutor =
+                getExecutors().stream().anyMatch(executor -> !executor.isDraining && !executor.isFailing(nowNanos));
+        for (ExecutorSession executor : getExecutors()) {
+            boolean isSuspended = hasWorkingExecutor && executor.isFaulty(nowNanos);
+            if (isSuspended != executor.isSuspended) {
+                updateExecutor(executor, () -> executor.isSuspended = isSuspended);
+            }
+        }
+    }
+
     private void addToIndex(ExecutorSession executor) {
         if (executor.countFreeSlots() > 0) {
             executorsWithFreeSlot.add(executor);
@@ -55,7 +70,7 @@ public final class ExecutorRegistry {
         if (!executor.isDraining) {
             freeSlotCount += sign * executor.countFreeSlots();
             activeCount += sign;
-            activeSlotCount += sign * executor.slotCount;
+            activeSlotCount += sign * executor.countActiveSlots();
         }
     }
 

@@ -44,12 +44,18 @@ public final class ExecutorSession extends PeerSession<ExecutorDirective> {
     private int unreachableCount;
 
     private long lastEndNanos;
+    private boolean isLastFailureOwn;
+
+    /** Its free slots are not part of the pool; see {@link ExecutorRegistry#updateSuspensions}. */
+    boolean isSuspended;
 
     public ExecutorSession(StreamObserver<ExecutorDirective> directives) {
         super(directives);
     }
 
-    public void recordEnd(AssignmentEnd.Reason reason, long nowNanos) {
+    /** @param isOwnFault whether the assignment failed, and its node's jobs do not fail on other executors */
+    public void recordEnd(AssignmentEnd.Reason reason, boolean isOwnFault, long nowNanos) {
+        isLastFailureOwn = isOwnFault;
         unreachableCount = reason == AssignmentEnd.Reason.UNREACHABLE ? unreachableCount + 1 : 0;
         lastEndNanos = nowNanos;
     }
@@ -59,8 +65,16 @@ public final class ExecutorSession extends PeerSession<ExecutorDirective> {
         return unreachableCount >= MAX_UNREACHABLE_COUNT && nowNanos - lastEndNanos < AVOIDANCE_NANOS;
     }
 
+    boolean isFaulty(long nowNanos) {
+        return isLastFailureOwn && isFailing(nowNanos);
+    }
+
+    int countActiveSlots() {
+        return isSuspended ? Math.min(slotCount, assignments.size()) : slotCount;
+    }
+
     int countFreeSlots() {
-        return isDraining ? 0 : Math.max(0, slotCount - assignments.size() + endingCount);
+        return isDraining || isSuspended ? 0 : Math.max(0, slotCount - assignments.size() + endingCount);
     }
 
     public ExecutorStatus getStatus() {

@@ -4,9 +4,11 @@ import io.grpc.stub.StreamObserver;
 import io.mergepool.protocol.DeferredDemand;
 import io.mergepool.protocol.NodeDirective;
 import io.mergepool.protocol.NodeStatus;
+import io.mergepool.protocol.TenantPolicy;
 import io.mergepool.scheduler.share.Job;
 import io.mergepool.scheduler.share.Tenant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,10 +21,19 @@ public final class NodeSession extends PeerSession<NodeDirective> {
 
     public final Set<Job> jobs = new LinkedHashSet<>();
     public final Map<Tenant, DeferredDemand> deferredDemands = new LinkedHashMap<>();
+    public final Map<Tenant, TenantPolicy> policies = new LinkedHashMap<>();
+
+    /** The executors on which the node's jobs have ended as UNREACHABLE since one last ended otherwise. */
+    public final Set<String> failedExecutorNames = new HashSet<>();
+
     public final List<String> refusedJobIds = new ArrayList<>();
 
     /** Empty until the node has registered. */
     public String address = "";
+
+    public long senderId;
+    /** 0 for a node of a release that does not number its streams. */
+    public long streamNumber;
 
     public String groupName = "";
     public NodeStatus status = NodeStatus.getDefaultInstance();

@@ -11,6 +11,7 @@ import io.mergepool.scheduler.session.ExecutorSession;
 import io.mergepool.scheduler.session.NodeSession;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -86,13 +87,31 @@ public final class JobRegistry {
         return failingJobCount > 0 ? failureCause : "";
     }
 
-    /** Ignores a policy that is not newer than the current one or whose weight is not a positive number. */
+    /**
+     * Applies the highest version that a connected node has sent. Ignores a policy whose weight is not a positive number.
+     */
     public void updatePolicy(NodeSession node, TenantPolicy policy) {
         Tenant tenant = getTenant(policy.getTenantName(), node.groupName);
-        if (policy.getVersion() > tenant.policy.getVersion()
-                && policy.getWeight() > 0
-                && Double.isFinite(policy.getWeight())) {
-            tenant.policy = policy;
+        TenantPolicy previous = node.policies.get(tenant);
+        if (policy.getWeight() > 0
+                && Double.isFinite(policy.getWeight())
+                && (previous == null || policy.getVersion() > previous.getVersion())) {
+            node.policies.put(tenant, policy);
+            tenant.policyNodes.add(node);
+            if (tenant.policyNodes.size() == 1 || policy.getVersion() > tenant.policy.getVersion()) {
+                tenant.policy = policy;
+            }
+        }
+    }
+
+    /** A restored catalog has lower versions, so a version must not outlive the nodes that have sent it. */
+    private static void removePolicies(NodeSession node) {
+        for (Tenant tenant : node.policies.keySet()) {
+            tenant.policyNodes.remove(node);
+            tenant.policy = tenant.policyNodes.stream()
+                    .map(other -> Objects.requireNonNull(other.policies.get(tenant)))
+                    .max(Comparator.comparingLong(TenantPolicy::getVersion))
+                    .orElse(tenant.policy);
         }
     }
 
@@ -145,8 +164,9 @@ public final class JobRegistry {
         }
     }
 
-    /** Forgets the node's jobs and demand. Its running jobs keep their slots. */
+    /** Forgets the node's jobs, policies and demand. Its running jobs keep their slots. */
     public void removeNode(NodeSession node) {
+        removePolicies(node);
         List.copyOf(node.jobs).forEach(this::removeJob);
         for (DeferredDemand demand : List.copyOf(node.deferredDemands.values())) {
             updateDeferredDemand(
@@ -182,10 +202,16 @@ public final class JobRegistry {
         }
     }
 
-    public void endAssignment(SlotAssignment assignment, AssignmentEnd end) {
+    /** Returns whether the job has failed, and no other executor fails the jobs of its node. */
+    public boolean endAssignment(SlotAssignment assignment, AssignmentEnd end) {
         Job job = removeAssignment(assignment);
         if (job == null) {
-            return;
+            return false;
+        }
+        if (end.getReason() == AssignmentEnd.Reason.UNREACHABLE) {
+            job.node.failedExecutorNames.add(assignment.executor.name);
+        } else {
+            job.node.failedExecutorNames.clear();
         }
         switch (end.getReason()) {
             case FINISHED -> holdJob(job, FINISHED_HOLD);
@@ -198,6 +224,7 @@ public final class JobRegistry {
                 holdJob(job, UNREACHABLE_BACKOFF.computeLimit(job.unreachableCount++));
             }
         }
+        return job.node.failedExecutorNames.size() == 1;
     }
 
     public void removeExecutor(ExecutorSession executor) {

@@ -1,6 +1,7 @@
 package io.mergepool.scheduler.share;
 
 import io.mergepool.protocol.TenantPolicy;
+import io.mergepool.scheduler.session.NodeSession;
 import java.util.LinkedHashSet;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -14,6 +15,9 @@ public final class Tenant {
 
     /** The preempted assignments that are expected to free their slots soon. */
     final Set<SlotAssignment> stoppingAssignments = new LinkedHashSet<>();
+
+    /** The connected nodes that have sent a policy. */
+    final Set<NodeSession> policyNodes = new LinkedHashSet<>();
 
     public TenantPolicy policy;
     public double queuedWorkSeconds;
