@@ -2,6 +2,7 @@ package io.mergepool.node;
 
 import static io.mergepool.node.TestGroup.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.client.BatchWriter;
 import io.mergepool.client.MergepoolClient;
@@ -172,10 +173,12 @@ class RetriesTest {
     }
 
     @Test
-    void rowThatBecomesInvalidAfterTheCheckKeepsItsWrite() {
+    void reportsRowThatBecomesInvalidAfterTheCheck() {
         group.runBeforeNextStatementRecord(() -> second.execute("INSERT INTO t (k, n) VALUES (50, 2147483647)"));
 
-        assertThat(first.execute("UPDATE t SET n = n + 1")).isEqualTo(99);
+        for (MergepoolClient client : List.of(first, second)) {
+            assertFails(ErrorCode.PARTLY_APPLIED, () -> client.executeWithId("p", 1, "UPDATE t SET n = n + 1"));
+        }
         assertTotals(100, 198L + Integer.MAX_VALUE);
     }
 
@@ -253,7 +256,7 @@ class RetriesTest {
         first.execute("CREATE TABLE t (k BIGINT PRIMARY KEY, n INT)");
         first.execute("INSERT INTO t VALUES (1, 1)");
 
-        statements.forEach(sql -> assertFails(ErrorCode.NOT_FOUND, () -> second.executeWithId("p", 1, sql)));
+        assertThat(statements).map(sql -> second.executeWithId("p", 1, sql)).containsExactly(100L, 0L);
 
         assertTotals(1, 1);
     }
@@ -266,8 +269,9 @@ class RetriesTest {
         assertTotals(100, 99 * 2 + 11);
 
         group.runBeforeNextStatementRecord(() -> second.execute("UPDATE t SET n = 1000 WHERE k = 0"));
-        assertThat(first.executeWithId("p", 2, "DELETE FROM t WHERE EXISTS (SELECT 1 FROM t u WHERE u.k = t.n)"))
-                .isEqualTo(99);
+        assertThatThrownBy(() ->
+                        first.executeWithId("p", 2, "DELETE FROM t WHERE EXISTS (SELECT 1 FROM t u WHERE u.k = t.n)"))
+                .hasMessageContaining("changed 99 rows, but not 1 rows");
         assertTotals(1, 1000);
     }
 
@@ -331,11 +335,7 @@ class RetriesTest {
 
     /** Leaves {@code sql} applied on the shards of node a only, and then ends the backpressure. */
     private void interruptStatement(String sql) {
-        if (sql.contains("SELECT") || sql.startsWith("UPDATE")) {
-            group.runBeforeNextStatementRecord(this::fillBacklog);
-        } else {
-            fillBacklog();
-        }
+        group.runBeforeNextStatementRecord(this::fillBacklog);
         assertFails(ErrorCode.RETRY_LATER, () -> first.executeWithId("p", 1, sql));
         group.drainNode("b");
     }

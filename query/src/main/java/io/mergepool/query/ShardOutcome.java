@@ -1,9 +1,11 @@
 package io.mergepool.query;
 
+import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -12,9 +14,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param changedRowCount counts the earlier parts of the request too; 0 if the attempt failed
  * @param isComplete false if the attempt failed or a further part remains
+ * @param skippedRowCount the rows that an UPDATE or DELETE could not change, also in its earlier parts
+ * @param skippedKeys the normalized keys of some of those
  */
 public record ShardOutcome(
-        long changedRowCount, boolean isComplete, @Nullable MergepoolException error) {
+        long changedRowCount,
+        boolean isComplete,
+        @Nullable MergepoolException error,
+        int skippedRowCount,
+        List<ByteString> skippedKeys) {
+    public ShardOutcome(long changedRowCount, boolean isComplete, @Nullable MergepoolException error) {
+        this(changedRowCount, isComplete, error, 0, List.of());
+    }
+
     /**
      * Throws the error of a request whose shards have these {@code outcomes}, if any failed. It is final only if the
      * request has changed nothing and cannot do so later, or if its table is dropped.

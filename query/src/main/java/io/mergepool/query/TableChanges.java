@@ -54,7 +54,7 @@ public interface TableChanges {
     /**
      * Applies the next part of an UPDATE or DELETE to each shard, and returns the outcomes by shard index.
      *
-     * @param isChecked whether {@link #checkShards} has succeeded, after which no row may fail the statement
+     * @param isChecked whether a shard that has to skip a row changes the others. If not, it changes none
      */
     CompletableFuture<Map<Integer, ShardOutcome>> mutateShards(
             TableDefinition table, Map<Integer, ByteString> mutationsByShard, boolean isChecked, RequestId requestId);

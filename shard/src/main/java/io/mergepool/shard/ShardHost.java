@@ -110,7 +110,8 @@ public interface ShardHost {
     /**
      * Applies the next part of an UPDATE or DELETE atomically. The caller repeats the request until the outcome is complete.
      *
-     * @param isChecked whether {@link #checkMutation} has succeeded. If not, the first part fails if any row is invalid
+     * @param isChecked whether it changes the other rows if it is invalid for some or has stale arguments for them. If not,
+     *     and its first part finds such a row, it is complete without a change. The outcome counts the skipped rows
      */
     CompletableFuture<RequestOutcome> mutate(
             ShardId shard, RowMutation mutation, boolean isChecked, @Nullable RequestId requestId);

@@ -19,7 +19,6 @@ import io.mergepool.query.QueryRunner;
 import io.mergepool.query.Session;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.TableDefinition;
-import io.mergepool.query.Volatility;
 import io.mergepool.query.value.Batches;
 import io.mergepool.simulation.InvariantViolation.Invariant;
 import io.mergepool.simulation.TestTable.Row;
@@ -179,7 +178,7 @@ final class StatementClient implements Client {
                 createRequestId(),
                 (warehouse, table) -> new PlannedUpdate.Insert(
                         table,
-                        Volatility.KEYS,
+                        false,
                         () -> Batches.createIterator(
                                 List.of(cluster.table.createBatch(query.apply(warehouse.readRows(table)))))),
                 changes.size(),
@@ -197,8 +196,7 @@ final class StatementClient implements Client {
                 createRequestId(),
                 (warehouse, table) -> new PlannedUpdate.Mutation(
                         table,
-                        Volatility.KEYS,
-                        false,
+                        true,
                         parts -> parts.accept(SimulatedWarehouse.encodeMutation(
                                 isDelete,
                                 selectRows(warehouse.readRows(table)).stream()
@@ -288,7 +286,7 @@ final class StatementClient implements Client {
                 coroutine.createBlockingStore(
                         cluster.bucket.createClient(coroutine.process),
                         () -> cluster.simulator.drawElement(List.of(true, false))),
-                SimulatedCluster.STATEMENT_PREFIX);
+                SimulatedCluster.STATEMENT_PREFIX + "records/");
         Session session = new Session(
                 warehouse,
                 NO_QUERIES,
@@ -296,10 +294,12 @@ final class StatementClient implements Client {
                 MemoryManager.createUnlimited(),
                 TENANT_NAME,
                 () -> false);
-        try (UpdateExecution execution =
-                new UpdateExecution(session, new UpdateServices(store, new ProducerPool()), requestId)) {
-            return execution.executeUpdate(() -> planner.apply(warehouse, getTable()));
-        }
+        return new UpdateExecution(
+                        session,
+                        new UpdateServices(store, new ProducerPool()),
+                        requestId,
+                        () -> planner.apply(warehouse, getTable()))
+                .executeUpdate();
     }
 
     private CompletableFuture<Long> sendAttempt(Request request) {

@@ -17,6 +17,7 @@ import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.frontend.arrow.ArrowResultEncoder;
 import io.mergepool.frontend.arrow.ArrowSchemas;
+import io.mergepool.frontend.statement.ProducerNumbers;
 import io.mergepool.frontend.statement.UpdateServices;
 import io.mergepool.protocol.ProducerReference;
 import io.mergepool.protocol.StatementHandle;
@@ -32,6 +33,7 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.flight.impl.FlightServiceGrpc;
@@ -280,9 +282,17 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
                 : List.of(session.warehouse()
                         .findTable(session.tenantName(), tableName)
                         .orElseThrow(() -> SqlErrors.createTableNotFound(tableName)));
-        return tables.stream()
-                .flatMapToLong(table ->
-                        session.warehouse().findLastBatchNumber(table, producer.getProducerId()).join().stream())
+        ProducerNumbers statementNumbers =
+                updateServices.store().readProducerNumbers(session.tenantName(), producer.getProducerId());
+        return LongStream.concat(
+                        statementNumbers.findLastBatchNumber(tableName).stream(),
+                        tables.stream()
+                                .flatMapToLong(
+                                        table -> session
+                                                .warehouse()
+                                                .findLastBatchNumber(table, producer.getProducerId())
+                                                .join()
+                                                .stream()))
                 .max()
                 .stream()
                 .mapToObj(batchNumber -> Flight.Result.newBuilder()

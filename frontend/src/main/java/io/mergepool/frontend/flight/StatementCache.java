@@ -211,16 +211,18 @@ public final class StatementCache {
         if (parameterRows.isEmpty()) {
             return 0;
         }
-        try (UpdateExecution execution = new UpdateExecution(
+        return startStatement(
                 session,
-                services,
-                requestId == null ? null : Fingerprints.identifyStatement(requestId, sql, parameterRows))) {
-            return startStatement(
-                    session,
-                    sql,
-                    () -> execution.executeUpdate(() -> new UpdateEvaluator(session, sql)
-                            .toPlannedUpdate(planStatement(session, sql, parameterRows))));
-        }
+                sql,
+                () -> new UpdateExecution(
+                                session,
+                                services,
+                                requestId == null
+                                        ? null
+                                        : Fingerprints.identifyStatement(requestId, sql, parameterRows),
+                                () -> new UpdateEvaluator(session, sql)
+                                        .toPlannedUpdate(planStatement(session, sql, parameterRows)))
+                        .executeUpdate());
     }
 
     /** Rebuilds on a shard's owner the mutation that {@link UpdateEvaluator} encoded. */

@@ -19,8 +19,9 @@ import java.util.concurrent.ThreadLocalRandom;
 final class AlterationEvaluator {
     private AlterationEvaluator() {}
 
-    static StatementRecord.Builder evaluateAlteration(Session session, StatementSyntax.AlterTable statement) {
-        StatementRecord.Builder record = StatementDecision.createRecord().setCompletedRowCount(0);
+    static StatementRecord.Builder evaluateAlteration(
+            Session session, StatementSyntax.AlterTable statement, StatementRecord.Builder record) {
+        record.setTableName(statement.tableName()).setCompletedRowCount(0);
         TableDefinition table = session.warehouse().listTables(session.tenantName()).stream()
                 .filter(candidate -> Identifiers.isSameName(candidate.name(), statement.tableName()))
                 .findAny()

@@ -59,6 +59,7 @@ public final class BoundMutation implements RowMutation {
     private final KeyCodec keyCodec;
     private final List<MutationMessage.Entry> entries;
     private final Map<Integer, RowChange> decodedChanges = new HashMap<>();
+    private final Map<Integer, Expression> decodedPreconditions = new HashMap<>();
     private final Map<Integer, RowBatch> decodedArguments = new HashMap<>();
 
     /** The changes that select whole keys, by key. The others are in {@link #rangeChangeIndexes}. */
@@ -104,11 +105,18 @@ public final class BoundMutation implements RowMutation {
     }
 
     private boolean hasSingleCondition() {
-        return entries.size() == 1 && entries.getFirst().getArguments().isEmpty();
+        return entries.size() == 1
+                && entries.getFirst().getArguments().isEmpty()
+                && getPrecondition(0).equals(Expression.TRUE);
     }
 
     private synchronized RowChange getChange(int changeIndex) {
         return decodedChanges.computeIfAbsent(changeIndex, index -> MutationCodec.decodeChange(entries.get(index)));
+    }
+
+    private synchronized Expression getPrecondition(int changeIndex) {
+        return decodedPreconditions.computeIfAbsent(
+                changeIndex, index -> MutationCodec.decodePrecondition(entries.get(index)));
     }
 
     private static int countCalls(Expression expression) {
@@ -227,10 +235,14 @@ public final class BoundMutation implements RowMutation {
                 List<Integer> rowIndexes = selection.rowIndexes();
                 List<ColumnType> inputTypes = new ArrayList<>(types);
                 RowChange change = getChange(changeIndex);
+                Expression precondition = getPrecondition(changeIndex);
                 RowBatch rows = gatherRows(candidates, versions, rowIndexes);
                 RowBatch arguments = getArguments(changeIndex);
                 if (arguments != null) {
-                    change = appendArguments(change, inputTypes);
+                    Map<Integer, ColumnType> argumentTypes = new TreeMap<>();
+                    precondition = moveArguments(precondition, argumentTypes);
+                    change = change.mapExpressions(expression -> moveArguments(expression, argumentTypes));
+                    inputTypes.addAll(argumentTypes.values());
                     rows = new RowBatch(
                             rows.rowCount(),
                             Relations.concatenateLists(
@@ -241,6 +253,10 @@ public final class BoundMutation implements RowMutation {
                             null);
                 }
                 RowEvaluator evaluator = new RowEvaluator(inputTypes, memory::reserveBytes);
+                if (!precondition.equals(Expression.TRUE)
+                        && evaluator.selectRows(precondition, rows).length < rows.rowCount()) {
+                    throw new StaleRowException();
+                }
                 int[] matches = Objects.requireNonNullElse(conditionEvaluator, evaluator)
                         .selectRows(change.condition(), rows);
                 RowBatch changedRows = evaluator.projectRows(
@@ -266,18 +282,15 @@ public final class BoundMutation implements RowMutation {
                 changeIndex, index -> MutationCodec.decodeArguments(entries.get(index)));
     }
 
-    /** Returns {@code change} for an input in which its arguments follow the table's columns, and adds their types. */
-    private RowChange appendArguments(RowChange change, List<ColumnType> inputTypes) {
-        Map<Integer, ColumnType> argumentTypes = new TreeMap<>();
-        RowChange moved = change.mapExpressions(expression -> Expressions.replaceColumns(expression, column -> {
+    /** Returns {@code expression} for an input in which its arguments follow the table's columns, and adds their types. */
+    private Expression moveArguments(Expression expression, Map<Integer, ColumnType> argumentTypes) {
+        return Expressions.replaceColumns(expression, column -> {
             if (column.index() < RowChange.FIRST_ARGUMENT_INDEX) {
                 return column;
             }
             argumentTypes.put(column.index(), column.type());
             return new ColumnReference(column.index() - RowChange.FIRST_ARGUMENT_INDEX + types.size(), column.type());
-        }));
-        inputTypes.addAll(argumentTypes.values());
-        return moved;
+        });
     }
 
     /** Returns the candidates that each change may match, in the order of the changes. */

@@ -61,9 +61,10 @@ public final class Fingerprints {
         return requestId.toBuilder().setFingerprint(hash).build();
     }
 
-    static RequestId identifyPart(RequestId requestId, int partIndex) {
+    /** @param offset the part's index, and any fingerprint_offset of its record */
+    static RequestId identifyPart(RequestId requestId, long offset) {
         return requestId.toBuilder()
-                .setFingerprint(requestId.getFingerprint() + partIndex)
+                .setFingerprint(requestId.getFingerprint() + offset)
                 .build();
     }
 

@@ -2,6 +2,7 @@ package io.mergepool.frontend.statement;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
+import com.google.protobuf.ByteString;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.RowBatch;
@@ -10,11 +11,13 @@ import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.query.Session;
+import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.value.SqlErrors;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +84,7 @@ public final class IngestWriter implements AutoCloseable {
             writePart();
         }
         if (pendingBatches.isEmpty()) {
-            return CompletableFuture.completedFuture(null);
+            return requestId == null ? CompletableFuture.completedFuture(null) : recordEmptyRequest(requestId);
         }
         RowBatch rows = takePendingRows();
         return session.writeRows(
@@ -90,6 +93,13 @@ public final class IngestWriter implements AutoCloseable {
                 requestId == null
                         ? null
                         : Fingerprints.identifyRows(requestId, table.schema().columns(), rows));
+    }
+
+    /** Enters the batch number in the ledger of one shard, by a mutation of no rows. */
+    private CompletableFuture<Void> recordEmptyRequest(RequestId emptyRequestId) {
+        return session.warehouse()
+                .mutateShards(table, Map.of(0, ByteString.EMPTY), true, emptyRequestId)
+                .thenAccept(outcomes -> ShardOutcome.checkOutcomes(outcomes.values(), false));
     }
 
     private RowBatch takePendingRows() {

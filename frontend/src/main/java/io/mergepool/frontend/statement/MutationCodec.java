@@ -25,8 +25,10 @@ import io.mergepool.query.expression.Expression.Call;
 import io.mergepool.query.expression.Expression.Constant;
 import io.mergepool.query.expression.ExpressionCodec;
 import io.mergepool.query.plan.RowChange;
+import io.mergepool.query.value.SqlErrors;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -36,15 +38,16 @@ import org.jspecify.annotations.Nullable;
 final class MutationCodec {
     private MutationCodec() {}
 
-    /** @param rows distinct keys, each followed by its arguments for {@code change} */
-    static MutationMessage.Entry encodeKeyedChange(TableSchema schema, RowChange change, RowBatch rows) {
+    /** @param rows distinct keys, each followed by its arguments for {@code precondition} and {@code change} */
+    static MutationMessage.Entry encodeKeyedChange(
+            TableSchema schema, Expression precondition, RowChange change, RowBatch rows) {
         List<Integer> keyIndexes = schema.keyColumnIndexes();
         // The codec reads only the key columns.
         List<ColumnVector> tableColumns = IntStream.range(0, schema.columns().size())
                 .mapToObj(index -> rows.columns().get(Math.max(0, keyIndexes.indexOf(index))))
                 .toList();
         BytesVector keys = new KeyCodec(schema).encodeKeys(new RowBatch(rows.rowCount(), tableColumns, null));
-        MutationMessage.Entry.Builder entry = createEntry(change);
+        MutationMessage.Entry.Builder entry = createEntry(precondition, change);
         for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
             entry.addKeys(ByteString.copyFrom(
                     keys.data(), keys.getStart(rowIndex), keys.getEnd(rowIndex) - keys.getStart(rowIndex)));
@@ -88,6 +91,31 @@ final class MutationCodec {
         return Maps.toMap(IntStream.range(0, table.shardCount()).iterator(), _ -> encodedMutation);
     }
 
+    /** Returns what {@code message} does to the rows with {@code keys}. */
+    static MutationMessage restrictToKeys(MutationMessage message, Set<ByteString> keys) {
+        MutationMessage.Builder result = MutationMessage.newBuilder();
+        long sizeBytes = 0;
+        for (MutationMessage.Entry entry : message.getEntriesList()) {
+            List<Integer> keyIndexes = IntStream.range(0, entry.getKeysCount())
+                    .filter(index -> keys.contains(entry.getKeys(index)))
+                    .boxed()
+                    .toList();
+            if (entry.getKeysCount() == 0 || !keyIndexes.isEmpty()) {
+                MutationMessage.Entry restricted = keyIndexes.isEmpty()
+                        ? entry.toBuilder().addAllKeys(keys).build()
+                        : selectKeys(entry, decodeArguments(entry), keyIndexes);
+                result.addEntries(restricted);
+                sizeBytes += restricted.getSerializedSize();
+                if (sizeBytes > SqlLimits.MAX_MUTATION_BYTES) {
+                    throw SqlErrors.createInvalidArgument(
+                            "The statement for %d rows has at least %d bytes; the limit is %d"
+                                    .formatted(keys.size(), sizeBytes, SqlLimits.MAX_MUTATION_BYTES));
+                }
+            }
+        }
+        return result.build();
+    }
+
     private static MutationMessage.Entry selectKeys(
             MutationMessage.Entry entry, @Nullable RowBatch arguments, List<Integer> keyIndexes) {
         MutationMessage.Entry.Builder selected =
@@ -100,8 +128,15 @@ final class MutationCodec {
     }
 
     static MutationMessage.Entry.Builder createEntry(RowChange change) {
+        return createEntry(Expression.TRUE, change);
+    }
+
+    private static MutationMessage.Entry.Builder createEntry(Expression precondition, RowChange change) {
         MutationMessage.Change.Builder message =
                 MutationMessage.Change.newBuilder().setCondition(ExpressionCodec.toMessage(change.condition()));
+        if (!precondition.equals(Expression.TRUE)) {
+            message.setPrecondition(ExpressionCodec.toMessage(precondition));
+        }
         change.assignments()
                 .forEach((columnIndex, value) -> message.putAssignments(columnIndex, ExpressionCodec.toMessage(value)));
         return MutationMessage.Entry.newBuilder()
@@ -124,6 +159,11 @@ final class MutationCodec {
         change.getAssignmentsMap()
                 .forEach((columnIndex, value) -> assignments.put(columnIndex, ExpressionCodec.fromMessage(value)));
         return new RowChange(ExpressionCodec.fromMessage(change.getCondition()), assignments);
+    }
+
+    static Expression decodePrecondition(MutationMessage.Entry entry) {
+        MutationMessage.Change change = parseMessage(MutationMessage.Change.parser(), entry.getChange());
+        return change.hasPrecondition() ? ExpressionCodec.fromMessage(change.getPrecondition()) : Expression.TRUE;
     }
 
     static @Nullable RowBatch decodeArguments(MutationMessage.Entry entry) {

@@ -2,10 +2,13 @@ package io.mergepool.frontend.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.mergepool.protocol.MutationMessage;
+import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.StatementRecord;
 import io.mergepool.query.Session;
 import io.mergepool.query.TableDefinition;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Has the shards check each part of an UPDATE or DELETE, and holds the parts until the statement is decided. */
@@ -31,15 +34,19 @@ final class MutationStager {
         lastPart = part;
     }
 
-    /** Returns the part that has not been checked yet. */
-    MutationMessage getLastPart() {
-        return requireNonNull(lastPart);
-    }
-
-    /** Requires that the last part has been checked. */
-    StatementRecord.Changes finishMutation() {
-        return parts.finishChanges(getLastPart().toByteString(), getLastPart().getSerializedSize())
+    /**
+     * Has the last part checked, and returns the message from which any node can apply all parts.
+     *
+     * @param requestId a shard that has applied it passes the check
+     * @param prefersAtomic whether a statement for one shard changes no row if it has to skip one
+     */
+    StatementRecord.Changes.Builder finishMutation(@Nullable RequestId requestId, boolean prefersAtomic) {
+        MutationMessage part = requireNonNull(lastPart);
+        Map<Integer, ByteString> mutationsByShard = MutationCodec.splitByShard(table, part);
+        session.warehouse().checkShards(table, mutationsByShard, requestId).join();
+        boolean isAtomic = prefersAtomic && mutationsByShard.size() == 1 && !parts.hasWrittenParts();
+        return parts.finishChanges(part.toByteString(), part.getSerializedSize())
                 .setIsMutation(true)
-                .build();
+                .setIsAtomic(isAtomic);
     }
 }

@@ -46,7 +46,7 @@ final class PartApplier implements AutoCloseable {
         this.requestId = clientRequestId != null ? clientRequestId : producers.acquireRequestId();
     }
 
-    /** For a statement that is not idempotent. Without a request id only this node can complete it, so it always waits. */
+    /** For a statement. Without a request id only this node can complete it, so it always waits. */
     PartApplier requireCompletion() {
         if (!hasClientId) {
             recordProgress();
@@ -71,30 +71,30 @@ final class PartApplier implements AutoCloseable {
         }
     }
 
-    /** Applies a MutationMessage that the shards have checked as the next part, and returns the number of changed rows. */
-    long applyMutation(ByteString encodedMutation) {
-        return applyMutation(
-                MutationCodec.splitByShard(
-                        table, MutationCodec.parseMessage(MutationMessage.parser(), encodedMutation)),
-                true);
-    }
-
-    /** Applies an UPDATE or DELETE as the next part, which a shard may divide further, and returns the number of changed rows. */
-    long applyMutation(Map<Integer, ByteString> mutationsByShard, boolean isChecked) {
+    /**
+     * Applies a MutationMessage that the shards have checked as the next part, which a shard may divide further, and returns the
+     * number of changed rows.
+     *
+     * @param isAtomic whether a shard changes no row if it has to skip one
+     */
+    long applyMutation(ByteString encodedMutation, boolean isAtomic, SkippedRows skippedRows) {
         RequestId partId = Fingerprints.identifyPart(requestId, partCount++);
-        Map<Integer, ByteString> remainingMutations = new TreeMap<>(mutationsByShard);
+        Map<Integer, ByteString> remainingMutations = new TreeMap<>(MutationCodec.splitByShard(
+                table, MutationCodec.parseMessage(MutationMessage.parser(), encodedMutation)));
         Map<Integer, Long> rowCountsByShard = new HashMap<>();
         while (!remainingMutations.isEmpty()) {
             try {
                 session.checkNotCancelled();
                 Map<Integer, ShardOutcome> outcomes = session.warehouse()
-                        .mutateShards(table, remainingMutations, isChecked, partId)
+                        .mutateShards(table, remainingMutations, !isAtomic, partId)
                         .join();
                 outcomes.forEach((shardIndex, outcome) -> {
                     if (outcome.changedRowCount() > 0) {
                         rowCountsByShard.put(shardIndex, outcome.changedRowCount());
                     }
+                    skippedRows.addKeys(outcome.skippedKeys());
                     if (outcome.isComplete()) {
+                        skippedRows.addRowCount(outcome.skippedRowCount());
                         remainingMutations.remove(shardIndex);
                     }
                     if (outcome.error() == null && (isWaitingEnabled || !outcome.isComplete())) {
@@ -109,7 +109,8 @@ final class PartApplier implements AutoCloseable {
         return rowCountsByShard.values().stream().mapToLong(Long::longValue).sum();
     }
 
-    private void recordProgress() {
+    /** From now on, refusals are waited out. */
+    void recordProgress() {
         isWaitingEnabled = true;
         lastProgressNanos = System.nanoTime();
     }

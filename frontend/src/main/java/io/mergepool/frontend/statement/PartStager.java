@@ -9,17 +9,13 @@ final class PartStager {
     private static final int MAX_INLINE_BYTES = 256 << 10;
 
     private final StatementStore store;
-    private final StatementDecision decision;
+    private final boolean hasRecord;
     private final StatementRecord.Changes.Builder changes;
 
-    /** Ends an evaluation that is needless, because an earlier attempt has committed another. */
-    static final class AlreadyCommittedException extends RuntimeException {
-        private static final long serialVersionUID = 1;
-    }
-
-    PartStager(StatementStore store, StatementDecision decision, String partPrefix) {
+    /** @param hasRecord whether the result is stored in a record */
+    PartStager(StatementStore store, boolean hasRecord, String partPrefix) {
         this.store = store;
-        this.decision = decision;
+        this.hasRecord = hasRecord;
         this.changes = StatementRecord.Changes.newBuilder().setPartPrefix(partPrefix);
     }
 
@@ -28,9 +24,7 @@ final class PartStager {
     }
 
     void writePart(ByteString part, long decodedBytes) {
-        if (decision.findCommitted() != null) {
-            throw new AlreadyCommittedException();
-        }
+
         store.writePart(changes.getPartPrefix(), changes.getPartCount(), part);
         changes.setPartCount(changes.getPartCount() + 1)
                 .setMaxPartBytes(Math.max(changes.getMaxPartBytes(), decodedBytes));
@@ -38,7 +32,7 @@ final class PartStager {
 
     /** Returns the message from which any node can apply all parts. */
     StatementRecord.Changes.Builder finishChanges(ByteString lastPart, long decodedBytes) {
-        if (hasWrittenParts() || (lastPart.size() > MAX_INLINE_BYTES && decision.isStored())) {
+        if (hasWrittenParts() || (lastPart.size() > MAX_INLINE_BYTES && hasRecord)) {
             writePart(lastPart, decodedBytes);
             return changes;
         }

@@ -5,7 +5,6 @@ import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.protocol.MutationMessage;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.query.TableDefinition;
-import io.mergepool.query.Volatility;
 import io.mergepool.sql.parse.StatementSyntax;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
@@ -16,23 +15,19 @@ public sealed interface PlannedUpdate {
     /**
      * An INSERT whose rows are not computed yet.
      *
+     * @param isConstant whether every evaluation gives the same rows
      * @param rows evaluates the statement, and yields whole rows in the table's types
      */
-    record Insert(TableDefinition table, Volatility volatility, Supplier<BatchIterator> rows)
-            implements PlannedUpdate {}
+    record Insert(TableDefinition table, boolean isConstant, Supplier<BatchIterator> rows) implements PlannedUpdate {}
 
     /**
      * UPDATE or DELETE.
      *
-     * @param isConstant whether it assigns only constants under a condition that cannot fail. It is then idempotent, and
-     *     valid either for all rows or for none
-     * @param evaluator evaluates the statement, and passes its parts, at least one and with disjoint keys, to its argument
+     * @param readsOwnTable whether a subquery or the FROM clause reads {@code table}, and could see the statement's changes
+     * @param evaluator evaluates the statement, and passes its parts, at least one and with disjoint keys, to its argument.
+     *     Each call uses the same current time
      */
-    record Mutation(
-            TableDefinition table,
-            Volatility volatility,
-            boolean isConstant,
-            Consumer<Consumer<MutationMessage>> evaluator)
+    record Mutation(TableDefinition table, boolean readsOwnTable, Consumer<Consumer<MutationMessage>> evaluator)
             implements PlannedUpdate {}
 
     record CreateTable(

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies the committed evaluation of a statement. Any number of attempts may do so, also at once. */
 record RecordApplier(
-        Session session, UpdateServices services, @Nullable RequestId requestId, StatementDecision decision) {
-    /** Returns the number of changed rows. NOT_FOUND means that the statement's table is dropped. */
+        Session session, UpdateServices services, @Nullable RequestId requestId, SkippedRows skippedRows) {
+    /** Returns the number of changed rows, and adds to {@link #skippedRows}. NOT_FOUND means that the statement's table is dropped. */
     long applyRecord(StatementRecord record) {
         return switch (record.getDecisionCase()) {
             case CHANGES -> changeRows(record);
@@ -32,7 +32,7 @@ record RecordApplier(
             }
             case ALTERATION -> {
                 session.warehouse().alterTable(record.getTableId(), record.getAlteration());
-                decision.completeAlteration(record);
+
                 yield 0;
             }
             case DROPS_TABLE -> {
@@ -53,9 +53,8 @@ record RecordApplier(
                                 record.getRetention().getCatalogVersion());
                 yield 0;
             }
-            case COMPLETED_ROW_COUNT -> record.getCompletedRowCount();
-            case ABORT, DECISION_NOT_SET ->
-                throw new IllegalStateException("The statement is not committed: " + record.getDecisionCase());
+            case COMPLETED_ROW_COUNT, FAILURE, ABORT, DECISION_NOT_SET ->
+                throw new IllegalStateException("The record has nothing to apply:  " + record.getDecisionCase());
         };
     }
 
@@ -86,8 +85,12 @@ record RecordApplier(
         try (PartApplier applier =
                 new PartApplier(session, table, services.producers(), requestId).requireCompletion()) {
             return applyParts(record, applier);
-        } catch (RuntimeException error) {
-            throw ShardOutcome.requireRepeat(GrpcErrors.toMergepoolException(error));
+        } catch (RuntimeException cause) {
+            MergepoolException error = GrpcErrors.toMergepoolException(cause);
+            // A write fails for good, as by a producer of format version 1, only if no shard has applied it.
+            throw !record.getChanges().getIsMutation() && error.getCode() == ErrorCode.INVALID_ARGUMENT
+                    ? error
+                    : ShardOutcome.requireRepeat(error);
         }
     }
 
@@ -105,7 +108,7 @@ record RecordApplier(
 
     private long applyParts(StatementRecord record, PartApplier applier) {
         StatementRecord.Changes changes = record.getChanges();
-        long rowCount = changes.getRowCount();
+        long rowCount = changes.getRowCount() + changes.getEarlierRowCount();
         try (MemoryReservation memory = session.memory().createReservation(session.tenantName(), MemoryUse.STATEMENT)) {
             for (int index = 0; index < Math.max(1, changes.getPartCount()); index++) {
                 int partIndex = index;
@@ -114,15 +117,13 @@ record RecordApplier(
                                 ErrorCode.UNAVAILABLE,
                                 "Another attempt has completed the statement; repeat it for the result"));
                 if (changes.getIsMutation()) {
-                    rowCount += applier.applyMutation(part);
+                    rowCount += applier.applyMutation(part, changes.getIsAtomic(), skippedRows);
                 } else {
                     applier.writePart(BatchCodec.decode(part.toByteArray()));
                 }
             }
         }
-        if (changes.getPartCount() > 0) {
-            decision.completeChanges(record, rowCount);
-        }
+
         return rowCount;
     }
 

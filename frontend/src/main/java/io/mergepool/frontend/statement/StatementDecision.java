@@ -1,17 +1,12 @@
 package io.mergepool.frontend.statement;
 
-import static java.util.Objects.requireNonNull;
-
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.frontend.statement.StatementStore.StoredRecord;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.StatementRecord;
-import java.time.Instant;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,117 +18,108 @@ import org.slf4j.LoggerFactory;
 final class StatementDecision {
     private static final Logger LOGGER = LoggerFactory.getLogger(StatementDecision.class);
 
+    /** A fingerprint_offset consists of a retention period, the index of an evaluation, and room for that of a part. */
+    private static final long PERIOD_OFFSET = 1L << 48;
+
+    private static final long EVALUATION_OFFSET = 1L << 24;
+
     private final StatementStore store;
     private final String tenantName;
     private final @Nullable RequestId requestId;
-    private @Nullable StoredRecord stored;
     private @Nullable CompletableFuture<Optional<StoredRecord>> read;
-    private boolean isRead;
+    private @Nullable StoredRecord stored;
+    /** Whether this attempt may replace {@link #stored} by another evaluation. */
+    private boolean isReplaceable;
 
+    /** Starts reading the record. */
     StatementDecision(StatementStore store, String tenantName, @Nullable RequestId requestId) {
         this.store = store;
         this.tenantName = tenantName;
         this.requestId = requestId;
+        this.read = this.requestId == null ? null : store.startRead(store.getRecordKey(tenantName, this.requestId));
     }
 
-    static StatementRecord.Builder createRecord() {
-        ThreadLocalRandom random = ThreadLocalRandom.current();
-        return StatementRecord.newBuilder()
-                .setAttemptId(new UUID(random.nextLong(), random.nextLong()).toString())
-                .setExpiryMillis(Instant.now().plus(StatementStore.RETENTION).toEpochMilli());
-    }
-
-    boolean isStored() {
-        return requestId != null;
-    }
-
-    /** Only the first call reads from the store. */
-    void startRead() {
-        if (read == null && requestId != null) {
-            read = store.startRead(store.getRecordKey(tenantName, requestId));
-        }
-    }
-
-    boolean hasStartedRead() {
-        return read != null;
-    }
-
-    /** Waits for {@code step} or the started read, and returns whether that has found a committed evaluation. */
-    boolean isCommittedBefore(CompletableFuture<?> step) {
-        if (read != null) {
-            CompletableFuture.anyOf(step, read).exceptionally(_ -> false).join();
-        }
-        return read != null && read.isDone() && findCommitted() != null;
-    }
-
-    /** Returns the evaluation that an earlier attempt committed, or null. */
+    /** Returns the record that an earlier attempt committed, or null. */
     @Nullable
     StatementRecord findCommitted() {
-        startRead();
-        if (!isRead && read != null) {
+        if (read != null) {
             stored = StatementStore.awaitResponse(read).orElse(null);
-            isRead = true;
+            read = null;
+            isReplaceable = stored != null && (stored.record().hasAbort() || store.isExpired(stored.record()));
         }
-        return stored == null || stored.record().hasAbort() ? null : stored.record();
+        return stored == null || isReplaceable ? null : stored.record();
     }
 
-    /** Returns whether this attempt knows of a stored evaluation, which is never replaced by another. */
-    boolean hasSeenCommit() {
-        return stored != null && !stored.record().hasAbort();
+    /** Allows another evaluation, because the committed one can change nothing more. */
+    void releaseRecord() {
+        isReplaceable = true;
     }
 
-    /** Returns {@code proposal} or the evaluation that another attempt committed first. Throws the error of an abort. */
-    StatementRecord commitRecord(StatementRecord proposal) {
-        startRead();
-        StatementRecord winner = tryCreateRecord(proposal) ? proposal : findCommitted();
+    /**
+     * Returns the fingerprint_offset with which {@code proposal} would be committed. A record is deleted only in a later
+     * period than it was created in, so no ledger has this offset from another evaluation. The first period has the offset 0, as
+     * do the requests of earlier format versions, whose repeats may have no record.
+     */
+    long computeOffset(StatementRecord.Builder proposal) {
+        if (requestId == null) {
+            return 0;
+        }
+        long offset = PERIOD_OFFSET * store.computePeriod(proposal.getExpiryMillis());
+        StatementRecord previous = stored == null ? null : stored.record();
+        return previous == null
+                ? offset
+                : Math.max(offset, previous.getFingerprintOffset() + (previous.hasAbort() ? 0 : EVALUATION_OFFSET));
+    }
+
+    /** Returns {@code proposal} or the record that another attempt committed first. Throws the error of an abort. */
+    StatementRecord commitRecord(StatementRecord.Builder proposal) {
+        StatementRecord winner = findCommitted();
         if (winner == null) {
-            winner = replaceRecord(proposal);
+            winner = replaceRecord(
+                    proposal.setFingerprintOffset(computeOffset(proposal)).build());
         }
         if (!winner.getAttemptId().equals(proposal.getAttemptId())) {
             store.deleteParts(proposal.getChanges());
         }
         if (winner.hasAbort()) {
-            throw new MergepoolException(
-                    ErrorCode.valueOf(winner.getAbort().getErrorCode()),
-                    winner.getAbort().getErrorMessage());
+            throw decodeError(winner.getAbort());
         }
         return winner;
     }
 
-    /** Stores the first record of the statement without waiting for the read, which most likely finds none. */
-    private boolean tryCreateRecord(StatementRecord proposal) {
-        StoredRecord created =
-                requestId == null || isRead || requireNonNull(read).isDone()
-                        ? null
-                        : store.tryCreateRecord(store.getRecordKey(tenantName, requestId), proposal);
-        if (created != null) {
-            stored = created;
-            isRead = true;
-        }
-        return created != null;
-    }
-
-    /** Throws {@code error} once no running attempt can commit any more, or returns the evaluation that one has committed. */
+    /** Throws {@code error} once no running attempt can commit any more, or returns the record that one has committed. */
     StatementRecord abortStatement(MergepoolException error) {
+        if (requestId == null) {
+            throw error;
+        }
         if (error.getCode() == ErrorCode.INTERNAL) {
             LOGGER.error("A statement failed", error);
         }
-        return commitRecord(createRecord()
-                .setAbort(StatementRecord.Abort.newBuilder()
-                        .setErrorCode(error.getCode().name())
-                        .setErrorMessage(String.valueOf(error.getMessage())))
-                .build());
+        return commitRecord(
+                store.createRecord().setAbort(encodeError(error.getCode(), String.valueOf(error.getMessage()))));
     }
 
-    /** Deletes the staged parts of the committed {@code record}, all of which are applied. */
-    void completeChanges(StatementRecord record, long rowCount) {
-        replaceRecord(record.toBuilder().setCompletedRowCount(rowCount).build());
-        store.deleteParts(record.getChanges());
+    static StatementRecord.Abort encodeError(ErrorCode code, String message) {
+        return StatementRecord.Abort.newBuilder()
+                .setErrorCode(code.name())
+                .setErrorMessage(message)
+                .build();
     }
 
-    /** Ends the committed {@code record}, because the catalog remembers only a table's latest alterations. */
-    void completeAlteration(StatementRecord record) {
-        replaceRecord(record.toBuilder().setCompletedRowCount(0).build());
+    static MergepoolException decodeError(StatementRecord.Abort error) {
+        return new MergepoolException(ErrorCode.valueOf(error.getErrorCode()), error.getErrorMessage());
+    }
+
+    /** Replaces the applied {@code record} by its result, so that a repeat needs neither its table nor its names. */
+    StatementRecord completeRecord(StatementRecord record, long rowCount) {
+        StatementRecord completed =
+                record.toBuilder().setCompletedRowCount(rowCount).build();
+        StatementRecord winner = replaceRecord(completed);
+        while (winner.hasAbort()) {
+            // The catalog refused another attempt before it accepted this one.
+            winner = replaceRecord(completed);
+        }
+        return winner;
     }
 
     private StatementRecord replaceRecord(StatementRecord record) {
@@ -141,7 +127,7 @@ final class StatementDecision {
             return record;
         }
         stored = store.replaceRecord(store.getRecordKey(tenantName, requestId), stored, record);
-
+        isReplaceable = false;
         return stored.record();
     }
 }

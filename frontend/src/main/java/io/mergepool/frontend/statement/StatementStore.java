@@ -1,5 +1,6 @@
 package io.mergepool.frontend.statement;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
@@ -9,19 +10,23 @@ import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.StagedPart;
+import io.mergepool.protocol.StatementEpoch;
 import io.mergepool.protocol.StatementRecord;
 import io.mergepool.store.ObjectStore;
 import io.mergepool.store.StoredMessages;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,22 +38,73 @@ public final class StatementStore {
     /** The interval at which one node of the group calls {@link #deleteExpiredObjects}. */
     public static final Duration SWEEP_INTERVAL = Duration.ofMinutes(5);
 
-    static final Duration RETENTION = Duration.ofHours(24);
+    /** Half an hour above the documented time, for clocks that differ. */
+    static final Duration RETENTION = Duration.ofHours(24).plusMinutes(30);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(StatementStore.class);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
     private static final int PARTITION_COUNT = 256;
     private static final int SWEEP_CONCURRENCY = 32;
     private static final String PARTS_DIRECTORY = "parts/";
+    private static final String PRODUCERS_DIRECTORY = "producers/";
 
     record StoredRecord(StatementRecord record, String etag) {}
 
     private final ObjectStore store;
     private final String prefix;
+    private final InstantSource clock;
+    private volatile @Nullable StatementEpoch epoch;
 
     public StatementStore(ObjectStore store, String prefix) {
+        this(store, prefix, InstantSource.system());
+    }
+
+    public StatementStore(ObjectStore store, String prefix, InstantSource clock) {
         this.store = store;
         this.prefix = prefix;
+        this.clock = clock;
+    }
+
+    StatementRecord.Builder createRecord() {
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        return StatementRecord.newBuilder()
+                .setAttemptId(new UUID(random.nextLong(), random.nextLong()).toString())
+                .setExpiryMillis(clock.millis() + RETENTION.toMillis());
+    }
+
+    boolean isExpired(StatementRecord record) {
+        return record.getExpiryMillis() <= clock.millis();
+    }
+
+    /** Returns the number of whole retention periods from the group's epoch to the creation of a record. */
+    long computePeriod(long expiryMillis) {
+        return Math.max(0, (expiryMillis - readEpochMillis()) / RETENTION.toMillis() - 1);
+    }
+
+    private long readEpochMillis() {
+        String key = CharMatcher.is('/').trimTrailingFrom(prefix) + "-epoch";
+        StatementEpoch current = epoch;
+        while (current == null) {
+            StatementEpoch proposal =
+                    StatementEpoch.newBuilder().setStartMillis(clock.millis()).build();
+            current = awaitResponse(store.get(key))
+                    .map(object -> StoredMessages.decodeMessage(key, object.body(), StatementEpoch.parser()))
+                    .or(() -> awaitResponse(
+                                    store.putIfAbsent(key, ByteBuffer.wrap(StoredMessages.encodeMessage(proposal))))
+                            .map(_ -> proposal))
+                    .orElse(null);
+            epoch = current;
+        }
+        return current.getStartMillis();
+    }
+
+    /** Starts reading the batch numbers of a producer's statements. */
+    public ProducerNumbers readProducerNumbers(String tenantName, String producerId) {
+        HashCode hash = Hashing.sha256().hashString(tenantName + "/" + producerId, StandardCharsets.UTF_8);
+        return new ProducerNumbers(
+                store,
+                getPartitionPrefix(hash.asInt()) + getTenantDirectory(tenantName) + PRODUCERS_DIRECTORY + hash,
+                clock);
     }
 
     String getRecordKey(String tenantName, RequestId requestId) {
@@ -87,14 +143,6 @@ public final class StatementStore {
         return store.get(key)
                 .thenApply(response -> response.map(object -> new StoredRecord(
                         StoredMessages.decodeMessage(key, object.body(), StatementRecord.parser()), object.etag())));
-    }
-
-    /** Returns null if {@code key} may have a record already. */
-    @Nullable
-    StoredRecord tryCreateRecord(String key, StatementRecord record) {
-        return awaitResponse(store.putIfAbsent(key, ByteBuffer.wrap(StoredMessages.encodeMessage(record))))
-                .map(etag -> new StoredRecord(record, etag))
-                .orElse(null);
     }
 
     /** Replaces {@code expected}, which is null for no record, and returns {@code record} or the one that was stored first. */
@@ -156,6 +204,8 @@ public final class StatementStore {
 
     /** Sweeps the one partition that is due at {@code nowMillis}, so that a record is read about twice in its life. */
     public void deleteExpiredObjects(long nowMillis) {
+        // After an upgrade, this starts the first period without waiting for a statement.
+        readEpochMillis();
         String partitionPrefix = getPartitionPrefix(nowMillis / SWEEP_INTERVAL.toMillis());
         for (List<ObjectStore.ObjectSummary> objects :
                 Lists.partition(awaitResponse(store.list(partitionPrefix)), SWEEP_CONCURRENCY)) {
@@ -170,7 +220,11 @@ public final class StatementStore {
 
     private CompletableFuture<Long> readExpiryMillis(String key) {
         int nameStart = key.lastIndexOf('/') + 1;
-        return key.substring(0, nameStart).endsWith("/" + PARTS_DIRECTORY)
+        String directory = key.substring(0, nameStart);
+        if (directory.endsWith("/" + PRODUCERS_DIRECTORY)) {
+            return new ProducerNumbers(store, key, clock).getExpiryMillis();
+        }
+        return directory.endsWith("/" + PARTS_DIRECTORY)
                 ? CompletableFuture.completedFuture(
                         Long.parseLong(key.substring(nameStart, key.indexOf('-', nameStart))))
                 : startRead(key)

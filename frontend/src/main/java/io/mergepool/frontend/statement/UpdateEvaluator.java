@@ -2,6 +2,8 @@ package io.mergepool.frontend.statement;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowBatch;
@@ -10,7 +12,6 @@ import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.MutationMessage;
 import io.mergepool.query.Session;
-import io.mergepool.query.Volatility;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.value.Batches;
 import io.mergepool.query.value.SqlValues;
@@ -40,21 +41,20 @@ public record UpdateEvaluator(Session session, String sql) {
             case StatementPlan.Insert insert ->
                 new PlannedUpdate.Insert(
                         insert.table(),
-                        insert.volatility(),
+                        insert.isConstant(),
                         () -> new InsertedRows(insert.sources().iterator()));
             case StatementPlan.Mutation mutation ->
                 new PlannedUpdate.Mutation(
                         mutation.table(),
-                        mutation.volatility(),
-                        mutation.isConstant(),
+                        false,
                         parts -> parts.accept(
                                 ChangeEncoder.encodeChanges(mutation.table().schema(), mutation.changes())));
             case StatementPlan.SubqueryMutation mutation ->
                 new PlannedUpdate.Mutation(
-                        mutation.table(), Volatility.KEYS, false, parts -> evaluateSubqueries(mutation, parts));
+                        mutation.table(), mutation.readsOwnTable(), parts -> evaluateSubqueries(mutation, parts));
             case StatementPlan.KeyedMutation mutation ->
                 new PlannedUpdate.Mutation(
-                        mutation.table(), Volatility.KEYS, false, parts -> evaluateKeys(mutation, parts));
+                        mutation.table(), mutation.readsOwnTable(), parts -> evaluateKeys(mutation, parts));
             case StatementPlan.Definition(StatementSyntax.CreateTable creation) ->
                 new PlannedUpdate.CreateTable(
                         creation.tableName(),
@@ -100,15 +100,15 @@ public record UpdateEvaluator(Session session, String sql) {
                     }
                     memory.reserveBytes(RowStager.COPY_COUNT * RowBatches.estimateSizeBytes(rows)
                             + (long) KEY_BYTES * rows.rowCount());
-                    part.addEntries(
-                            MutationCodec.encodeKeyedChange(mutation.table().schema(), mutation.change(), rows));
+                    part.addEntries(MutationCodec.encodeKeyedChange(
+                            mutation.table().schema(), mutation.precondition(), mutation.change(), rows));
                 }
             }
             parts.accept(part.build());
         }
     }
 
-    /** Returns null if the rows exceed {@link #MAX_SUBQUERY_BYTES}. */
+    /** Returns null if the rows exceed {@link #MAX_SUBQUERY_BYTES}, or for an error that a CASE or the like may skip. */
     private @Nullable List<@Nullable Object[]> tryReadRows(PlanNode plan, MemoryReservation memory) {
         List<ColumnType> types = plan.getColumnTypes();
         List<@Nullable Object[]> rows = new ArrayList<>();
@@ -123,6 +123,11 @@ public record UpdateEvaluator(Session session, String sql) {
                     }
                 }
             }
+        } catch (RuntimeException error) {
+            if (!MergepoolException.hasCode(error, ErrorCode.INVALID_ARGUMENT)) {
+                throw error;
+            }
+            return null;
         }
         return rows;
     }

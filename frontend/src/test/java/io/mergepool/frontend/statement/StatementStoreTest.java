@@ -15,15 +15,17 @@ class StatementStoreTest {
 
     @Test
     void deletesRecordsAndPartsOnlyAfterTheyExpire() {
-        StatementRecord record =
-                StatementDecision.createRecord().setCompletedRowCount(1).build();
+        StatementRecord record = store.createRecord().setCompletedRowCount(1).build();
         store.replaceRecord(store.getRecordKey("shop", RequestId.getDefaultInstance()), null, record);
         store.writePart(store.getPartPrefix("parts", record), 0, ByteString.EMPTY);
+        store.readProducerNumbers("parts", "p")
+                .raiseBatchNumber("t", 1, record.getExpiryMillis())
+                .join();
 
         sweepAllPartitions(record.getExpiryMillis() - StatementStore.RETENTION.toMillis());
-        assertThat(bucket.list("").join()).hasSize(2);
+        assertThat(bucket.list("statements/").join()).hasSize(3);
         sweepAllPartitions(record.getExpiryMillis());
-        assertThat(bucket.list("").join()).isEmpty();
+        assertThat(bucket.list("statements/").join()).isEmpty();
     }
 
     private void sweepAllPartitions(long startMillis) {

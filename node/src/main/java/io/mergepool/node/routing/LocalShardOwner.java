@@ -137,6 +137,8 @@ public final class LocalShardOwner implements ShardOwner {
                 .thenApply(outcome -> ShardResult.newBuilder()
                         .setChangedRowCount(outcome.changedRowCount())
                         .setHasNextPart(!outcome.isComplete())
+                        .setSkippedRowCount(outcome.skippedRowCount())
+                        .addAllSkippedKeys(outcome.skippedKeys())
                         .build());
     }
 

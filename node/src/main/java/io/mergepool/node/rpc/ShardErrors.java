@@ -34,7 +34,12 @@ public final class ShardErrors {
 
     public static ShardOutcome getOutcome(ShardResult result) {
         MergepoolException error = getError(result);
-        return new ShardOutcome(result.getChangedRowCount(), error == null && !result.getHasNextPart(), error);
+        return new ShardOutcome(
+                result.getChangedRowCount(),
+                error == null && !result.getHasNextPart(),
+                error,
+                result.getSkippedRowCount(),
+                result.getSkippedKeysList());
     }
 
     public static void checkResult(ShardResult result) {

@@ -115,7 +115,12 @@ public final class Expressions {
         return switch (call.function()) {
             case AND, OR, NOT, CASE, COALESCE, IS_NULL, IS_NOT_DISTINCT, GREATEST, LEAST, IN, COMPARE, ROW_KEY -> false;
             case UPPER, LOWER, LENGTH, LEFT, RIGHT, POSITION, STARTS_WITH, ENDS_WITH, LTRIM, RTRIM, EXTRACT -> false;
-            case LIKE -> !(arguments.getLast() instanceof Constant escape && "".equals(escape.value()));
+            case LIKE ->
+                !(arguments.getLast() instanceof Constant escape
+                        && "".equals(escape.value())
+                        && arguments.get(1) instanceof Constant pattern
+                        && pattern.value() instanceof String text
+                        && LikePattern.isWithinLimit(text));
             case CAST -> !Casts.isTotal(arguments.getFirst().type(), call.type());
             default -> !call.function().isComparison();
         };

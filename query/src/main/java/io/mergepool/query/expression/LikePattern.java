@@ -177,4 +177,9 @@ public final class LikePattern {
     private static boolean isContinuation(byte value) {
         return (value & 0xC0) == 0x80;
     }
+
+    /** Returns true only if no part of {@code pattern} can exceed the limit on its length. */
+    public static boolean isWithinLimit(String pattern) {
+        return pattern.getBytes(UTF_8).length <= MAX_SEARCHED_SEGMENT_BYTES;
+    }
 }

@@ -80,7 +80,9 @@ public final class LedgerStates {
                 version1Producers.put(request.getProducerHash(), request);
             } else if (request.getResumeKey().isEmpty()) {
                 unfinishedMutations.remove(request.getRequestHash());
-                completeRequests.addKeys(request.getRequestHash()).addValues(request.getChangedRowCount());
+                completeRequests
+                        .addKeys(request.getRequestHash())
+                        .addValues(RequestOutcome.fromState(request).toLedgerValue());
             } else {
                 unfinishedMutations.put(
                         request.getRequestHash(),

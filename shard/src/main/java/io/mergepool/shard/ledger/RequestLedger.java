@@ -1,6 +1,5 @@
 package io.mergepool.shard.ledger;
 
-import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.LedgerEntries;
@@ -80,7 +79,7 @@ public final class RequestLedger {
             return null;
         }
         if (lookup.requestSearch.value != LedgerRuns.ABSENT) {
-            return new RequestOutcome(lookup.requestSearch.value, ByteString.EMPTY);
+            return RequestOutcome.fromLedgerValue(lookup.requestSearch.value);
         }
         RequestOutcome outcome = findInlineOutcome(lookup.getRequest());
         return outcome != null ? outcome : findVersion1Outcome(lookup.getRequest());
@@ -158,7 +157,7 @@ public final class RequestLedger {
         LedgerEntries requests = state.getRequests();
         for (int index = 0; index < requests.getKeysCount(); index++) {
             if (requests.getKeys(index) == request.getRequestHash()) {
-                return new RequestOutcome(requests.getValues(index), ByteString.EMPTY);
+                return RequestOutcome.fromLedgerValue(requests.getValues(index));
             }
         }
         return state.getUnfinishedMutationsList().stream()

@@ -1,7 +1,6 @@
 package io.mergepool.shard.write;
 
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.EncodedBatch;
@@ -229,8 +228,7 @@ public final class LogApplier implements ShardLog.Subscriber {
             // Set first, so that whoever waits for the publication finds the commit.
             delivery.isPublished = true;
             if (tableError == null) {
-                delivery.ownWrites.forEach(
-                        write -> write.completion().complete(new RequestOutcome(write.rowCount(), ByteString.EMPTY)));
+                delivery.ownWrites.forEach(write -> write.completion().complete(new RequestOutcome(write.rowCount())));
                 delivery.publication.complete(null);
             } else {
                 delivery.publication.completeExceptionally(context.createNotOwnerError(shard.getId()));

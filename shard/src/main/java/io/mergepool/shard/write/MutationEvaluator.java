@@ -27,16 +27,37 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Computes the changes of an UPDATE or DELETE on a snapshot, in bounded memory. Its methods block and close the snapshot. */
+/** Computes the changes of an UPDATE or DELETE on a snapshot, in bounded memory. For one call, which blocks and closes the snapshot. */
 public final class MutationEvaluator {
-    /** @param resumeKey the normalized key at which the next part starts; empty if no row remains */
+    /**
+     * The rows that one part of a statement writes.
+     *
+     * @param resumeKey the normalized key at which the next part starts; empty if no row remains
+     * @param skippedRowCount the rows of this part to which the statement cannot be applied
+     * @param skippedKeys the normalized keys of the first of those
+     */
     @SuppressWarnings("ArrayRecordComponent")
-    record Changes(int rowCount, byte[] encodedRows, Set<ByteBuffer> keys, ByteString resumeKey) {}
+    record Changes(
+            int rowCount,
+            byte[] encodedRows,
+            Set<ByteBuffer> keys,
+            ByteString resumeKey,
+            long skippedRowCount,
+            List<ByteString> skippedKeys) {}
+
+    /** Receives a row to which the statement cannot be applied, and returns whether the scan continues. */
+    private interface SkipHandler {
+        boolean handleRow(RowBatch row, RuntimeException cause);
+    }
+
+    /** Limits the skipped keys in a shard's response. */
+    private static final int MAX_SKIPPED_KEY_BYTES = 32 << 10;
 
     /** The heap size of an element of {@link Changes#keys}. */
     private static final int KEY_OVERHEAD_BYTES = 100;
@@ -53,6 +74,9 @@ public final class MutationEvaluator {
     private final String tenantName;
     private final KeyCodec keyCodec;
     private final RowMutation mutation;
+    private final List<ByteString> skippedKeys = new ArrayList<>();
+    private long skippedKeyBytes;
+    private long skippedRowCount;
 
     public MutationEvaluator(TableSchema schema, RowMutation mutation, MemoryManager memoryManager, String tenantName) {
         this.memoryManager = memoryManager;
@@ -64,18 +88,32 @@ public final class MutationEvaluator {
 
     /** Throws the error of the first row for which the statement is invalid. */
     public void checkRows(ShardSnapshot snapshot) {
-        scanChanges(snapshot, mutation.getScanRequest(), false, _ -> true);
+        scanChanges(
+                snapshot,
+                mutation.getScanRequest(),
+                (_, cause) -> {
+                    if (cause instanceof RowMutation.StaleRowException) {
+                        return true;
+                    }
+                    throw cause;
+                },
+                _ -> true);
     }
 
     /**
-     * Returns all changes, or null if they exceed {@code maxBytes} or {@code memory}. In either case, unless
-     * {@code isChecked}, it has the effect of {@link #checkRows}.
+     * Returns all changes, or null if they exceed {@code maxBytes} or {@code memory}.
+     *
+     * @param maySkipRows if false, every row is evaluated, and the result has no changes if one is skipped
      */
     @Nullable
-    Changes tryComputeChanges(ShardSnapshot snapshot, boolean isChecked, long maxBytes, MemoryReservation memory) {
+    Changes tryComputeChanges(ShardSnapshot snapshot, boolean maySkipRows, long maxBytes, MemoryReservation memory) {
         List<RowBatch> batches = new ArrayList<>();
         AtomicBoolean isTooLarge = new AtomicBoolean();
-        scanChanges(snapshot, mutation.getScanRequest(), isChecked, changes -> {
+        SkipHandler skipHandler = (row, _) -> {
+            recordSkippedRow(row);
+            return maySkipRows;
+        };
+        scanChanges(snapshot, mutation.getScanRequest(), skipHandler, changes -> {
             long heapBytes = estimateHeapBytes(changes);
             if (!isTooLarge.get()
                     && memory.getUsedBytes() + heapBytes <= COPY_COUNT * maxBytes
@@ -86,9 +124,23 @@ public final class MutationEvaluator {
             isTooLarge.set(true);
             batches.clear();
             memory.setBytes(0);
-            return !isChecked;
+            return !maySkipRows;
         });
-        return isTooLarge.get() ? null : encodeChanges(batches, true);
+        if (!maySkipRows && skippedRowCount > 0) {
+            batches.clear();
+        } else if (isTooLarge.get()) {
+            return null;
+        }
+        return encodeChanges(batches, true);
+    }
+
+    private void recordSkippedRow(RowBatch row) {
+        skippedRowCount++;
+        if (skippedKeyBytes < MAX_SKIPPED_KEY_BYTES) {
+            skippedKeys.add(
+                    ByteString.copyFrom(listKeys(keyCodec, row).findAny().orElseThrow()));
+            skippedKeyBytes += skippedKeys.getLast().size();
+        }
     }
 
     /** Returns the changes from {@code startKey} on, in key order, until they reach {@code targetBytes}. Requires checked rows. */
@@ -99,14 +151,24 @@ public final class MutationEvaluator {
             snapshot.close();
             return encodeChanges(batches, true);
         }
-        boolean isComplete = scanChanges(snapshot, request, true, changes -> {
+        SkipHandler skipHandler = (row, _) -> {
+            recordSkippedRow(row);
+            return true;
+        };
+        AtomicLong coveredSkipCount = new AtomicLong();
+        boolean isComplete = scanChanges(snapshot, request, skipHandler, changes -> {
             if (memory.getUsedBytes() >= COPY_COUNT * targetBytes) {
                 return false;
             }
             memory.reserveBytes(estimateHeapBytes(changes));
             batches.add(changes);
+            coveredSkipCount.set(skippedRowCount);
             return true;
         });
+        if (!isComplete) {
+            // The next part meets the rows after the last changed one again.
+            skippedRowCount = coveredSkipCount.get();
+        }
         return encodeChanges(batches, isComplete);
     }
 
@@ -135,7 +197,7 @@ public final class MutationEvaluator {
 
     /** Passes nonempty batches of changes to {@code consumer} while it returns true, and returns whether it accepted all. */
     private boolean scanChanges(
-            ShardSnapshot snapshot, ScanRequest request, boolean isChecked, Predicate<RowBatch> consumer) {
+            ShardSnapshot snapshot, ScanRequest request, SkipHandler skipHandler, Predicate<RowBatch> consumer) {
         int sliceRowCount =
                 Math.clamp(MAX_SLICE_BYTES / Math.max(1, mutation.getMaxAssignedBytes()), 1, Integer.MAX_VALUE);
         try (BatchIterator candidates = Scans.scan(List.of(snapshot), request, mutation.createFilter());
@@ -147,7 +209,7 @@ public final class MutationEvaluator {
                 for (int start = 0; start < batch.rowCount(); start += sliceRowCount) {
                     if (!evaluateRows(
                             RowBatches.sliceRows(batch, start, Math.min(sliceRowCount, batch.rowCount() - start)),
-                            isChecked,
+                            skipHandler,
                             consumer)) {
                         return false;
                     }
@@ -157,25 +219,23 @@ public final class MutationEvaluator {
         return true;
     }
 
-    /**
-     * If {@code isChecked}, a row for which the statement is invalid was written after the check. The statement is
-     * ordered before that write and leaves the row alone, because other rows may already have changed.
-     */
-    private boolean evaluateRows(RowBatch rows, boolean isChecked, Predicate<RowBatch> consumer) {
+    /** Halves {@code rows} until it has found each to which the statement cannot be applied. */
+    private boolean evaluateRows(RowBatch rows, SkipHandler skipHandler, Predicate<RowBatch> consumer) {
         RowBatch changes;
         try {
             changes = mutation.computeChanges(rows);
-        } catch (MergepoolException error) {
-            if (!isChecked || error.getCode() != ErrorCode.INVALID_ARGUMENT) {
+        } catch (MergepoolException | RowMutation.StaleRowException error) {
+            if (error instanceof MergepoolException failure && failure.getCode() != ErrorCode.INVALID_ARGUMENT) {
                 throw error;
             }
             int halfCount = rows.rowCount() / 2;
             return halfCount == 0
-                    || (evaluateRows(RowBatches.sliceRows(rows, 0, halfCount), true, consumer)
+                    ? skipHandler.handleRow(rows, error)
+                    : evaluateRows(RowBatches.sliceRows(rows, 0, halfCount), skipHandler, consumer)
                             && evaluateRows(
                                     RowBatches.sliceRows(rows, halfCount, rows.rowCount() - halfCount),
-                                    true,
-                                    consumer));
+                                    skipHandler,
+                                    consumer);
         }
         return changes.rowCount() == 0 || consumer.test(changes);
     }
@@ -190,7 +250,13 @@ public final class MutationEvaluator {
         ByteString resumeKey = isComplete
                 ? ByteString.EMPTY
                 : ByteString.copyFrom(keys.getLast().duplicate()).concat(ByteString.copyFrom(new byte[1]));
-        return new Changes(rows.rowCount(), BatchCodec.encode(rows), new HashSet<>(keys), resumeKey);
+        return new Changes(
+                rows.rowCount(),
+                BatchCodec.encode(rows),
+                new HashSet<>(keys),
+                resumeKey,
+                skippedRowCount,
+                skippedKeys.stream().limit(skippedRowCount).toList());
     }
 
     static Stream<ByteBuffer> listKeys(KeyCodec keyCodec, RowBatch rows) {

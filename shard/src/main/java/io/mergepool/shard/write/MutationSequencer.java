@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -147,7 +148,7 @@ public final class MutationSequencer {
         findProgress(request == null ? null : new RequestLookup(request), result, _ -> {
             if (!writer.refuseWrite(result)) {
                 HostContext.forwardOutcome(
-                        checkRows(mutation, snapshots).thenApply(_ -> new RequestOutcome(0, ByteString.EMPTY)), result);
+                        checkRows(mutation, snapshots).thenApply(_ -> new RequestOutcome(0)), result);
             }
         });
         return result.thenRun(() -> {});
@@ -370,14 +371,19 @@ public final class MutationSequencer {
     }
 
     private void admitChanges(Statement statement, Changes changes) {
+        RequestOutcome progress = Objects.requireNonNullElse(statement.progress, new RequestOutcome(0));
         RequestOutcome outcome = new RequestOutcome(
-                changes.rowCount() + (statement.progress == null ? 0 : statement.progress.changedRowCount()),
-                changes.resumeKey());
+                changes.rowCount() + progress.changedRowCount(),
+                changes.resumeKey(),
+                (int) Math.min(
+                        changes.skippedRowCount() + progress.skippedRowCount(), RequestOutcome.MAX_SKIPPED_ROW_COUNT),
+                changes.skippedKeys());
         ProducerState request = statement.lookup == null
                 ? null
                 : statement.lookup.getRequest().toBuilder()
                         .setChangedRowCount(outcome.changedRowCount())
                         .setResumeKey(outcome.resumeKey())
+                        .setSkippedRowCount(outcome.skippedRowCount())
                         .build();
         ShardWriter.Write write = ShardWriter.Write.createWrite(changes.encodedRows(), request, true);
         HostContext.forwardOutcome(write.completion().thenApply(_ -> outcome), statement.completion);

@@ -9,7 +9,6 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.query.TableDefinition;
-import io.mergepool.query.Volatility;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.Call;
 import io.mergepool.query.expression.Expression.ColumnReference;
@@ -28,7 +27,6 @@ import io.mergepool.sql.relation.Calls;
 import io.mergepool.sql.relation.Relation;
 import io.mergepool.sql.relation.Relations;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -76,21 +74,17 @@ final class InsertBinder {
                 source instanceof QuerySyntax.ValueRows values ? values.rows().size() : CHUNK_ROW_COUNT;
         int chunkSize = Math.max(1, CHUNK_ROW_COUNT / rowsPerExecution);
         List<List<@Nullable Object[]>> chunks = Lists.partition(parameterRows, chunkSize);
-        BitSet volatileColumns = new BitSet();
-        PlanNode firstPlan = planChunk(chunks.getFirst(), 0, volatileColumns);
+
+        PlanNode firstPlan = planChunk(chunks.getFirst(), 0);
         if (parameterRows.size() > 1 && context.hasScan(table)) {
             // Each execution would have to see the rows of the earlier ones.
             throw createUnsupported("A batch of parameter rows for an INSERT that reads its own table");
         }
         List<PlanNode> laterPlans = Lists.transform(
                 IntStream.range(1, chunks.size()).boxed().toList(),
-                index -> planChunk(chunks.get(index), (long) index * chunkSize * rowsPerExecution, new BitSet()));
-        boolean hasVolatileKeys = context.hasScan()
-                || isVolatile(firstPlan)
-                || table.schema().keyColumnIndexes().stream().anyMatch(volatileColumns::get);
-        Volatility volatility =
-                hasVolatileKeys ? Volatility.KEYS : volatileColumns.isEmpty() ? Volatility.NONE : Volatility.VALUES;
-        return new StatementPlan.Insert(table, volatility, Iterables.concat(List.of(firstPlan), laterPlans));
+                index -> planChunk(chunks.get(index), (long) index * chunkSize * rowsPerExecution));
+        boolean isConstant = !context.hasScan() && !isVolatile(firstPlan) && context.getTimeReadCount() == 0;
+        return new StatementPlan.Insert(table, isConstant, Iterables.concat(List.of(firstPlan), laterPlans));
     }
 
     /** Other operators may return their rows in any order, which decides among equal keys. */
@@ -100,13 +94,12 @@ final class InsertBinder {
                 : !(plan instanceof PlanNode.Values);
     }
 
-    /** @param volatileColumns receives the columns that depend on the current time */
-    private PlanNode planChunk(List<@Nullable Object[]> parameterRows, long precedingRowCount, BitSet volatileColumns) {
+    private PlanNode planChunk(List<@Nullable Object[]> parameterRows, long precedingRowCount) {
         if (!(source instanceof QuerySyntax.ValueRows values)) {
             context.setParameters(parameterRows.getFirst());
             BoundQuery query = new QueryBinder(context, null, NamedQueries.NONE).bindQuery(source);
             checkValueCount(() -> "The query", query.outputs().size());
-            volatileColumns.set(0, types.size(), context.getTimeReadCount() > 0);
+
             return context.createPlan(query.relation(), convertRow(query.outputs()));
         }
         ExpressionBinder expressions =
@@ -116,7 +109,7 @@ final class InsertBinder {
         for (@Nullable Object[] parameters : parameterRows) {
             context.setParameters(parameters);
             for (List<ExpressionSyntax> cells : values.rows()) {
-                rows.add(bindRow(cells, ++rowNumber, expressions, volatileColumns));
+                rows.add(bindRow(cells, ++rowNumber, expressions));
             }
         }
         return Iterables.all(Iterables.concat(rows), Constant.class::isInstance)
@@ -125,17 +118,10 @@ final class InsertBinder {
                 : planComputedRows(rows);
     }
 
-    private List<Expression> bindRow(
-            List<ExpressionSyntax> cells, long rowNumber, ExpressionBinder expressions, BitSet volatileColumns) {
+    private List<Expression> bindRow(List<ExpressionSyntax> cells, long rowNumber, ExpressionBinder expressions) {
         checkValueCount(() -> "Row " + rowNumber + " of VALUES", cells.size());
         List<Operand> values = new ArrayList<>(cells.size());
-        for (int columnIndex : columnIndexes) {
-            int timeReadCount = context.getTimeReadCount();
-            values.add(expressions.bindAssignedValue(cells.get(values.size())));
-            if (context.getTimeReadCount() > timeReadCount) {
-                volatileColumns.set(columnIndex);
-            }
-        }
+        cells.forEach(cell -> values.add(expressions.bindAssignedValue(cell)));
         try {
             return convertRow(values);
         } catch (MergepoolException error) {

@@ -2,7 +2,6 @@ package io.mergepool.sql.bind;
 
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.expression.Expression;
-import io.mergepool.query.expression.Expression.Call;
 import io.mergepool.query.expression.Expression.ColumnReference;
 import io.mergepool.query.expression.Expressions;
 import io.mergepool.query.expression.ScalarFunction;
@@ -14,9 +13,14 @@ import io.mergepool.sql.relation.Relation;
 import io.mergepool.sql.relation.Relations;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,9 +35,6 @@ final class KeyedMutationPlanner {
     private final BitSet nonKeyIds;
     private final Map<Expression, ColumnReference> argumentsByValue = new LinkedHashMap<>();
 
-    /** The columns on which the query's result depends. A row is not changed if one of them has another value by then. */
-    private final BitSet comparedIds = new BitSet();
-
     /** @param scan its columns' identifiers equal their indexes in {@code table} */
     KeyedMutationPlanner(BindContext context, TableDefinition table, Relation scan) {
         this.context = context;
@@ -47,58 +48,88 @@ final class KeyedMutationPlanner {
     }
 
     /** If several rows of {@code joinedTables} match one of the table, an arbitrary one is used. */
-    StatementPlan.KeyedMutation planMutation(RowChange change, @Nullable Relation joinedTables) {
-        RowChange keyedChange = extractArguments(change);
+    StatementPlan.KeyedMutation planMutation(RowChange change, @Nullable Relation joinedTables, boolean readsOwnTable) {
+        List<Expression> conjuncts = Expressions.splitConjuncts(change.condition());
+        List<Expression> mixedConjuncts = listMixedConjuncts(conjuncts);
+        List<Expression> queryConjuncts = new ArrayList<>(conjuncts);
+        queryConjuncts.removeAll(mixedConjuncts);
+        List<Expression> ownerConjuncts = new ArrayList<>();
+        List<Expression> preconditions = listUnchangedColumnConditions(change);
         RelationBuilder builder = new RelationBuilder(context, scan);
         if (joinedTables != null) {
             builder.joinLateral(JoinKind.INNER, joinedTables);
         }
-        builder.addFilter(change.condition());
+        builder.addFilter(Expressions.combineConjuncts(queryConjuncts));
+        List<Expression> joinedConjuncts =
+                mixedConjuncts.stream().map(builder::joinSubqueries).toList();
+        if (!joinedConjuncts.isEmpty()) {
+            builder.addFilter(Expressions.combineConjuncts(joinedConjuncts));
+        }
         if (joinedTables != null) {
             builder.retainFirstRows(keyColumns, List.of());
         }
-        List<Expression> outputs = new ArrayList<>(keyColumns);
-        argumentsByValue.keySet().forEach(value -> outputs.add(builder.joinSubqueries(value)));
-        return new StatementPlan.KeyedMutation(table, context.createPlan(builder.getRelation(), outputs), keyedChange);
-    }
-
-    private RowChange extractArguments(RowChange change) {
-        List<Expression> checkedConjuncts = new ArrayList<>();
-        for (Expression conjunct : Expressions.splitConjuncts(change.condition())) {
-            if (!context.subqueries.listPlaceholders(conjunct).isEmpty()) {
-                comparedIds.or(context.subqueries.collectInputIds(List.of(conjunct)));
-            } else if (Relations.readsAny(conjunct, nonKeyIds)) {
-                checkedConjuncts.add(conjunct);
+        // If a conjunct of the join ceases to hold, another row of joinedTables may match.
+        BitSet joinedIds = joinedTables == null ? new BitSet() : joinedTables.getColumnIds();
+        for (Expression conjunct : conjuncts) {
+            if (Relations.readsAny(conjunct, nonKeyIds)) {
+                int mixedIndex = mixedConjuncts.indexOf(conjunct);
+                boolean readsJoinedRow =
+                        context.subqueries.collectInputIds(List.of(conjunct)).intersects(joinedIds);
+                (readsJoinedRow ? preconditions : ownerConjuncts)
+                        .add(extractArguments(mixedIndex < 0 ? conjunct : joinedConjuncts.get(mixedIndex)));
             }
         }
-        RowChange extracted =
-                new RowChange(Expression.TRUE, change.assignments()).mapExpressions(this::extractArguments);
-        checkedConjuncts.replaceAll(this::extractArguments);
-        comparedIds.and(nonKeyIds);
-        List<Expression> comparisons = scan.getColumns().stream()
-                .filter(column -> comparedIds.get(column.index()))
-                .map(column -> Calls.createPredicate(ScalarFunction.IS_NOT_DISTINCT, column, addArgument(column)))
-                .toList();
-        return new RowChange(
-                Expressions.combineConjuncts(Relations.concatenateLists(comparisons, checkedConjuncts)),
-                extracted.assignments());
+        Map<Integer, Expression> assignments = new TreeMap<>(change.assignments());
+        assignments.replaceAll((_, value) -> extractArguments(builder.joinSubqueries(value)));
+        return new StatementPlan.KeyedMutation(
+                table,
+                context.createPlan(
+                        builder.getRelation(),
+                        Relations.concatenateLists(keyColumns, List.copyOf(argumentsByValue.keySet()))),
+                Expressions.combineConjuncts(preconditions),
+                new RowChange(Expressions.combineConjuncts(ownerConjuncts), assignments),
+                readsOwnTable);
     }
 
-    /** A subquery, which can fail, is not separated from a CASE or the like that may skip it. */
+    /**
+     * Returns the conjuncts whose subqueries the owner needs, because they also read the row outside of them. A subquery can be
+     * joined only once, so the result includes the conjuncts that share one with those.
+     */
+    private List<Expression> listMixedConjuncts(List<Expression> conjuncts) {
+        Set<ColumnReference> placeholders = new HashSet<>();
+        List<Expression> mixedConjuncts = conjuncts.stream()
+                .filter(conjunct -> Relations.readsAny(conjunct, nonKeyIds))
+                .toList();
+        while (placeholders.addAll(context.subqueries.listPlaceholders(Expressions.combineConjuncts(mixedConjuncts)))) {
+            mixedConjuncts = conjuncts.stream()
+                    .filter(conjunct ->
+                            !Collections.disjoint(placeholders, context.subqueries.listPlaceholders(conjunct)))
+                    .toList();
+        }
+        return placeholders.isEmpty() ? List.of() : mixedConjuncts;
+    }
+
+    /** Returns that each column on which the result of a subquery depends has the value that the query read. */
+    private List<Expression> listUnchangedColumnConditions(RowChange change) {
+        BitSet comparedIds = context.subqueries.collectInputIds(change.streamExpressions()
+                .flatMap(expression -> context.subqueries.listPlaceholders(expression).stream())
+                .toList());
+        comparedIds.and(nonKeyIds);
+        return scan.getColumns().stream()
+                .filter(column -> comparedIds.get(column.index()))
+                .<Expression>map(
+                        column -> Calls.createPredicate(ScalarFunction.IS_NOT_DISTINCT, column, addArgument(column)))
+                .collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    /**
+     * Replaces the joined columns by arguments. What can fail, such as a scalar subquery's check of its row count, stays in
+     * the expression, where a CASE or the like may skip it.
+     */
     private Expression extractArguments(Expression expression) {
-        if (context.subqueries.listPlaceholders(expression).isEmpty()) {
-            BitSet tableIds = scan.getColumnIds();
-            return Expressions.replaceColumns(
-                    expression, column -> tableIds.get(column.index()) ? column : addArgument(column));
-        }
-        if (expression instanceof Call call && call.function().isStrict()) {
-            return new Call(
-                    call.function(),
-                    call.arguments().stream().map(this::extractArguments).toList(),
-                    call.type());
-        }
-        comparedIds.or(context.subqueries.collectInputIds(List.of(expression)));
-        return addArgument(expression);
+        BitSet tableIds = scan.getColumnIds();
+        return Expressions.replaceColumns(
+                expression, column -> tableIds.get(column.index()) ? column : addArgument(column));
     }
 
     private ColumnReference addArgument(Expression value) {

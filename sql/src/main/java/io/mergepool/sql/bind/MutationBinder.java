@@ -4,12 +4,12 @@ import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 import static io.mergepool.query.value.SqlErrors.createUnsupported;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.Column;
 import io.mergepool.query.TableDefinition;
-import io.mergepool.query.Volatility;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.ColumnReference;
 import io.mergepool.query.expression.Expression.Constant;
@@ -41,7 +41,6 @@ final class MutationBinder {
     private final BoundTable scan;
     private final @Nullable Relation joinedTables;
     private final ExpressionBinder expressions;
-    private boolean hasTimeInCondition;
 
     MutationBinder(BindContext context, StatementSyntax.Mutation syntax) {
         this.context = context;
@@ -83,28 +82,27 @@ final class MutationBinder {
             if (parameterRows.size() > 1) {
                 throw createBatchError();
             }
+            boolean readsOwnTable = (joinedTables != null && hasScan(joinedTables))
+                    || placeholders.stream()
+                            .anyMatch(placeholder ->
+                                    hasScan(getSubquery(placeholder).relation()));
             Supplier<StatementPlan.KeyedMutation> keyedPlanner =
-                    () -> new KeyedMutationPlanner(context, table, scan.relation())
-                            .planMutation(simplifyChange(first, Map.of()), joinedTables);
+                    Suppliers.memoize(() -> new KeyedMutationPlanner(context, table, scan.relation())
+                            .planMutation(simplifyChange(first, Map.of()), joinedTables, readsOwnTable));
             return joinedTables != null || placeholders.stream().anyMatch(this::isCorrelated)
                     ? keyedPlanner.get()
                     : new StatementPlan.SubqueryMutation(
                             table,
                             planSubqueries(placeholders),
                             rows -> substituteResults(first, placeholders, rows),
-                            keyedPlanner);
+                            keyedPlanner,
+                            readsOwnTable);
         }
         RowChange simplified = simplifyChange(first, Map.of());
-        boolean isConstant = parameterRows.size() == 1
-                && !Expressions.canFail(simplified.condition())
-                && simplified.assignments().values().stream().allMatch(Constant.class::isInstance);
-        Volatility volatility = hasTimeInCondition
-                ? Volatility.KEYS
-                : context.getTimeReadCount() > 0 ? Volatility.VALUES : Volatility.NONE;
+
         List<RowChange> laterChanges =
                 Lists.transform(parameterRows.subList(1, parameterRows.size()), this::bindLaterChange);
-        return new StatementPlan.Mutation(
-                table, volatility, isConstant, Iterables.concat(List.of(simplified), laterChanges));
+        return new StatementPlan.Mutation(table, Iterables.concat(List.of(simplified), laterChanges));
     }
 
     /** The values of the first row may have removed a subquery that this one needs. */
@@ -120,16 +118,22 @@ final class MutationBinder {
         return createUnsupported("A batch of parameter rows for an UPDATE or DELETE that reads other rows");
     }
 
+    private boolean hasScan(Relation relation) {
+        return relation instanceof Relation.Scan other
+                ? other.table().tableId() == table.tableId()
+                : relation.getInputs().stream().anyMatch(this::hasScan);
+    }
+
     private boolean isCorrelated(ColumnReference placeholder) {
         return !Relations.findOuterColumns(getSubquery(placeholder).relation()).isEmpty();
     }
 
     private RowChange bindChange(@Nullable Object[] parameters) {
         context.setParameters(parameters);
-        int timeReadCount = context.getTimeReadCount();
+
         Expression condition =
                 syntax.where() == null ? Expression.TRUE : expressions.bindCondition(syntax.where(), "WHERE");
-        hasTimeInCondition = context.getTimeReadCount() > timeReadCount;
+
         Map<Integer, Expression> assignments = new TreeMap<>();
         for (int columnIndex : columnIndexes) {
             Operand value = expressions.bindAssignedValue(syntax.values().get(assignments.size()));

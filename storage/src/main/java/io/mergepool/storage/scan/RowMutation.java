@@ -5,6 +5,15 @@ import io.mergepool.protocol.ScanRequest;
 
 /** An UPDATE or DELETE with bound parameters. The shard's owner may evaluate it more than once. */
 public interface RowMutation {
+    /** A row has changed since the statement read other rows for it. */
+    final class StaleRowException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        public StaleRowException() {
+            super(null, null, false, false);
+        }
+    }
+
     /** Returns the scan for candidate rows: no limit, and every column in schema order. */
     ScanRequest getScanRequest();
 
@@ -13,7 +22,10 @@ public interface RowMutation {
         return PageFilter.NONE;
     }
 
-    /** Returns the upserts or tombstones for those of {@code candidates} that match. Key columns are unchanged. */
+    /**
+     * Returns the upserts or tombstones for those of {@code candidates} that match. Key columns are unchanged. Throws
+     * INVALID_ARGUMENT or {@link StaleRowException} if it cannot be applied to one of them.
+     */
     RowBatch computeChanges(RowBatch candidates);
 
     /** Returns an upper bound on the size of the values that the statement assigns to one row. */

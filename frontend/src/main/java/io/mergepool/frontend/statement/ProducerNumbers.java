@@ -1,0 +1,95 @@
+package io.mergepool.frontend.statement;
+
+import com.google.common.collect.Maps;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.Identifiers;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.ProducerRecord;
+import io.mergepool.store.ObjectStore;
+import io.mergepool.store.StoredMessages;
+import java.nio.ByteBuffer;
+import java.time.InstantSource;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The highest batch numbers of one producer's statements, as of one read. They stay as long as the statements' records, also
+ * if a statement wrote to no shard or its table is dropped, so a producer that resumes above them sends no repeat.
+ */
+public final class ProducerNumbers {
+    private static final int MAX_WRITE_COUNT = 20;
+
+    private record Version(ProducerRecord record, @Nullable String etag) {}
+
+    private final ObjectStore store;
+    private final String key;
+    private final InstantSource clock;
+    private final CompletableFuture<Version> read;
+
+    ProducerNumbers(ObjectStore store, String key, InstantSource clock) {
+        this.store = store;
+        this.key = key;
+        this.clock = clock;
+        this.read = startRead();
+    }
+
+    private CompletableFuture<Version> startRead() {
+        return store.get(key)
+                .thenApply(response -> response.map(object -> new Version(
+                                StoredMessages.decodeMessage(key, object.body(), ProducerRecord.parser()),
+                                object.etag()))
+                        .orElseGet(() -> new Version(ProducerRecord.getDefaultInstance(), null)));
+    }
+
+    /** Blocks until the record is read. An empty {@code tableName} stands for all tables. */
+    public OptionalLong findLastBatchNumber(String tableName) {
+        return StatementStore.awaitResponse(read).record().getEntriesMap().entrySet().stream()
+                .filter(entry -> tableName.isEmpty() || Identifiers.isSameName(entry.getKey(), tableName))
+                .mapToLong(entry -> entry.getValue().getBatchNumber())
+                .max();
+    }
+
+    CompletableFuture<Long> getExpiryMillis() {
+        return read.thenApply(version -> version.record().getEntriesMap().values().stream()
+                .mapToLong(ProducerRecord.Entry::getExpiryMillis)
+                .max()
+                .orElse(Long.MAX_VALUE));
+    }
+
+    /** Completes when the stored number is at least {@code batchNumber}, and is kept until {@code expiryMillis}. */
+    CompletableFuture<Void> raiseBatchNumber(String tableName, long batchNumber, long expiryMillis) {
+        ProducerRecord.Entry entry = ProducerRecord.Entry.newBuilder()
+                .setBatchNumber(batchNumber)
+                .setExpiryMillis(expiryMillis)
+                .build();
+        return read.thenCompose(version -> writeEntry(version, Identifiers.normalizeName(tableName), entry, 1));
+    }
+
+    private CompletableFuture<Void> writeEntry(
+            Version version, String tableName, ProducerRecord.Entry entry, int writeCount) {
+        Map<String, ProducerRecord.Entry> entries = version.record().getEntriesMap();
+        ProducerRecord.Entry previous = entries.getOrDefault(tableName, ProducerRecord.Entry.getDefaultInstance());
+        ProducerRecord.Entry raised = ProducerRecord.Entry.newBuilder()
+                .setBatchNumber(Math.max(previous.getBatchNumber(), entry.getBatchNumber()))
+                .setExpiryMillis(Math.max(previous.getExpiryMillis(), entry.getExpiryMillis()))
+                .build();
+        if (raised.equals(previous)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        if (writeCount > MAX_WRITE_COUNT) {
+            throw new MergepoolException(
+                    ErrorCode.UNAVAILABLE, "Other statements of the producer are writing its batch number");
+        }
+        long nowMillis = clock.millis();
+        ByteBuffer body = ByteBuffer.wrap(StoredMessages.encodeMessage(ProducerRecord.newBuilder()
+                .putAllEntries(Maps.filterValues(entries, other -> other.getExpiryMillis() > nowMillis))
+                .putEntries(tableName, raised)
+                .build()));
+        return (version.etag() == null ? store.putIfAbsent(key, body) : store.putIfMatch(key, body, version.etag()))
+                .thenCompose(etag -> etag.isPresent()
+                        ? CompletableFuture.completedFuture(null)
+                        : startRead().thenCompose(current -> writeEntry(current, tableName, entry, writeCount + 1)));
+    }
+}

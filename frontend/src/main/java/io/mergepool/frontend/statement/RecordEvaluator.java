@@ -1,0 +1,149 @@
+package io.mergepool.frontend.statement;
+
+import com.google.protobuf.ByteString;
+import io.mergepool.common.Identifiers;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
+import io.mergepool.protocol.MutationMessage;
+import io.mergepool.protocol.RequestId;
+import io.mergepool.protocol.StatementRecord;
+import io.mergepool.query.Session;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.query.value.SqlErrors;
+import java.security.SecureRandom;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a planned statement into the record that an attempt proposes. Changes no table, except by {@link #tryInsertDirectly}. */
+record RecordEvaluator(
+        Session session, StatementStore store, @Nullable RequestId requestId, StatementDecision decision) {
+    private static final SecureRandom TABLE_IDS = new SecureRandom();
+
+    /** @param prefersAtomic see {@link MutationStager#finishMutation} */
+    StatementRecord.Builder evaluateUpdate(PlannedUpdate update, boolean prefersAtomic) {
+        return switch (update) {
+            case PlannedUpdate.Insert insert ->
+                stageChanges(insert.table(), (record, parts) -> evaluateInsert(insert, record, parts));
+            case PlannedUpdate.Mutation mutation -> evaluateMutation(mutation, prefersAtomic, UnaryOperator.identity());
+            case PlannedUpdate.CreateTable creation -> evaluateCreation(creation);
+            case PlannedUpdate.AlterTable alteration ->
+                AlterationEvaluator.evaluateAlteration(session, alteration.statement(), store.createRecord());
+            case PlannedUpdate.DropPartitions drop -> {
+                confirmTable(drop.table());
+                yield createRecord(drop.table().name(), drop.table().tableId()).setDroppedPartitions(drop.range());
+            }
+            case PlannedUpdate.SetRetention retention ->
+                createRecord(retention.table().name(), retention.table().tableId())
+                        .setRetention(StatementRecord.Retention.newBuilder()
+                                .setDayCount(retention.dayCount())
+                                .setCatalogVersion(session.warehouse().readCatalogVersion(retention.table())));
+            case PlannedUpdate.DropTable drop -> evaluateDrop(drop);
+        };
+    }
+
+    /** A plan may come from an outdated catalog, and can be made again only until it is committed. */
+    void confirmTable(TableDefinition table) {
+        if (!session.warehouse()
+                .readTableId(session.tenantName(), table.name())
+                .equals(OptionalLong.of(table.tableId()))) {
+            throw SqlErrors.createTableNotFound(table.name());
+        }
+    }
+
+    StatementRecord.Builder createRecord(String tableName, long tableId) {
+        return store.createRecord().setTableName(tableName).setTableId(tableId);
+    }
+
+    private StatementRecord.Builder stageChanges(
+            TableDefinition table, BiConsumer<StatementRecord.Builder, PartStager> evaluation) {
+        StatementRecord.Builder record = createRecord(table.name(), table.tableId());
+        PartStager parts =
+                new PartStager(store, requestId != null, store.getPartPrefix(session.tenantName(), record.build()));
+        try {
+            evaluation.accept(record, parts);
+        } catch (RuntimeException error) {
+            parts.deleteParts();
+            throw error;
+        }
+        return record;
+    }
+
+    private void evaluateInsert(PlannedUpdate.Insert insert, StatementRecord.Builder record, PartStager parts) {
+        TableDefinition table = insert.table();
+        try (MemoryReservation memory = session.memory().createReservation(session.tenantName(), MemoryUse.STATEMENT)) {
+            RowStager stager = new RowStager(parts, table.schema(), memory);
+            stager.addRows(insert.rows().get());
+            if (stager.getRowCount() == 0 || tryInsertDirectly(insert, stager)) {
+                record.setCompletedRowCount(stager.getRowCount());
+                return;
+            }
+            if (requestId == null) {
+                // Nobody can resume this statement, so RETRY_LATER must come before its first change.
+                session.warehouse()
+                        .checkShards(table, MutationCodec.copyToShards(table, ByteString.EMPTY), null)
+                        .join();
+            }
+            record.setChanges(stager.finishInsert());
+        }
+    }
+
+    /** Constants without a request id are written like an ingest, which can simply be sent again. */
+    private boolean tryInsertDirectly(PlannedUpdate.Insert insert, RowStager stager) {
+        RowBatch rows = requestId == null && insert.isConstant() ? stager.getRowsInMemory() : null;
+        if (rows != null) {
+            session.writeRows(insert.table(), rows, null).join();
+        }
+        return rows != null;
+    }
+
+    /** Evaluates {@code mutation} again for the rows with {@code keys}, after it has changed {@code earlierRowCount} others. */
+    StatementRecord.Builder evaluateSkippedRows(
+            PlannedUpdate.Mutation mutation, long earlierRowCount, Set<ByteString> keys) {
+        StatementRecord.Builder record =
+                evaluateMutation(mutation, false, part -> MutationCodec.restrictToKeys(part, keys));
+        record.getChangesBuilder().setEarlierRowCount(earlierRowCount);
+        return record;
+    }
+
+    /** @param restriction returns what is to be applied of a part */
+    private StatementRecord.Builder evaluateMutation(
+            PlannedUpdate.Mutation mutation, boolean prefersAtomic, UnaryOperator<MutationMessage> restriction) {
+        return stageChanges(mutation.table(), (record, parts) -> {
+            MutationStager stager = new MutationStager(session, mutation.table(), parts);
+            mutation.evaluator().accept(part -> stager.addPart(restriction.apply(part)));
+            record.setChanges(stager.finishMutation(
+                    requestId == null ? null : Fingerprints.identifyPart(requestId, decision.computeOffset(record)),
+                    prefersAtomic));
+        });
+    }
+
+    private StatementRecord.Builder evaluateCreation(PlannedUpdate.CreateTable creation) {
+        StatementRecord.Builder record = createRecord(creation.tableName(), TABLE_IDS.nextLong(1, Long.MAX_VALUE));
+        if (creation.ignoresExisting()
+                && session.warehouse().listTables(session.tenantName()).stream()
+                        .anyMatch(table -> Identifiers.isSameName(table.name(), creation.tableName()))) {
+            return record.setCompletedRowCount(0);
+        }
+        StatementRecord.CreateTable.Builder definition = record.getCreateTableBuilder()
+                .setSchema(creation.schema().toMessage())
+                .setRetentionDays(creation.retentionDays())
+                .setIgnoresExisting(creation.ignoresExisting());
+        creation.shardCount().ifPresent(definition::setShardCount);
+        return record;
+    }
+
+    private StatementRecord.Builder evaluateDrop(PlannedUpdate.DropTable drop) {
+        OptionalLong tableId = session.warehouse().readTableId(session.tenantName(), drop.tableName());
+        if (tableId.isPresent()) {
+            return createRecord(drop.tableName(), tableId.getAsLong()).setDropsTable(true);
+        }
+        if (!drop.ignoresMissing()) {
+            throw SqlErrors.createTableNotFound(drop.tableName());
+        }
+        return createRecord(drop.tableName(), 0).setCompletedRowCount(0);
+    }
+}
