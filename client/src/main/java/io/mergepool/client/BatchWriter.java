@@ -3,10 +3,10 @@ package io.mergepool.client;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.protocol.RequestId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.ArrowType;
@@ -20,24 +20,26 @@ import org.jspecify.annotations.Nullable;
  * #close} returns. Not thread-safe: use one writer per thread.
  *
  * <p>After UNAVAILABLE or RETRY_LATER the writer keeps the batch, and the next call repeats it under the same request
- * id. After any other error it discards the batch.
+ * id. That includes a repeated {@link #close}. After any other error of a batch, every call throws.
  */
 public final class BatchWriter implements AutoCloseable {
     private static final int DEFAULT_MAX_ROW_COUNT = 10_000;
     private static final long MAX_BATCH_BYTES = 8 << 20;
     private static final int MAX_FIXED_VALUE_BYTES = 16;
-    private static final int MAX_BYTES_PER_CHARACTER = 3;
 
     private final MergepoolClient client;
     private final String tableName;
     private final int maxRowCount;
     private final List<Field> columns;
+    private final List<String> keyColumnNames;
     private final VectorSchemaRoot batch;
     private final Producer producer = new Producer();
     private int rowCount;
     private long sizeBytes;
-    // Set from the first attempt to send the batch, after which the batch must not change.
-    private @Nullable RequestId requestId;
+    // The batch from the first attempt to send it until its acknowledgement. It is on the heap, so it outlives close().
+    private @Nullable List<Flight.FlightData> pendingMessages;
+    private @Nullable MergepoolException finalError;
+    private boolean isClosed;
 
     public BatchWriter(MergepoolClient client, String tableName) {
         this(client, tableName, DEFAULT_MAX_ROW_COUNT);
@@ -51,6 +53,7 @@ public final class BatchWriter implements AutoCloseable {
         this.tableName = tableName;
         this.maxRowCount = maxRowCount;
         this.columns = client.getTableSchema(tableName).getFields();
+        this.keyColumnNames = client.listKeyColumnNames(tableName);
         List<Field> fields = new ArrayList<>();
         columns.forEach(column -> fields.add(Field.nullable(column.getName(), column.getType())));
         fields.add(Field.nullable(MergepoolClient.DELETED_COLUMN, ArrowType.Bool.INSTANCE));
@@ -75,38 +78,64 @@ public final class BatchWriter implements AutoCloseable {
     public void deleteRow(Map<String, ?> key) {
         @Nullable Object[] values = new Object[columns.size()];
         key.forEach((columnName, value) -> values[findColumnIndex(columnName)] = value);
+        for (String columnName : keyColumnNames) {
+            if (values[findColumnIndex(columnName)] == null) {
+                throw createError("The key of deleteRow has no value for column " + columnName);
+            }
+        }
         appendRow(values, true);
     }
 
     /** Sends the buffered rows and returns when they are durable and visible. */
     public void flush() {
+        if (finalError != null) {
+            throw createBatchError(finalError);
+        }
         if (rowCount == 0) {
             return;
         }
-        if (requestId == null) {
-            requestId = producer.createRequestId();
+        if (pendingMessages == null) {
+            batch.setRowCount(rowCount);
+            pendingMessages = FlightMessages.createIngestMessages(tableName, batch, producer.createRequestId());
+            batch.getFieldVectors().forEach(FieldVector::reset);
         }
-        batch.setRowCount(rowCount);
         try {
-            client.ingest(tableName, batch, requestId.getProducerId(), requestId.getBatchNumber());
+            client.sendIngestMessages(pendingMessages);
         } catch (MergepoolException error) {
-            if (!error.getCode().isRetriable()) {
-                startNextBatch();
+            if (error.getCode().isRetriable()) {
+                throw error;
             }
-            throw error;
+            finalError = error;
+            throw createBatchError(error);
         }
-        startNextBatch();
+        pendingMessages = null;
+        rowCount = 0;
+        sizeBytes = 0;
+    }
+
+    private MergepoolException createBatchError(MergepoolException error) {
+        return new MergepoolException(
+                error.getCode(),
+                "%s. The batch of the last %d accepted rows has failed; write them again with a new BatchWriter"
+                        .formatted(error.getMessage(), rowCount),
+                error);
     }
 
     private void appendRow(@Nullable Object[] values, boolean isDeleted) {
+        if (isClosed) {
+            throw new IllegalStateException("The BatchWriter of table " + tableName + " is closed");
+        }
         // Flushing first means that a call that throws has not added its row.
-        if (requestId != null || rowCount >= maxRowCount || sizeBytes >= MAX_BATCH_BYTES) {
+        if (pendingMessages != null || rowCount >= maxRowCount || sizeBytes >= MAX_BATCH_BYTES) {
             flush();
         }
         for (int index = 0; index < values.length; index++) {
+            JavaValues.checkSize(batch.getVector(index), values[index], keyColumnNames);
             JavaValues.setValue(batch.getVector(index), rowCount, values[index]);
             sizeBytes += MAX_FIXED_VALUE_BYTES
-                    + (values[index] instanceof String text ? (long) MAX_BYTES_PER_CHARACTER * text.length() : 0);
+                    + (values[index] instanceof String text
+                            ? (long) JavaValues.MAX_BYTES_PER_CHARACTER * text.length()
+                            : 0);
         }
         JavaValues.setValue(batch.getVector(values.length), rowCount, isDeleted);
         rowCount++;
@@ -121,24 +150,16 @@ public final class BatchWriter implements AutoCloseable {
         throw createError("Table %s has no column %s".formatted(tableName, columnName));
     }
 
-    private void startNextBatch() {
-        batch.getFieldVectors().forEach(FieldVector::reset);
-        rowCount = 0;
-        sizeBytes = 0;
-        requestId = null;
-    }
-
     private static MergepoolException createError(String message) {
         return new MergepoolException(ErrorCode.INVALID_ARGUMENT, message);
     }
 
-    /** Flushes, and releases the buffer even if that fails. */
+    /** Flushes, and releases the buffer even if that fails. Returns only if every accepted row is durable. */
     @Override
     public void close() {
+        isClosed = true;
         try (batch) {
             flush();
-        } finally {
-            rowCount = 0;
         }
     }
 }

@@ -1,6 +1,6 @@
 package io.mergepool.client;
 
-import io.grpc.CallOptions;
+import com.google.protobuf.MessageLite;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -42,9 +42,14 @@ final class BlockingCall<R> implements AutoCloseable {
             Metadata headers,
             List<Q> requests,
             Duration responseTimeout) {
-        ClientCall<Q, R> call = connection.getChannel().newCall(method, CallOptions.DEFAULT);
+        ClientCall<Q, R> call =
+                connection.getChannel().newCall(method, connection.getActivity().createCallOptions());
         BlockingCall<R> blockingCall = new BlockingCall<>(connection, call, responseTimeout);
-        call.start(blockingCall.new QueueingListener(), headers);
+        long requestBytes = requests.stream()
+                .mapToLong(request -> ((MessageLite) request).getSerializedSize())
+                .sum();
+        connection.getActivity().recordRequestStart(requestBytes);
+        call.start(blockingCall.new QueueingListener(requestBytes), headers);
         call.request(PREFETCH_COUNT);
         requests.forEach(call::sendMessage);
         call.halfClose();
@@ -115,6 +120,13 @@ final class BlockingCall<R> implements AutoCloseable {
     }
 
     private final class QueueingListener extends ClientCall.Listener<R> {
+        private final long startNanos = System.nanoTime();
+        private final long requestBytes;
+
+        QueueingListener(long requestBytes) {
+            this.requestBytes = requestBytes;
+        }
+
         @Override
         public void onMessage(R response) {
             events.add(new Event<>(response, null));
@@ -122,6 +134,7 @@ final class BlockingCall<R> implements AutoCloseable {
 
         @Override
         public void onClose(Status status, Metadata trailers) {
+            connection.getActivity().recordRequestEnd(requestBytes, System.nanoTime() - startNanos, status.isOk());
             connection.recordCallEnd(status, trailers);
             events.add(new Event<>(null, status.isOk() ? null : GrpcErrors.toMergepoolException(status, trailers)));
         }

@@ -1,6 +1,7 @@
 package io.mergepool.client;
 
 import com.google.protobuf.Any;
+import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.StatementHandle;
@@ -9,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.arrow.flight.impl.Flight;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandGetPrimaryKeys;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandGetTables;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementIngest;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementIngest.TableDefinitionOptions;
@@ -34,6 +36,9 @@ final class FlightMessages {
     /** The index of table_name in the result of CommandGetTables. */
     static final int TABLE_NAME_INDEX = 2;
 
+    /** The index of column_name in the result of CommandGetPrimaryKeys. */
+    static final int KEY_COLUMN_NAME_INDEX = 3;
+
     private static final TableDefinitionOptions APPEND_TO_EXISTING_TABLE = TableDefinitionOptions.newBuilder()
             .setIfNotExist(TableDefinitionOptions.TableNotExistOption.TABLE_NOT_EXIST_OPTION_FAIL)
             .setIfExists(TableDefinitionOptions.TableExistsOption.TABLE_EXISTS_OPTION_APPEND)
@@ -42,13 +47,12 @@ final class FlightMessages {
     private FlightMessages() {}
 
     static Flight.Ticket createTicket(String sql, List<?> parameters) {
-        StatementHandle.Builder handle = StatementHandle.newBuilder().setSql(sql);
+        StatementHandle.Builder handle =
+                StatementHandle.newBuilder().setSql(JavaValues.requireUnicode(sql, "the statement"));
         for (Object parameter : parameters) {
             handle.addParameters(JavaValues.toSqlValue(parameter));
         }
-        return Flight.Ticket.newBuilder()
-                .setTicket(Any.pack(handle.build()).toByteString())
-                .build();
+        return packTicket(handle.build());
     }
 
     /** Lists, with their schemas, the tables whose names match {@code tableName} as a LIKE pattern. */
@@ -57,6 +61,14 @@ final class FlightMessages {
                 .setTableNameFilterPattern(tableName.replace('\\', '_'))
                 .setIncludeSchema(true)
                 .build();
+        return packTicket(command);
+    }
+
+    static Flight.Ticket createPrimaryKeysTicket(String tableName) {
+        return packTicket(CommandGetPrimaryKeys.newBuilder().setTable(tableName).build());
+    }
+
+    private static Flight.Ticket packTicket(Message command) {
         return Flight.Ticket.newBuilder()
                 .setTicket(Any.pack(command).toByteString())
                 .build();

@@ -1,7 +1,9 @@
 package io.mergepool.client;
 
+import com.google.common.base.Utf8;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.ValueLimits;
 import io.mergepool.protocol.SqlValue;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -11,6 +13,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import org.apache.arrow.vector.BigIntVector;
 import org.apache.arrow.vector.BitVector;
 import org.apache.arrow.vector.DateDayVector;
@@ -27,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * LocalDateTime is accepted as a time in UTC.
  */
 public final class JavaValues {
+    static final int MAX_BYTES_PER_CHARACTER = 3;
+    private static final double MAX_CONSECUTIVE_DOUBLE_INTEGER = 0x1p53;
+
     private JavaValues() {}
 
     public static @Nullable Object getValue(FieldVector vector, int rowIndex) {
@@ -50,12 +56,14 @@ public final class JavaValues {
         try {
             switch (vector) {
                 case VarCharVector texts
-                when value instanceof String text -> texts.setSafe(rowIndex, text.getBytes(StandardCharsets.UTF_8));
+                when value instanceof String text ->
+                    texts.setSafe(
+                            rowIndex, requireUnicode(text, vector.getName()).getBytes(StandardCharsets.UTF_8));
                 case BigIntVector longs when isInteger(value) -> longs.setSafe(rowIndex, ((Number) value).longValue());
                 case IntVector integers
                 when isInteger(value) -> integers.setSafe(rowIndex, Math.toIntExact(((Number) value).longValue()));
                 case Float8Vector doubles
-                when value instanceof Number number -> doubles.setSafe(rowIndex, number.doubleValue());
+                when value instanceof Number number -> doubles.setSafe(rowIndex, toDouble(vector, number));
                 case BitVector bits when value instanceof Boolean isTrue -> bits.setSafe(rowIndex, isTrue ? 1 : 0);
                 case DecimalVector decimals
                 when value instanceof BigDecimal decimal -> setDecimal(decimals, rowIndex, decimal);
@@ -87,7 +95,7 @@ public final class JavaValues {
             case Number number when isInteger(number) -> builder.setIntegerValue(number.longValue());
             case Double number -> builder.setDoubleValue(number);
             case Float number -> builder.setDoubleValue(number);
-            case String text -> builder.setTextValue(text);
+            case String text -> builder.setTextValue(requireUnicode(text, "a parameter"));
             case LocalDate date -> builder.setDateValue(Math.toIntExact(date.toEpochDay()));
             case Instant instant -> builder.setTimestampValue(toEpochMicros(instant));
             case LocalDateTime time -> builder.setTimestampValue(toEpochMicros(time.toInstant(ZoneOffset.UTC)));
@@ -97,6 +105,50 @@ public final class JavaValues {
                         "Unsupported parameter type: " + value.getClass().getName());
         }
         return builder.build();
+    }
+
+    /** Throws INVALID_ARGUMENT if {@code value} is text above the size limit of its column. */
+    public static void checkSize(FieldVector vector, @Nullable Object value, List<String> keyColumnNames) {
+        if (value instanceof String text && text.length() > ValueLimits.MAX_KEY_VALUE_BYTES / MAX_BYTES_PER_CHARACTER) {
+            int sizeBytes = Utf8.encodedLength(requireUnicode(text, vector.getName()));
+            int maxSizeBytes = ValueLimits.getMaxSizeBytes(keyColumnNames.contains(vector.getName()));
+            if (sizeBytes > maxSizeBytes) {
+                throw new MergepoolException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "The value of column %s has %d bytes; the limit is %d"
+                                .formatted(vector.getName(), sizeBytes, maxSizeBytes));
+            }
+        }
+    }
+
+    /** UTF-8 encoders replace an unpaired surrogate with a question mark. */
+    static String requireUnicode(String text, String name) {
+        try {
+            int unused = Utf8.encodedLength(text);
+            return text;
+        } catch (IllegalArgumentException error) {
+            throw new MergepoolException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "The text of %s is not valid Unicode: %s".formatted(name, error.getMessage()));
+        }
+    }
+
+    /** Only a decimal fraction may be rounded. */
+    private static double toDouble(FieldVector vector, Number number) {
+        double result = number.doubleValue();
+        if (number instanceof Double || number instanceof Float) {
+            return result;
+        }
+        BigDecimal decimal = number instanceof BigDecimal value ? value : new BigDecimal(number.toString());
+        if (Double.isInfinite(result) || (result == 0 && decimal.signum() != 0)) {
+            throw createError(vector, number, "it is out of range");
+        }
+        if (Math.abs(result) >= MAX_CONSECUTIVE_DOUBLE_INTEGER
+                && decimal.stripTrailingZeros().scale() <= 0
+                && new BigDecimal(result).compareTo(decimal) != 0) {
+            throw createError(vector, number, "a DOUBLE would round this integer");
+        }
+        return result;
     }
 
     private static void setDecimal(DecimalVector vector, int rowIndex, BigDecimal value) {

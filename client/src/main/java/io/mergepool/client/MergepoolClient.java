@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.flight.impl.FlightServiceGrpc;
 import org.apache.arrow.memory.BufferAllocator;
@@ -40,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 public final class MergepoolClient implements AutoCloseable {
     /** The name of the optional BOOLEAN ingest column that marks tombstones. */
     public static final String DELETED_COLUMN = "_deleted";
+
+    private static final Pattern WRITE_KEYWORD =
+            Pattern.compile("(?i)\\b(INSERT|UPDATE|DELETE|TRUNCATE|CREATE|ALTER|DROP)\\b");
 
     private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration DEFAULT_RESPONSE_TIMEOUT = Duration.ofMinutes(10);
@@ -126,7 +130,7 @@ public final class MergepoolClient implements AutoCloseable {
                     ErrorCode.INVALID_ARGUMENT, "Expected visible ASCII characters: producerId=" + producerId);
         }
         Flight.Ticket ticket = FlightMessages.createTicket(sql, Arrays.asList(parameters));
-        return retries.runRequest(connection -> {
+        return retries.runRequest(() -> mayWrite(sql), connection -> {
             Metadata headers = BearerTokens.createHeaders(token);
             headers.put(PRODUCER_ID_HEADER, producerId);
             headers.put(BATCH_NUMBER_HEADER, Long.toString(batchNumber));
@@ -135,6 +139,11 @@ public final class MergepoolClient implements AutoCloseable {
                             connection, FlightServiceGrpc.getDoGetMethod(), headers, List.of(ticket), responseTimeout),
                     getAllocator());
         });
+    }
+
+    /** Returns true for every statement that is not a query, and for a few queries. */
+    public static boolean mayWrite(String sql) {
+        return WRITE_KEYWORD.matcher(sql).find();
     }
 
     /** Runs a query and returns its whole result. */
@@ -195,16 +204,29 @@ public final class MergepoolClient implements AutoCloseable {
 
     /** Returns a table's columns. Unlike a query's result, it marks key and NOT NULL columns as not nullable. */
     public Schema getTableSchema(String tableName) {
-        Flight.Ticket ticket = FlightMessages.createTablesTicket(tableName);
-        try (QueryResult tables = retries.runRequest(connection -> new QueryResult(
-                startCall(connection, FlightServiceGrpc.getDoGetMethod(), List.of(ticket)), getAllocator()))) {
-            return tables.readRows().stream()
-                    .filter(row -> Identifiers.isSameName(tableName, (String) row.get(FlightMessages.TABLE_NAME_INDEX)))
-                    .findFirst()
-                    .map(row -> FlightMessages.parseTableSchema((byte[]) Objects.requireNonNull(row.getLast())))
-                    .orElseThrow(() ->
-                            new MergepoolException(ErrorCode.NOT_FOUND, "Table " + tableName + " does not exist"));
-        }
+        return readMetadataRows(FlightMessages.createTablesTicket(tableName)).stream()
+                .filter(row ->
+                        Identifiers.isSameName(tableName, String.valueOf(row.get(FlightMessages.TABLE_NAME_INDEX))))
+                .findFirst()
+                .map(row -> FlightMessages.parseTableSchema((byte[]) Objects.requireNonNull(row.getLast())))
+                .orElseThrow(
+                        () -> new MergepoolException(ErrorCode.NOT_FOUND, "Table " + tableName + " does not exist"));
+    }
+
+    /** Returns the names of a table's primary key columns, as {@link #getTableSchema} spells them. */
+    public List<String> listKeyColumnNames(String tableName) {
+        return readMetadataRows(FlightMessages.createPrimaryKeysTicket(tableName)).stream()
+                .map(row -> (String) Objects.requireNonNull(row.get(FlightMessages.KEY_COLUMN_NAME_INDEX)))
+                .toList();
+    }
+
+    private List<List<@Nullable Object>> readMetadataRows(Flight.Ticket ticket) {
+        return retries.runRequest(connection -> {
+            try (QueryResult result = new QueryResult(
+                    startCall(connection, FlightServiceGrpc.getDoGetMethod(), List.of(ticket)), getAllocator())) {
+                return result.readRows();
+            }
+        });
     }
 
     /** Upserts {@code rows}, whose columns match by name, and returns when they are durable and visible. */
@@ -228,10 +250,14 @@ public final class MergepoolClient implements AutoCloseable {
     }
 
     private int sendRows(String tableName, VectorSchemaRoot rows, RequestId requestId) {
-        List<Flight.FlightData> messages = FlightMessages.createIngestMessages(tableName, rows, requestId);
-        return retries.runRequest(connection -> {
+        sendIngestMessages(FlightMessages.createIngestMessages(tableName, rows, requestId));
+        return rows.getRowCount();
+    }
+
+    void sendIngestMessages(List<Flight.FlightData> messages) {
+        retries.runRequest(() -> true, connection -> {
             startCall(connection, BUFFERED_PUT_METHOD, messages).readLastResponse();
-            return rows.getRowCount();
+            return true;
         });
     }
 

@@ -23,7 +23,7 @@ final class NodeConnection {
     static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
     // A failed probe aborts every waiting call. An overloaded server would fail one probe after another and finish no
-    // call, so each failure doubles the timeout until the server has gone a while without one.
+    // call, so each failure doubles the timeout until the probes have been answered within PROBE_TIMEOUT for a while.
     private static final int MAX_TIMEOUT_DOUBLING_COUNT = 3;
     private static final Duration TIMEOUT_RESET_INTERVAL = Duration.ofSeconds(10);
 
@@ -43,6 +43,7 @@ final class NodeConnection {
 
     private final String address;
     private final ManagedChannel channel;
+    private final LinkActivity activity = new LinkActivity();
     private final AtomicBoolean isProbeRunning = new AtomicBoolean();
     private volatile long lastProbeEndNanos = System.nanoTime() - PROBE_INTERVAL.toNanos();
     private volatile long failedProbeCount;
@@ -50,7 +51,7 @@ final class NodeConnection {
     private volatile boolean hasResponded;
     private volatile long lastRefusalNanos = System.nanoTime() - SLOW_START_DURATION.toNanos();
     private volatile int timeoutDoublingCount;
-    private volatile long lastFailedProbeNanos;
+    private volatile long lastSlowProbeNanos;
 
     NodeConnection(String address, ManagedChannel channel) {
         this.address = address;
@@ -63,6 +64,10 @@ final class NodeConnection {
 
     ManagedChannel getChannel() {
         return channel;
+    }
+
+    LinkActivity getActivity() {
+        return activity;
     }
 
     boolean isResponsive() {
@@ -99,25 +104,30 @@ final class NodeConnection {
             return;
         }
         channel.resetConnectBackoff();
-        if (System.nanoTime() - lastFailedProbeNanos > TIMEOUT_RESET_INTERVAL.toNanos()) {
+        if (System.nanoTime() - lastSlowProbeNanos > TIMEOUT_RESET_INTERVAL.toNanos()) {
             timeoutDoublingCount = 0;
         }
         Duration timeout = hasResponded ? PROBE_TIMEOUT.multipliedBy(1L << timeoutDoublingCount) : FIRST_PROBE_TIMEOUT;
+        long startNanos = System.nanoTime();
         ClientCall<Empty, Empty> call = channel.newCall(
-                PROBE_METHOD, CallOptions.DEFAULT.withDeadlineAfter(timeout.toMillis(), TimeUnit.MILLISECONDS));
+                PROBE_METHOD,
+                CallOptions.DEFAULT.withDeadlineAfter(
+                        timeout.plus(activity.estimateUploadDelay()).toMillis(), TimeUnit.MILLISECONDS));
         call.start(
                 new ClientCall.Listener<>() {
                     @Override
                     public void onClose(Status status, Metadata trailers) {
-                        finishProbe(status.getCode());
+                        finishProbe(status.getCode(), startNanos);
                     }
                 },
                 new Metadata());
         call.halfClose();
     }
 
-    private synchronized void finishProbe(Status.Code code) {
-        isResponsive = code != Status.Code.DEADLINE_EXCEEDED && code != Status.Code.UNAVAILABLE;
+    private synchronized void finishProbe(Status.Code code, long startNanos) {
+        boolean isSilent = code == Status.Code.DEADLINE_EXCEEDED
+                && !activity.hasReceivedSince(startNanos + PROBE_TIMEOUT.toNanos() / 2);
+        isResponsive = !isSilent && code != Status.Code.UNAVAILABLE;
         if (isResponsive) {
             hasResponded = true;
         }
@@ -125,12 +135,14 @@ final class NodeConnection {
             lastRefusalNanos = System.nanoTime();
         }
         // A server in graceful shutdown refuses new calls but still completes the old ones.
-        if (code == Status.Code.DEADLINE_EXCEEDED) {
+        if (isSilent) {
             failedProbeCount++;
-            lastFailedProbeNanos = System.nanoTime();
             timeoutDoublingCount = Math.min(MAX_TIMEOUT_DOUBLING_COUNT, timeoutDoublingCount + 1);
         }
         lastProbeEndNanos = System.nanoTime();
+        if (isSilent || lastProbeEndNanos - startNanos > PROBE_TIMEOUT.toNanos()) {
+            lastSlowProbeNanos = lastProbeEndNanos;
+        }
         isProbeRunning.set(false);
     }
 }

@@ -21,6 +21,7 @@ import org.apache.arrow.flight.PutResult;
 import org.apache.arrow.flight.Ticket;
 import org.apache.arrow.flight.sql.FlightSqlProducer.Schemas;
 import org.apache.arrow.flight.sql.FlightSqlUtils;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandGetPrimaryKeys;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandGetTables;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementIngest;
 import org.apache.arrow.memory.BufferAllocator;
@@ -41,6 +42,9 @@ final class FakeNode extends NoOpFlightProducer implements AutoCloseable {
 
     final List<Ingest> ingests = new CopyOnWriteArrayList<>();
     final Queue<MergepoolException> ingestErrors = new ConcurrentLinkedQueue<>();
+    final Queue<MergepoolException> statementErrors = new ConcurrentLinkedQueue<>();
+    volatile String keyColumnName = "id";
+    volatile String firstResultName = "";
     volatile boolean failsAfterRowCount;
     volatile Runnable beforeIngestResponse = () -> {};
 
@@ -63,6 +67,15 @@ final class FakeNode extends NoOpFlightProducer implements AutoCloseable {
             sendTables(listener);
             return;
         }
+        if (FlightSqlUtils.parseOrThrow(ticket.getBytes()).is(CommandGetPrimaryKeys.class)) {
+            sendPrimaryKeys(listener);
+            return;
+        }
+        MergepoolException error = statementErrors.poll();
+        if (error != null) {
+            listener.error(GrpcErrors.toStatusException(error));
+            return;
+        }
         if (failsAfterRowCount) {
             sendRowCountAndFail(listener);
             return;
@@ -72,6 +85,7 @@ final class FakeNode extends NoOpFlightProducer implements AutoCloseable {
             for (long id = 0; id < RESULT_BATCH_COUNT; id++) {
                 root.allocateNew();
                 JavaValues.setValue(root.getVector(0), 0, id);
+                JavaValues.setValue(root.getVector(1), 0, id == 0 ? firstResultName : "");
                 root.setRowCount(1);
                 listener.putNext();
             }
@@ -87,6 +101,16 @@ final class FakeNode extends NoOpFlightProducer implements AutoCloseable {
             listener.start(root);
             listener.putNext();
             listener.error(CallStatus.UNAVAILABLE.toRuntimeException());
+        }
+    }
+
+    private void sendPrimaryKeys(ServerStreamListener listener) {
+        try (VectorSchemaRoot root = VectorSchemaRoot.create(Schemas.GET_PRIMARY_KEYS_SCHEMA, allocator)) {
+            JavaValues.setValue(root.getVector("column_name"), 0, keyColumnName);
+            root.setRowCount(1);
+            listener.start(root);
+            listener.putNext();
+            listener.completed();
         }
     }
 

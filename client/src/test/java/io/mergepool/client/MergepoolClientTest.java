@@ -66,7 +66,7 @@ class MergepoolClientTest {
     void doesNotRepeatInvalidRequest() {
         node.ingestErrors.add(createError(ErrorCode.INVALID_ARGUMENT));
 
-        assertThatThrownBy(() -> writeRow(node.getAddress())).hasMessage("Scripted INVALID_ARGUMENT");
+        assertThatThrownBy(() -> writeRow(node.getAddress())).hasMessageStartingWith("Scripted INVALID_ARGUMENT");
         assertThat(node.ingests).hasSize(1);
     }
 
@@ -79,6 +79,43 @@ class MergepoolClientTest {
             writer.upsertRow(1, "a");
 
             assertThatThrownBy(writer::flush).hasMessage("Scripted UNAVAILABLE");
+        }
+    }
+
+    @Test
+    void reportsUnknownOutcomeOfWriteWhoseRepeatFailsWithFinalError() {
+        List<MergepoolException> errors =
+                List.of(createError(ErrorCode.UNAVAILABLE), createError(ErrorCode.INVALID_ARGUMENT));
+        String expectedMessage = "The outcome of an earlier attempt is unknown, and the latest failed with"
+                + " INVALID_ARGUMENT: Scripted INVALID_ARGUMENT";
+        try (MergepoolClient client = connect(node.getAddress());
+                BatchWriter writer = new BatchWriter(client, "items")) {
+            node.statementErrors.addAll(errors);
+            assertThatThrownBy(() -> client.queryRows("/* a */ update items SET id = id + 1"))
+                    .hasMessage(expectedMessage)
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+
+            node.ingestErrors.addAll(errors);
+            writer.upsertRow(1, "a");
+            assertThatThrownBy(writer::flush).hasMessage(expectedMessage);
+
+            node.statementErrors.addAll(errors);
+            assertThatThrownBy(() -> client.queryRows("SELECT updated_at FROM items"))
+                    .hasMessage("Scripted INVALID_ARGUMENT");
+        }
+    }
+
+    @Test
+    void reportsFinalErrorOfWriteWhoseEarlierAttemptCouldNotConnect() throws IOException, InterruptedException {
+        String closedAddress;
+        try (FakeNode stoppedNode = new FakeNode()) {
+            closedAddress = stoppedNode.getAddress();
+        }
+        try (MergepoolClient client = connect(closedAddress, node.getAddress())) {
+            while (retriedCodes.isEmpty()) {
+                node.statementErrors.add(createError(ErrorCode.INVALID_ARGUMENT));
+                assertThatThrownBy(() -> client.execute("DELETE FROM items")).hasMessage("Scripted INVALID_ARGUMENT");
+            }
         }
     }
 

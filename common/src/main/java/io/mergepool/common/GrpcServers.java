@@ -18,7 +18,7 @@ public final class GrpcServers {
     public static final int MAX_MESSAGE_BYTES = 64 << 20;
 
     /** A fixed window turns off gRPC's bandwidth probing, which adds a ping and its answer to most messages. */
-    static final int FLOW_CONTROL_WINDOW_BYTES = 1 << 20;
+    public static final int FLOW_CONTROL_WINDOW_BYTES = 1 << 20;
 
     private static final int MAX_CALLS_PER_CONNECTION = 10_000;
 

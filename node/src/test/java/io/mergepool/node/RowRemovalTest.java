@@ -150,10 +150,10 @@ class RowRemovalTest {
                 "CREATE TABLE u (k INT PRIMARY KEY) WITH (version_column = 'k')")) {
             assertFails(ErrorCode.INVALID_ARGUMENT, () -> client.execute(sql));
         }
-        try (BatchWriter writer = new BatchWriter(client, "t")) {
-            writer.deleteRow(Map.of("k", 1));
-            assertFails(ErrorCode.INVALID_ARGUMENT, writer::flush);
-        }
+        BatchWriter writer = new BatchWriter(client, "t");
+        writer.deleteRow(Map.of("k", 1));
+        assertFails(ErrorCode.INVALID_ARGUMENT, writer::flush);
+        assertFails(ErrorCode.INVALID_ARGUMENT, writer::close);
     }
 
     private static void insertRows(MergepoolClient client, String... partitions) {

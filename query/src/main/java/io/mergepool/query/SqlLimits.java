@@ -1,5 +1,6 @@
 package io.mergepool.query;
 
+import io.mergepool.common.ValueLimits;
 import java.time.Duration;
 
 /**
@@ -13,8 +14,8 @@ public record SqlLimits(long queryMemoryBytes, Duration queryTimeout, Duration i
     /** The decoded size of one atomic write, and the size of gRPC message that the server must accept. */
     public static final int MAX_WRITE_BYTES = 64 << 20;
 
-    public static final int MAX_VALUE_BYTES = 1 << 20;
-    public static final int MAX_KEY_VALUE_BYTES = 16 << 10;
+    public static final int MAX_VALUE_BYTES = ValueLimits.MAX_VALUE_BYTES;
+    public static final int MAX_KEY_VALUE_BYTES = ValueLimits.MAX_KEY_VALUE_BYTES;
     public static final int MAX_MUTATION_BYTES = 16 << 20;
     public static final int MAX_RESULT_COLUMN_COUNT = 4096;
     public static final int MAX_SYNTAX_NODE_COUNT = 200_000;
