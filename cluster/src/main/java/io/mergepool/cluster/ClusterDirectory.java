@@ -1,11 +1,21 @@
 package io.mergepool.cluster;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The paths in a local cluster's data directory. */
 record ClusterDirectory(Path root) {
+    private static final Pattern EXECUTOR_PID_FILE_NAME = Pattern.compile("executor-(\\d{1,9})\\.pid");
+
     Path getLayoutFile() {
         return root.resolve("cluster.json");
     }
@@ -29,6 +39,22 @@ record ClusterDirectory(Path root) {
     /** Holds NAME.log and NAME.pid of every executor; the scheduler writes them. */
     Path getExecutorDirectory() {
         return root.resolve("executors");
+    }
+
+    /** Returns the name of each executor that has a pid file, in the order of their numbers. */
+    List<String> listExecutorNames() {
+        try (Stream<Path> files = Files.list(getExecutorDirectory())) {
+            return files.map(file -> EXECUTOR_PID_FILE_NAME.matcher(String.valueOf(file.getFileName())))
+                    .filter(Matcher::matches)
+                    .map(fileName -> Integer.parseInt(fileName.group(1)))
+                    .sorted()
+                    .map(Role.EXECUTOR::createProcessName)
+                    .toList();
+        } catch (NoSuchFileException _) {
+            return List.of();
+        } catch (IOException error) {
+            throw new UncheckedIOException("Cannot list " + getExecutorDirectory(), error);
+        }
     }
 
     Path getExecutorCommandFile() {

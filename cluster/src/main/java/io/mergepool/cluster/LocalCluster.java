@@ -3,6 +3,7 @@ package io.mergepool.cluster;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.cluster.ClusterLayout.Server;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.LoopbackPorts;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.PidFile;
 import io.mergepool.common.PrivateFiles;
@@ -21,7 +22,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
-import java.util.stream.IntStream;
 
 /**
  * A cluster of detached processes on loopback ports. All its state is in the data directory, so any process can open
@@ -97,10 +97,27 @@ public final class LocalCluster {
 
     /** Starts the processes that are not running and waits until all are ready. A failure leaves them running. */
     public void start() throws IOException, InterruptedException {
+        checkPortsAreFree();
         // The other roles take their leases from the store at once.
         startRoles(List.of(Role.BLOB_SERVER));
         startRoles(List.of(Role.SCHEDULER, Role.STORAGE_NODE));
         new Readiness(this).awaitExecutors();
+    }
+
+    /** A copy of a data directory has the original's ports and secrets, so its processes would join the original's. */
+    private synchronized void checkPortsAreFree() throws IOException {
+        try (FileChannel _ = lockDirectory(directory)) {
+            for (Server server : layout.servers()) {
+                for (int port : server.listPorts()) {
+                    if (!getProcess(server.name()).isRunning() && !LoopbackPorts.isPortFree(port)) {
+                        throw new MergepoolException(
+                                ErrorCode.UNAVAILABLE,
+                                "Port %d of %s is already in use. If %s is a copy, stop the original cluster first"
+                                        .formatted(port, server.name(), directory.root()));
+                    }
+                }
+            }
+        }
     }
 
     private void startRoles(List<Role> roles) throws IOException, InterruptedException {
@@ -208,10 +225,7 @@ public final class LocalCluster {
                     .map(server -> getProcess(server.name()))
                     .toList();
         }
-        // The scheduler takes the lowest free name, so the files have no gaps.
-        return IntStream.iterate(1, number -> number + 1)
-                .mapToObj(Role.EXECUTOR::createProcessName)
-                .takeWhile(name -> Files.exists(directory.getLogFile(Role.EXECUTOR, name)))
+        return directory.listExecutorNames().stream()
                 .map(this::getProcess)
                 .filter(ProcessStatus::isRunning)
                 .toList();

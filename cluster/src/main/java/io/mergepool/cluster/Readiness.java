@@ -3,6 +3,7 @@ package io.mergepool.cluster;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.StatusServer;
 import io.mergepool.common.TlsSettings;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.PoolAdminServiceGrpc;
@@ -97,7 +98,9 @@ final class Readiness {
             connection.setConnectTimeout(HEALTH_TIMEOUT_MILLIS);
             connection.setReadTimeout(HEALTH_TIMEOUT_MILLIS);
             try {
-                return connection.getResponseCode() == HttpURLConnection.HTTP_OK;
+                return connection.getResponseCode() == HttpURLConnection.HTTP_OK
+                        && connection.getHeaderFieldLong(StatusServer.PROCESS_ID_HEADER, process.pid())
+                                == process.pid();
             } finally {
                 connection.disconnect();
             }

@@ -3,10 +3,19 @@ package io.mergepool.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
+import io.mergepool.common.GrpcChannels;
+import io.mergepool.common.PidFile;
+import io.mergepool.common.StatusServer;
 import io.mergepool.common.TlsSettings;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -80,6 +89,66 @@ class LocalClusterTest {
         cluster.setCommandRewriter((_, _) -> List.of("sh", "-c", "echo Cannot bind; exit 1"));
 
         assertThatThrownBy(cluster::start).hasMessageContaining("exited: Cannot bind");
+    }
+
+    @Test
+    void startsNoProcessWhileAnotherClusterHasOneOfItsPorts() throws IOException {
+        LocalCluster cluster = LocalCluster.configure(directory, DEFAULTS);
+        List<String> startedNames = new ArrayList<>();
+        cluster.setCommandRewriter((name, _) -> {
+            startedNames.add(name);
+            return List.of("false");
+        });
+        int port = GrpcChannels.parseAddress(
+                        cluster.listAddresses(Role.STORAGE_NODE).getLast())
+                .getPort();
+
+        try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.ofLiteral(ClusterLayout.HOST))) {
+            assertThatThrownBy(cluster::start).hasMessageContaining("Port %d of node-3 is already in use", port);
+        }
+        assertThat(startedNames).isEmpty();
+    }
+
+    @Test
+    void ignoresHealthResponseOfAnotherProcess() throws Exception {
+        LocalCluster cluster = LocalCluster.configure(directory, DEFAULTS);
+        cluster.setCommandRewriter((_, _) -> List.of("sleep", "120"));
+        cluster.startProcess("blob-1");
+        ProcessStatus process = cluster.getProcess("blob-1");
+        HttpServer server = HttpServer.create(
+                new InetSocketAddress(
+                        ClusterLayout.HOST, URI.create(process.statusUrl()).getPort()),
+                0);
+        server.createContext("/health", exchange -> {
+            ProcessHandle.of(process.pid()).ifPresent(ProcessHandle::destroyForcibly);
+            exchange.getResponseHeaders()
+                    .set(
+                            StatusServer.PROCESS_ID_HEADER,
+                            Long.toString(ProcessHandle.current().pid()));
+            StatusServer.sendText(exchange, 200, "text/plain", "ready");
+        });
+        server.start();
+        try {
+            assertThatThrownBy(() -> cluster.awaitReady("blob-1")).hasMessageContaining("blob-1 exited");
+        } finally {
+            server.stop(0);
+            cluster.kill();
+        }
+    }
+
+    @Test
+    void stopsExecutorWhoseLogWasRotated() throws Exception {
+        LocalCluster cluster = LocalCluster.configure(directory, DEFAULTS);
+        Process executor = new ProcessBuilder("sleep", "120").start();
+        try {
+            PidFile.write(directory.resolve("executors/executor-2.pid"), executor.toHandle());
+
+            cluster.stop();
+
+            assertThat(PidFile.isRunning(executor.toHandle())).isFalse();
+        } finally {
+            executor.destroyForcibly();
+        }
     }
 
     @Test

@@ -83,7 +83,7 @@ public final class LoopbackPorts {
         }
     }
 
-    private static boolean isPortFree(int port) {
+    public static boolean isPortFree(int port) {
         try (ServerSocket socket = new ServerSocket()) {
             socket.setReuseAddress(true);
             socket.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port));

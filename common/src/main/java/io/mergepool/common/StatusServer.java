@@ -24,6 +24,9 @@ import java.util.function.Supplier;
 
 /** A role's HTTP(S) listener on --status-port. /health answers 503 until the readiness check is set and passes. */
 public final class StatusServer implements AutoCloseable {
+    /** The response header of /health that tells a process from another one that has taken its port. */
+    public static final String PROCESS_ID_HEADER = "Mergepool-Process-Id";
+
     private static final int MAX_CONNECTION_COUNT = 1_000;
     private static final int REQUEST_TIMEOUT_SECONDS = 30;
 
@@ -68,6 +71,10 @@ public final class StatusServer implements AutoCloseable {
         new ProcessorMetrics().bindTo(registry);
         new FileDescriptorMetrics().bindTo(registry);
         addHandler("/health", exchange -> {
+            exchange.getResponseHeaders()
+                    .set(
+                            PROCESS_ID_HEADER,
+                            Long.toString(ProcessHandle.current().pid()));
             Optional<String> problem = problemCheck
                     .get()
                     .or(() -> readinessCheck.getAsBoolean() ? Optional.empty() : Optional.of("not ready"));
