@@ -29,6 +29,9 @@ import java.util.ArrayList;
 import java.util.Calendar;
 import java.util.List;
 import java.util.TimeZone;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -333,12 +336,83 @@ class JdbcDriverTest {
     }
 
     @Test
+    void readsDatesAndTimesOfEveryYear() throws SQLException {
+        List<LocalDate> dates = Stream.of("-0044-03-15", "0000-01-01", "1582-10-10", "9999-12-31", "+12026-11-25")
+                .map(LocalDate::parse)
+                .toList();
+        for (LocalDate date : dates) {
+            bindStatement(
+                            "INSERT INTO t (k, d, u) VALUES (?, ?, ?)",
+                            date.toEpochDay(),
+                            date,
+                            date.atTime(1, 2, 3, 4000))
+                    .execute();
+        }
+
+        ResultSet result = statement.executeQuery("SELECT d, u, CAST(NULL AS DATE) FROM t ORDER BY k");
+        for (LocalDate date : dates) {
+            assertThat(result.next()).isTrue();
+            assertThat(result.getObject(1, LocalDate.class)).isEqualTo(date);
+            assertThat(result.getString(1)).isEqualTo(date.toString());
+            assertThat(result.getObject(2, LocalDateTime.class)).isEqualTo(date.atTime(1, 2, 3, 4000));
+            assertThat(result.getDate(3)).isNull();
+        }
+    }
+
+    @Test
+    void readsDatesAcrossBatches() throws SQLException {
+        statement.execute("INSERT INTO t (k) VALUES "
+                + IntStream.range(0, 400).mapToObj(key -> "(" + key + ")").collect(Collectors.joining(", ")));
+
+        ResultSet result = statement.executeQuery(
+                "SELECT a.k * 400 + b.k, DATE '1970-01-01' + CAST(a.k * 400 + b.k AS INT) FROM t a, t b");
+        int rowCount = 0;
+        for (; result.next(); rowCount++) {
+            assertThat(result.getObject(2, LocalDate.class).toEpochDay()).isEqualTo(result.getLong(1));
+        }
+        assertThat(rowCount).isEqualTo(160_000);
+    }
+
+    @Test
+    void keepsTimeOfDayAndDigitsOfLargeDouble() throws SQLException {
+        ResultSet result = statement.executeQuery(
+                "SELECT TIMESTAMP '2026-11-25 13:00:00', TIMESTAMP '2026-11-25 00:00:00', CAST(4611686018427387904 AS DOUBLE)");
+        assertThat(result.next()).isTrue();
+        assertThatThrownBy(() -> result.getDate(1)).isInstanceOf(SQLDataException.class);
+        assertThatThrownBy(() -> result.getObject(1, LocalDate.class)).isInstanceOf(SQLDataException.class);
+        assertThat(result.getDate(2)).isEqualTo(Date.valueOf("2026-11-25"));
+        assertThat(result.getBigDecimal(3)).isEqualTo(BigDecimal.valueOf(1L << 62));
+    }
+
+    @Test
+    void matchesColumnPatternsWithEscapeAndWithoutCase() throws SQLException {
+        statement.execute("CREATE TABLE p (z_a INT PRIMARY KEY, zba INT, \"Z.c\" INT)");
+
+        assertThat(listColumnNames("z" + connection.getMetaData().getSearchStringEscape() + "_a"))
+                .containsExactly("z_a");
+        assertThat(listColumnNames("Z_A")).containsExactly("z_a", "zba");
+        assertThat(listColumnNames("z.%")).containsExactly("Z.c");
+        assertThat(listColumnNames(null)).hasSize(3);
+        assertThat(connection.getMetaData().storesUpperCaseIdentifiers()).isFalse();
+    }
+
+    private List<String> listColumnNames(String pattern) throws SQLException {
+        List<String> names = new ArrayList<>();
+        try (ResultSet columns = connection.getMetaData().getColumns(null, null, "p", pattern)) {
+            while (columns.next()) {
+                names.add(columns.getString("COLUMN_NAME"));
+            }
+        }
+        return names;
+    }
+
+    @Test
     void followsJdbcContractForUrlQuotingAndClosedConnection() throws SQLException {
         assertThat(connection.getMetaData().getURL()).matches("jdbc:mergepool://[^?]+");
         assertThat(statement.enquoteLiteral("it's")).isEqualTo("'it''s'");
         assertThatThrownBy(() -> connection.isValid(-1)).isInstanceOf(SQLException.class);
-        assertThatThrownBy(() -> connection.setNetworkTimeout(Runnable::run, 1000))
-                .isInstanceOf(SQLFeatureNotSupportedException.class);
+        assertThatThrownBy(() -> connection.setNetworkTimeout(Runnable::run, -1))
+                .isInstanceOf(SQLException.class);
 
         connection.close();
 

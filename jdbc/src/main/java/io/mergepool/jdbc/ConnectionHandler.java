@@ -4,13 +4,11 @@ import static io.mergepool.jdbc.SqlExceptions.createUnsupported;
 
 import java.lang.reflect.Method;
 import java.sql.Connection;
-import java.sql.DatabaseMetaData;
-import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.SQLNonTransientConnectionException;
 import java.sql.Statement;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** A connection that is always in auto-commit mode, and refuses every call that assumes otherwise. */
@@ -20,26 +18,26 @@ final class ConnectionHandler extends ProxyHandler<Connection> {
     private static final Set<String> METHODS_ALLOWED_AFTER_CLOSE =
             Set.of("abort", "close", "isClosed", "isValid", "setClientInfo");
 
-    private final Connection arrowConnection;
+    private final ArrowConnection arrowConnection;
     private final String url;
     private volatile boolean isReadOnly;
 
     /** @param url the driver's URL without its properties, which can hold a token */
-    ConnectionHandler(Connection arrowConnection, String url) {
+    ConnectionHandler(ArrowConnection arrowConnection, String url) {
         super(Connection.class);
         this.arrowConnection = arrowConnection;
         this.url = url;
     }
 
-    PreparedStatement prepareArrowStatement(String sql) throws SQLException {
-        return arrowConnection.prepareStatement(sql);
+    ArrowConnection getArrowConnection() {
+        return arrowConnection;
     }
 
     @Override
     @Nullable
     Object handleCall(Method method, Object[] arguments) throws Exception {
-        if (arrowConnection.isClosed() && !METHODS_ALLOWED_AFTER_CLOSE.contains(method.getName())) {
-            throw new SQLNonTransientConnectionException("The connection is closed", "08003");
+        if (!METHODS_ALLOWED_AFTER_CLOSE.contains(method.getName())) {
+            arrowConnection.checkOpen();
         }
         return switch (method.getName()) {
             case "createStatement" -> {
@@ -55,8 +53,24 @@ final class ConnectionHandler extends ProxyHandler<Connection> {
                 yield new StatementHandler(this, (String) arguments[0]).getProxy();
             }
             case "prepareCall" -> throw createUnsupported("stored procedures");
-            // The Arrow driver stores the timeout without applying it.
-            case "setNetworkTimeout" -> requireValue(arguments[1], 0, "network timeouts; use setQueryTimeout");
+            case "getNetworkTimeout" -> arrowConnection.getNetworkTimeoutMillis();
+            case "setNetworkTimeout" -> {
+                arrowConnection.setNetworkTimeoutMillis(requireTimeout(method, (Integer) arguments[1]));
+                yield null;
+            }
+            case "isClosed" -> arrowConnection.isClosed();
+            case "close" -> {
+                arrowConnection.close();
+                yield null;
+            }
+            case "abort" -> {
+                if (!(arguments[0] instanceof Executor executor)) {
+                    throw new SQLException("abort needs an executor", "HY009");
+                }
+                arrowConnection.abortCalls("The connection was aborted during the call");
+                executor.execute(arrowConnection::close);
+                yield null;
+            }
             case "commit", "rollback", "setSavepoint", "releaseSavepoint" -> throw createUnsupported(TRANSACTIONS);
             case "setAutoCommit" -> requireValue(arguments[0], true, TRANSACTIONS);
             case "setTransactionIsolation" -> requireValue(arguments[0], Connection.TRANSACTION_NONE, TRANSACTIONS);
@@ -70,9 +84,9 @@ final class ConnectionHandler extends ProxyHandler<Connection> {
                 isReadOnly = (Boolean) arguments[0];
                 yield null;
             }
-            case "isValid" -> isValid((Integer) arguments[0]);
-            case "getMetaData" -> new MetadataHandler(arrowConnection.getMetaData()).getProxy();
-            default -> method.invoke(arrowConnection, arguments);
+            case "isValid" -> isValid(requireTimeout(method, (Integer) arguments[0]));
+            case "getMetaData" -> new MetadataHandler(getProxy(), arrowConnection, url).getProxy();
+            default -> method.invoke(arrowConnection.getConnection(), arguments);
         };
     }
 
@@ -94,43 +108,19 @@ final class ConnectionHandler extends ProxyHandler<Connection> {
         return actual;
     }
 
-    private boolean isValid(int timeoutSeconds) throws SQLException {
-        if (timeoutSeconds < 0) {
-            throw new SQLException("isValid needs a timeout of 0 or more: " + timeoutSeconds, "HY024");
+    private static int requireTimeout(Method method, int timeout) throws SQLException {
+        if (timeout < 0) {
+            throw new SQLException(method.getName() + " needs a timeout of 0 or more: " + timeout, "HY024");
         }
+        return timeout;
+    }
+
+    private boolean isValid(int timeoutSeconds) {
         try (Statement statement = getProxy().createStatement()) {
             statement.setQueryTimeout(timeoutSeconds);
             return statement.executeQuery("SELECT 1").next();
         } catch (SQLException error) {
             return false;
-        }
-    }
-
-    private final class MetadataHandler extends ProxyHandler<DatabaseMetaData> {
-        private final DatabaseMetaData arrowMetadata;
-
-        MetadataHandler(DatabaseMetaData arrowMetadata) {
-            super(DatabaseMetaData.class);
-            this.arrowMetadata = arrowMetadata;
-        }
-
-        @Override
-        @Nullable
-        Object handleCall(Method method, Object[] arguments) throws Exception {
-            return switch (method.getName()) {
-                case "getConnection" -> ConnectionHandler.this.getProxy();
-                case "getURL" -> url;
-                case "getTypeInfo" -> {
-                    Statement statement = ConnectionHandler.this.getProxy().createStatement();
-                    statement.closeOnCompletion();
-                    yield statement.executeQuery(ServerType.createTypeInfoQuery());
-                }
-                case "getDriverName" -> "Mergepool JDBC Driver";
-                case "getDriverVersion" -> MergepoolDriver.MAJOR_VERSION + "." + MergepoolDriver.MINOR_VERSION;
-                case "getDriverMajorVersion" -> MergepoolDriver.MAJOR_VERSION;
-                case "getDriverMinorVersion" -> MergepoolDriver.MINOR_VERSION;
-                default -> method.invoke(arrowMetadata, arguments);
-            };
         }
     }
 }

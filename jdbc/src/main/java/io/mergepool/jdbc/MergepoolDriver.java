@@ -6,7 +6,9 @@ import java.sql.DriverManager;
 import java.sql.DriverPropertyInfo;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
+import java.util.Optional;
 import java.util.Properties;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.logging.Logger;
 import org.apache.arrow.driver.jdbc.ArrowFlightJdbcDriver;
 import org.jspecify.annotations.Nullable;
@@ -43,12 +45,17 @@ public final class MergepoolDriver implements Driver {
         }
         // The Arrow driver sends properties that it does not know as headers.
         arrowProperties.put(TaggedValues.ENCODING_HEADER, TaggedValues.ENCODING_NAME);
+        AtomicReference<@Nullable ArrowConnection> openedConnection = new AtomicReference<>();
         try {
-            return new ConnectionHandler(
-                            arrowDriver.connect(toArrowUrl(url), arrowProperties), url.replaceFirst("[?;].*", ""))
-                    .getProxy();
-        } catch (SQLException | RuntimeException error) {
-            throw SqlExceptions.translateError(error);
+            return new Execution().runWithTimeout(DriverManager.getLoginTimeout(), () -> {
+                ArrowConnection connection = new ArrowConnection(arrowDriver.connect(toArrowUrl(url), arrowProperties));
+                openedConnection.set(connection);
+                return new ConnectionHandler(connection, url.replaceFirst("[?;].*", "")).getProxy();
+            });
+        } catch (SQLException error) {
+            // The timeout may expire just after the handshake.
+            Optional.ofNullable(openedConnection.get()).ifPresent(ArrowConnection::close);
+            throw error;
         }
     }
 

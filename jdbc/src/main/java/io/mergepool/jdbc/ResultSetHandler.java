@@ -9,11 +9,13 @@ import java.sql.SQLException;
 import java.sql.Types;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import org.apache.arrow.driver.jdbc.shaded.org.apache.arrow.vector.VectorSchemaRoot;
 import org.jspecify.annotations.Nullable;
 
 /** Reads each value from the Arrow driver in its exact form, and converts it with {@link ResultValues}. */
 final class ResultSetHandler extends ProxyHandler<ResultSet> {
     private final StatementHandler statement;
+    private final ArrowConnection arrowConnection;
     private final Execution execution;
     private final ResultSet arrowResult;
     private final long maxRows;
@@ -24,12 +26,14 @@ final class ResultSetHandler extends ProxyHandler<ResultSet> {
 
     /** @param maxRows 0 for no limit */
     ResultSetHandler(StatementHandler statement, Execution execution, ResultSet arrowResult, long maxRows)
-            throws SQLException {
+            throws SQLException, ReflectiveOperationException {
         super(ResultSet.class);
         this.statement = statement;
         this.execution = execution;
         this.arrowResult = arrowResult;
         this.maxRows = maxRows;
+        this.arrowConnection = statement.getArrowConnection();
+        ArrowInternals.useStreamSchema(arrowResult);
         ResultSetMetaData metadata = arrowResult.getMetaData();
         columnTypes = new int[metadata.getColumnCount()];
         for (int index = 0; index < columnTypes.length; index++) {
@@ -43,8 +47,8 @@ final class ResultSetHandler extends ProxyHandler<ResultSet> {
         if (arguments.length > 0 && method.getName().startsWith("get")) {
             Object option = arguments.length > 1 ? arguments[1] : null;
             Class<?> type = option instanceof Class<?> requestedType ? requestedType : method.getReturnType();
-            Object value = readValue(
-                    arguments[0] instanceof String label ? arrowResult.findColumn(label) : (Integer) arguments[0]);
+            Object value = arrowConnection.<@Nullable Object>readBuffers(() -> readValue(
+                    arguments[0] instanceof String label ? arrowResult.findColumn(label) : (Integer) arguments[0]));
             wasNull = value == null;
             Object converted = ResultValues.convertValue(value, type, LegacyTimes.getTimeZone(option));
             return option instanceof Integer scale && converted instanceof BigDecimal decimal
@@ -60,6 +64,7 @@ final class ResultSetHandler extends ProxyHandler<ResultSet> {
             case "isFirst" -> !isExhausted && rowCount == 1;
             case "isAfterLast" -> isExhausted && rowCount > 0;
             case "isBeforeFirst", "isLast" -> throw SqlExceptions.createUnsupported("ResultSet." + method.getName());
+            case "isClosed" -> arrowConnection.isClosed() || arrowResult.isClosed();
             case "getStatement" -> statement.getProxy();
             case "close" -> {
                 if (!arrowResult.isClosed()) {
@@ -72,22 +77,29 @@ final class ResultSetHandler extends ProxyHandler<ResultSet> {
         };
     }
 
-    void closeStream() throws SQLException {
-        arrowResult.close();
+    void closeStream() {
+        arrowConnection.closeResult(execution, arrowResult);
     }
 
-    private boolean advanceRow() throws SQLException {
-        try {
-            isExhausted = isExhausted || (maxRows > 0 && rowCount == maxRows) || !execution.runCall(arrowResult::next);
-        } catch (SQLException error) {
-            statement.abandonIfInterrupted();
-            throw error;
+    private boolean advanceRow() throws Exception {
+        if (isExhausted || (maxRows > 0 && rowCount == maxRows)) {
+            isExhausted = true;
+            return false;
         }
+        execution.checkFailure();
+        // Only the step beyond a batch waits for the node, and needs timers.
+        isExhausted = !arrowConnection.readBuffers(this::advanceWithinBatch)
+                && !statement.runCall(execution, arrowResult::next);
         rowCount += isExhausted ? 0 : 1;
         return !isExhausted;
     }
 
-    private @Nullable Object readValue(int columnIndex) throws SQLException {
+    private boolean advanceWithinBatch() throws SQLException, ReflectiveOperationException {
+        VectorSchemaRoot batch = ArrowInternals.getBatch(arrowResult);
+        return batch != null && arrowResult.getRow() < batch.getRowCount() && arrowResult.next();
+    }
+
+    private @Nullable Object readValue(int columnIndex) throws SQLException, ReflectiveOperationException {
         if (columnIndex < 1 || columnIndex > columnTypes.length) {
             throw new SQLException(
                     "Expected a columnIndex of 1 to %d: %d".formatted(columnTypes.length, columnIndex), "07009");
@@ -98,9 +110,12 @@ final class ResultSetHandler extends ProxyHandler<ResultSet> {
         return switch (columnTypes[columnIndex - 1]) {
             case Types.TIMESTAMP -> arrowResult.getObject(columnIndex, LocalDateTime.class);
             case Types.DATE -> {
-                // Every other getter of the Arrow driver passes a date through the JVM's time zone.
-                String text = arrowResult.getString(columnIndex);
-                yield text == null ? null : LocalDate.parse(text);
+                // The Arrow driver's getters pass a date through the JVM's time zone, or keep four digits of its year.
+                int rowIndex = arrowResult.getRow() - 1;
+                Object dayCount = ArrowInternals.getBatch(arrowResult)
+                        .getVector(columnIndex - 1)
+                        .getObject(rowIndex);
+                yield dayCount == null ? null : LocalDate.ofEpochDay((Integer) dayCount);
             }
             default -> arrowResult.getObject(columnIndex);
         };

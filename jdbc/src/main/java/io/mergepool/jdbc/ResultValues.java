@@ -14,6 +14,7 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
@@ -30,15 +31,15 @@ final class ResultValues {
             Map.entry(String.class, ResultValues::formatValue),
             Map.entry(Reader.class, value -> new StringReader(formatValue(value))),
             Map.entry(Boolean.class, ResultValues::toBoolean),
-            Map.entry(Byte.class, value -> toExactDecimal(value).byteValueExact()),
-            Map.entry(Short.class, value -> toExactDecimal(value).shortValueExact()),
-            Map.entry(Integer.class, value -> toExactDecimal(value).intValueExact()),
-            Map.entry(Long.class, value -> toExactDecimal(value).longValueExact()),
-            Map.entry(BigInteger.class, value -> toExactDecimal(value).toBigIntegerExact()),
+            Map.entry(Byte.class, value -> toDecimal(value).byteValueExact()),
+            Map.entry(Short.class, value -> toDecimal(value).shortValueExact()),
+            Map.entry(Integer.class, value -> toDecimal(value).intValueExact()),
+            Map.entry(Long.class, value -> toDecimal(value).longValueExact()),
+            Map.entry(BigInteger.class, value -> toDecimal(value).toBigIntegerExact()),
             Map.entry(BigDecimal.class, ResultValues::toDecimal),
             Map.entry(Double.class, ResultValues::toDouble),
             Map.entry(Float.class, value -> toFloat(toDouble(value))),
-            Map.entry(LocalDate.class, value -> toDateTime(value).toLocalDate()),
+            Map.entry(LocalDate.class, ResultValues::toLocalDate),
             Map.entry(LocalDateTime.class, ResultValues::toDateTime),
             Map.entry(Instant.class, value -> toDateTime(value).toInstant(ZoneOffset.UTC)),
             Map.entry(OffsetDateTime.class, value -> toDateTime(value).atOffset(ZoneOffset.UTC)),
@@ -66,7 +67,7 @@ final class ResultValues {
                 return toTimestamp(toDateTime(value), zone);
             }
             if (type == Date.class || (type == Object.class && value instanceof LocalDate)) {
-                return toDate(toDateTime(value).toLocalDate(), zone);
+                return toDate(toLocalDate(value), zone);
             }
             Class<?> wrapperType = WRAPPER_TYPES.get(type);
             if (wrapperType.isInstance(value)) {
@@ -108,14 +109,12 @@ final class ResultValues {
             case BigDecimal decimal -> decimal;
             case Integer number -> BigDecimal.valueOf(number);
             case Long number -> BigDecimal.valueOf(number);
+            // The shortest decimal form of a double above 2^53 is another integer than the double.
+            case Double number when Math.ulp(number) > 1 -> new BigDecimal(number);
+            case Float number when Math.ulp(number) > 1 -> new BigDecimal(number);
             case Boolean isTrue -> isTrue ? BigDecimal.ONE : BigDecimal.ZERO;
             default -> new BigDecimal(value.toString().strip());
         };
-    }
-
-    /** The shortest decimal form of a double above 2^53 is another integer than the double. */
-    private static BigDecimal toExactDecimal(Object value) {
-        return value instanceof Double || value instanceof Float ? new BigDecimal(toDouble(value)) : toDecimal(value);
     }
 
     private static double toDouble(Object value) {
@@ -127,6 +126,14 @@ final class ResultValues {
             throw new ArithmeticException("Overflow");
         }
         return (float) value;
+    }
+
+    private static LocalDate toLocalDate(Object value) {
+        LocalDateTime time = toDateTime(value);
+        if (!time.toLocalTime().equals(LocalTime.MIDNIGHT)) {
+            throw new DateTimeException("it has a time of day");
+        }
+        return time.toLocalDate();
     }
 
     private static LocalDateTime toDateTime(Object value) {

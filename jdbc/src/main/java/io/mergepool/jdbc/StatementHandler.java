@@ -17,24 +17,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A Statement or PreparedStatement. It keeps the parameters, the batch and the result itself, and gives the Arrow
- * driver a complete request for each execution. Only {@code cancel} may be called by another thread.
+ * driver a complete request for each execution. Only {@code cancel} and {@code close} may be called by another thread.
  */
 final class StatementHandler extends ProxyHandler<Statement> {
     private static final String BATCH_REFUSAL = "A batch of parameter rows for ";
 
     private final ConnectionHandler connection;
+    private final ArrowConnection arrowConnection;
     private final @Nullable String preparedSql;
     private final @Nullable String[] parameters;
     private final List<Command> batch = new ArrayList<>();
     private volatile Execution execution = new Execution();
-    private @Nullable PreparedStatement arrowStatement;
-    private @Nullable ResultSetHandler result;
+    private volatile @Nullable PreparedStatement arrowStatement;
+    private volatile @Nullable ResultSetHandler result;
     private long updateCount = -1;
     private long maxRows;
     private int timeoutSeconds;
     private int fetchSize;
     private boolean closesOnCompletion;
-    private boolean isClosed;
+    private volatile boolean isClosed;
 
     /** @param parameters in the encoding of {@link TaggedValues} */
     private record Command(String sql, List<String> parameters) {}
@@ -43,10 +44,10 @@ final class StatementHandler extends ProxyHandler<Statement> {
         super(preparedSql == null ? Statement.class : PreparedStatement.class);
         this.connection = connection;
         this.preparedSql = preparedSql;
-        arrowStatement = preparedSql == null ? null : connection.prepareArrowStatement(preparedSql);
-        int parameterCount = arrowStatement == null
+        this.arrowConnection = connection.getArrowConnection();
+        int parameterCount = preparedSql == null
                 ? 0
-                : arrowStatement.getParameterMetaData().getParameterCount();
+                : describeStatement().getParameterMetaData().getParameterCount();
         parameters = new String[parameterCount];
     }
 
@@ -54,7 +55,7 @@ final class StatementHandler extends ProxyHandler<Statement> {
     @Nullable
     Object handleCall(Method method, Object[] arguments) throws Exception {
         String name = method.getName();
-        boolean isOpen = !isClosed && !connection.getProxy().isClosed();
+        boolean isOpen = !isClosed && !arrowConnection.isClosed();
         if (name.equals("isClosed")) {
             return !isOpen;
         }
@@ -67,6 +68,9 @@ final class StatementHandler extends ProxyHandler<Statement> {
         if (method.getReturnType() == void.class) {
             changeState(method, arguments);
             return null;
+        }
+        if (name.startsWith("execute")) {
+            startExecution();
         }
         return switch (name) {
             case "execute" -> executeCommand(createCommand(arguments), true, true);
@@ -101,11 +105,8 @@ final class StatementHandler extends ProxyHandler<Statement> {
             case "getWarnings" -> null;
             case "isPoolable" -> preparedSql != null;
             case "isCloseOnCompletion" -> closesOnCompletion;
-            case "getMetaData" ->
-                new ResultMetadataHandler(
-                                getArrowStatement(requireNonNull(preparedSql)).getMetaData())
-                        .getProxy();
-            case "getParameterMetaData" -> method.invoke(getArrowStatement(requireNonNull(preparedSql)));
+            case "getMetaData" -> new ResultMetadataHandler(describeStatement().getMetaData()).getProxy();
+            case "getParameterMetaData" -> method.invoke(describeStatement());
             case "enquoteLiteral", "enquoteIdentifier", "isSimpleIdentifier" -> invokeDefaultMethod(method, arguments);
             default -> throw createUnsupported("Statement." + name);
         };
@@ -184,7 +185,7 @@ final class StatementHandler extends ProxyHandler<Statement> {
                 result = new ResultSetHandler(this, execution, statement.executeQuery(), maxRows);
                 return true;
             }
-            updateCount = statement.executeLargeUpdate();
+            updateCount = sendWrite(statement::executeLargeUpdate);
             return false;
         });
     }
@@ -218,7 +219,7 @@ final class StatementHandler extends ProxyHandler<Statement> {
             if (!String.valueOf(error.getMessage()).startsWith(BATCH_REFUSAL)) {
                 throw error;
             }
-            closeArrowStatement();
+            startExecution();
             return false;
         }
     }
@@ -231,32 +232,58 @@ final class StatementHandler extends ProxyHandler<Statement> {
         for (Command command : commands) {
             bindCommand(command).addBatch();
         }
-        return statement.executeLargeBatch();
+        return sendWrite(statement::executeLargeBatch);
+    }
+
+    private static <T> T sendWrite(Callable<T> call) throws SQLException {
+        try {
+            return call.call();
+        } catch (Exception error) {
+            throw SqlExceptions.translateWriteError(error);
+        }
+    }
+
+    /** The commands of a batch share one execution, so that a cancellation between two of them is not lost. */
+    private void startExecution() {
+        execution = new Execution();
+        discardResult();
     }
 
     private <T> T runExecution(Callable<T> call) throws SQLException {
-        discardResult();
-        execution = new Execution();
         try {
-            return execution.runWithTimeout(timeoutSeconds, call);
-        } finally {
-            abandonIfInterrupted();
+            return runCall(execution, () -> {
+                if (isClosed) {
+                    throw new SQLException("The statement is closed", "HY010");
+                }
+                return call.call();
+            });
+        } catch (SQLException error) {
+            discardResult();
+            closeArrowStatement();
+            throw error;
         }
     }
 
-    /** Ends the request of an interrupted call. The Arrow driver cannot use a cancelled statement again. */
-    void abandonIfInterrupted() throws SQLException {
-        if (execution.hasFailed() && arrowStatement != null) {
-            arrowStatement.cancel();
-            arrowStatement = null;
-        }
+    ArrowConnection getArrowConnection() {
+        return arrowConnection;
+    }
+
+    <T> T runCall(Execution callExecution, Callable<T> call) throws SQLException {
+        return arrowConnection.runCall(callExecution, timeoutSeconds, call);
+    }
+
+    /** Returns the prepared statement for its metadata. After a failed execution, that prepares it again. */
+    private PreparedStatement describeStatement() throws SQLException {
+        return runCall(new Execution(), () -> getArrowStatement(requireNonNull(preparedSql)));
     }
 
     private PreparedStatement getArrowStatement(String sql) throws SQLException {
-        if (arrowStatement == null) {
-            arrowStatement = connection.prepareArrowStatement(sql);
+        PreparedStatement statement = arrowStatement;
+        if (statement == null) {
+            statement = arrowConnection.prepareStatement(sql);
+            arrowStatement = statement;
         }
-        return arrowStatement;
+        return statement;
     }
 
     private PreparedStatement bindCommand(Command command) throws SQLException {
@@ -286,35 +313,35 @@ final class StatementHandler extends ProxyHandler<Statement> {
         return isQuery;
     }
 
-    void handleResultClosed() throws SQLException {
+    void handleResultClosed() {
         if (closesOnCompletion) {
             closeStatement();
         }
     }
 
-    private void discardResult() throws SQLException {
+    private void discardResult() {
         updateCount = -1;
-        if (result != null) {
-            ResultSetHandler previousResult = result;
-            result = null;
+        ResultSetHandler previousResult = result;
+        result = null;
+        if (previousResult != null) {
             previousResult.closeStream();
         }
     }
 
-    private void closeArrowStatement() throws SQLException {
-        if (arrowStatement != null) {
-            PreparedStatement previousStatement = arrowStatement;
-            arrowStatement = null;
-            previousStatement.close();
+    private void closeArrowStatement() {
+        PreparedStatement previousStatement = arrowStatement;
+        arrowStatement = null;
+        if (previousStatement != null) {
+            arrowConnection.closeStatement(previousStatement);
         }
     }
 
-    private void closeStatement() throws SQLException {
+    private void closeStatement() {
         isClosed = true;
-        // Closing a prepared statement is a request too, so the timeout applies.
-        runExecution(() -> {
-            closeArrowStatement();
-            return true;
-        });
+        Execution lastExecution = execution;
+        lastExecution.cancelCalls();
+        lastExecution.awaitCalls();
+        discardResult();
+        closeArrowStatement();
     }
 }

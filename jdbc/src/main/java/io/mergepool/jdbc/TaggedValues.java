@@ -122,9 +122,9 @@ final class TaggedValues {
     }
 
     /** UTF-8 encoders replace an unpaired surrogate with a question mark. */
-    private static String requireUnicode(String text) throws SQLException {
+    static String requireUnicode(String text) throws SQLException {
         if (text.codePoints().anyMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE)) {
-            throw new SQLDataException("A string parameter contains an unpaired surrogate", "22021");
+            throw new SQLDataException("The text contains an unpaired surrogate", "22021");
         }
         return text;
     }
