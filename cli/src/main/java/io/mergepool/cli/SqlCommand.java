@@ -1,11 +1,12 @@
 package io.mergepool.cli;
 
-import com.google.common.base.Splitter;
 import io.mergepool.client.MergepoolClient;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
+import java.io.StringReader;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -58,14 +59,17 @@ final class SqlCommand implements Callable<Integer> {
                 connection.connectAsTenant(tenantName).withRetryListener(new RetryReporter(errors::println))) {
             StatementRunner runner = new StatementRunner(client, output, producerId, new AtomicLong(batchNumber));
             if (script != null) {
-                runner.runScript(Splitter.on('\n').split(script).iterator(), format.getFormat());
+                runner.runScript(new StringReader(script), format.getFormat());
             } else if (ProgressBar.isInteractive()) {
                 new SqlShell(runner, errors, format.getFormat()).readStatements();
             } else {
                 BufferedReader input =
                         new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8.newDecoder()));
-                runner.runScript(input.lines().iterator(), format.getFormat());
+                runner.runScript(input, format.getFormat());
             }
+        } catch (CharacterCodingException _) {
+            throw new IOException(
+                    "Standard input is not valid UTF-8. The statements whose results are printed have run");
         }
         return 0;
     }

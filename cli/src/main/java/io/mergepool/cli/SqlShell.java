@@ -1,11 +1,12 @@
 package io.mergepool.cli;
 
 import com.google.common.base.Enums;
-import com.google.common.base.Splitter;
+import io.mergepool.cli.StatementSplitter.Statement;
 import io.mergepool.common.MergepoolException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Locale;
+import java.util.Optional;
 import org.jline.reader.EndOfFileException;
 import org.jline.reader.LineReader;
 import org.jline.reader.LineReaderBuilder;
@@ -67,10 +68,11 @@ final class SqlShell {
             return true;
         }
         try {
-            for (String line : Splitter.on('\n').split(input)) {
-                for (String statement : splitter.addLine(line)) {
+            for (char character : (input + '\n').toCharArray()) {
+                Optional<Statement> statement = splitter.addCharacter(character);
+                if (statement.isPresent()) {
                     long startNanos = System.nanoTime();
-                    long rowCount = runner.runStatement(statement, format);
+                    long rowCount = runner.runStatement(statement.get(), format);
                     errors.printf(
                             "(%d %s, %.3f s)%n",
                             rowCount, rowCount == 1 ? "row" : "rows", (System.nanoTime() - startNanos) / 1e9);

@@ -1,36 +1,36 @@
 package io.mergepool.cli;
 
+import io.mergepool.cli.StatementSplitter.Statement;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.client.QueryResult;
 import io.mergepool.common.MergepoolException;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.util.Iterator;
+import java.io.Reader;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.regex.Pattern;
 import org.apache.arrow.vector.types.pojo.Field;
 
 /** Runs SQL statements under consecutive batch numbers and streams their results to the output. */
 record StatementRunner(MergepoolClient client, PrintWriter output, String producerId, AtomicLong nextBatchNumber) {
-    private static final Pattern UPDATE_KEYWORD =
-            Pattern.compile("\\b(INSERT|UPDATE|DELETE|TRUNCATE|ALTER)\\b", Pattern.CASE_INSENSITIVE);
-
-    /** Runs the statements in {@code lines} in order and stops at the first error. */
-    void runScript(Iterator<String> lines, OutputFormat format) throws IOException {
+    /** Runs the statements in {@code script} in order and stops at the first error. */
+    void runScript(Reader script, OutputFormat format) throws IOException {
         StatementSplitter splitter = new StatementSplitter();
-        while (lines.hasNext()) {
-            for (String statement : splitter.addLine(lines.next())) {
-                runStatement(statement, format);
+        for (boolean isAtEnd = false; !isAtEnd; ) {
+            int character = script.read();
+            isAtEnd = character < 0;
+            Optional<Statement> statement =
+                    isAtEnd ? splitter.takeRemainder() : splitter.addCharacter((char) character);
+            if (statement.isPresent()) {
+                runStatement(statement.get(), format);
             }
-        }
-        for (String statement : splitter.takeRemainder()) {
-            runStatement(statement, format);
         }
     }
 
     /** Returns the number of rows printed. */
-    long runStatement(String statement, OutputFormat format) throws IOException {
-        try (QueryResult result = startStatement(statement)) {
+    long runStatement(Statement statement, OutputFormat format) throws IOException {
+        long batchNumber = nextBatchNumber.getAndIncrement();
+        try (QueryResult result = client.queryWithId(producerId, batchNumber, statement.sql())) {
             RowWriter writer = format.createWriter(
                     output,
                     result.getRoot().getSchema().getFields().stream()
@@ -47,22 +47,14 @@ record StatementRunner(MergepoolClient client, PrintWriter output, String produc
             writer.finishOutput();
             checkOutput();
             return rowCount;
-        }
-    }
-
-    private QueryResult startStatement(String statement) {
-        long batchNumber = nextBatchNumber.getAndIncrement();
-        try {
-            return client.queryWithId(producerId, batchNumber, statement);
         } catch (MergepoolException error) {
-            if (!error.getCode().isRetriable()
-                    || !UPDATE_KEYWORD.matcher(statement).find()) {
+            if (!error.getCode().isRetriable() || !MergepoolClient.mayWrite(statement.sql())) {
                 throw error;
             }
             throw new MergepoolException(
                     error.getCode(),
-                    "%s. The statement may be partly applied; to complete it, repeat it with --producer-id %s --batch-number %d"
-                            .formatted(error.getMessage(), producerId, batchNumber),
+                    "%s. The statement that starts on line %d may be partly applied; to complete it, repeat its exact text with --producer-id %s --batch-number %d"
+                            .formatted(error.getMessage(), statement.lineNumber(), producerId, batchNumber),
                     error);
         }
     }

@@ -1,57 +1,111 @@
 package io.mergepool.cli;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Optional;
 
-/** Splits SQL text, line by line, at the semicolons outside quotes and comments. */
+/**
+ * Splits SQL text at the semicolons outside quotes and comments, by the rules of the server's tokenizer. The server
+ * recognizes a repeat by its text, so a statement has no surrounding comments, and LF line ends outside its quotes.
+ */
 final class StatementSplitter {
-    private final StringBuilder statement = new StringBuilder();
-    // The text that ends the open quote or block comment; empty outside them.
-    private String terminator = "";
-    private boolean hasTokens;
+    private static final char BYTE_ORDER_MARK = '\uFEFF';
+    private static final char NONE = 0;
 
-    /** Returns the statements that {@code line} completes, without their semicolons. */
-    List<String> addLine(String line) {
-        List<String> statements = new ArrayList<>();
-        int index = 0;
-        while (index < line.length()) {
-            char character = line.charAt(index);
-            int endIndex = index + 1;
-            if (!terminator.isEmpty()) {
-                int terminatorIndex = line.indexOf(terminator, index);
-                endIndex = terminatorIndex < 0 ? line.length() : terminatorIndex + terminator.length();
-                terminator = terminatorIndex < 0 ? terminator : "";
-            } else if (line.startsWith("--", index)) {
-                endIndex = line.length();
-            } else if (line.startsWith("/*", index)) {
-                endIndex = index + 2;
-                terminator = "*/";
-            } else if (character == ';') {
-                statements.addAll(takeRemainder());
-                index++;
-                continue;
-            } else {
-                hasTokens |= !Character.isWhitespace(character);
-                terminator = character == '\'' || character == '"' ? String.valueOf(character) : "";
-            }
-            statement.append(line, index, endIndex);
-            index = endIndex;
+    /** @param lineNumber the line of the input on which the statement starts */
+    record Statement(String sql, long lineNumber) {}
+
+    private final StringBuilder text = new StringBuilder();
+    // The range of text from the first token to the last. It is empty while there is no token.
+    private int startIndex;
+    private int endIndex;
+    // The previous character, if it may be the first of "--", "/*" or "*/".
+    private char pendingCharacter = NONE;
+    private char openQuote = NONE;
+    private int commentDepth;
+    private boolean isInLineComment;
+    private boolean followsCarriageReturn;
+    private long lineNumber = 1;
+    private long startLineNumber;
+
+    /** Returns the statement that {@code character} completes, without its semicolon. */
+    Optional<Statement> addCharacter(char character) {
+        boolean isSecondOfLineEnd = character == '\n' && followsCarriageReturn;
+        followsCarriageReturn = character == '\r';
+        boolean isLineEnd = character == '\n' || character == '\r';
+        Optional<Statement> statement = Optional.empty();
+        if (openQuote != NONE) {
+            text.append(character);
+            endIndex = text.length();
+            openQuote = character == openQuote ? NONE : openQuote;
+        } else if (!isSecondOfLineEnd) {
+            statement = addUnquotedCharacter(isLineEnd ? '\n' : character);
         }
-        statement.append('\n');
-        return statements;
+        lineNumber += isLineEnd && !isSecondOfLineEnd ? 1 : 0;
+        return statement;
+    }
+
+    private Optional<Statement> addUnquotedCharacter(char character) {
+        char previous = pendingCharacter;
+        pendingCharacter = NONE;
+        if (isInLineComment) {
+            isInLineComment = character != '\n';
+        } else if (previous == '/' && character == '*') {
+            commentDepth++;
+        } else if (commentDepth > 0) {
+            if (previous == '*' && character == '/') {
+                commentDepth--;
+            } else {
+                pendingCharacter = character;
+            }
+        } else if (previous == '-' && character == '-') {
+            isInLineComment = true;
+        } else {
+            if (previous != NONE) {
+                markToken(text.length() - 1);
+            }
+            if (character == ';') {
+                return takeRemainder();
+            }
+            if (character == '-' || character == '/') {
+                pendingCharacter = character;
+            } else if (!Character.isWhitespace(character) && (character != BYTE_ORDER_MARK || endIndex > 0)) {
+                markToken(text.length());
+                openQuote = character == '\'' || character == '"' ? character : NONE;
+            }
+        }
+        text.append(character);
+        return Optional.empty();
+    }
+
+    private void markToken(int index) {
+        if (endIndex == 0) {
+            startIndex = index;
+            startLineNumber = lineNumber;
+        }
+        endIndex = index + 1;
     }
 
     boolean isInsideStatement() {
-        return hasTokens || !terminator.isEmpty();
+        return endIndex > 0 || commentDepth > 0;
     }
 
     /** Returns the unterminated statement, if there is one, and resets the splitter. */
-    List<String> takeRemainder() {
-        List<String> remainder =
-                isInsideStatement() ? List.of(statement.toString().strip()) : List.of();
-        statement.setLength(0);
-        terminator = "";
-        hasTokens = false;
+    Optional<Statement> takeRemainder() {
+        // An unclosed comment is part of the statement, so that the server refuses it.
+        if (commentDepth > 0 && endIndex == 0) {
+            markToken(0);
+        }
+        if (commentDepth > 0 || pendingCharacter != NONE) {
+            markToken(text.length() - 1);
+        }
+        Optional<Statement> remainder = endIndex == 0
+                ? Optional.empty()
+                : Optional.of(new Statement(text.substring(startIndex, endIndex), startLineNumber));
+        text.setLength(0);
+        endIndex = 0;
+        pendingCharacter = NONE;
+        openQuote = NONE;
+        commentDepth = 0;
+        isInLineComment = false;
         return remainder;
     }
 }

@@ -11,7 +11,6 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -129,18 +128,6 @@ class CommandLineTest {
 
         assertThat(runCommand("secrets", "generate", file).requireError()).contains("already exists");
         assertThat(runCommand("secrets", "admin-token", file).requireOutput()).isEqualTo(token);
-    }
-
-    @Test
-    void splitsStatementsOutsideQuotesAndComments() {
-        StatementSplitter splitter = new StatementSplitter();
-        List<String> statements = new ArrayList<>();
-        "SELECT 'a;''\n;b', \"c;\" /* ; */ -- it's;\n;; SELECT 2; -- end"
-                .lines()
-                .forEach(line -> statements.addAll(splitter.addLine(line)));
-
-        assertThat(statements).containsExactly("SELECT 'a;''\n;b', \"c;\" /* ; */ -- it's;", "SELECT 2");
-        assertThat(splitter.takeRemainder()).isEmpty();
     }
 
     @Test

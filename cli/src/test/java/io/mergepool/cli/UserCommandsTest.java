@@ -6,7 +6,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.mergepool.cluster.Role;
 import io.mergepool.common.PrivateFiles;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -120,6 +123,35 @@ class UserCommandsTest {
                         Map.of("MERGEPOOL_TOKEN", token),
                         "grpc://" + getNodeAddress()))
                 .isEqualTo("paid 750 9375.00\nplaced 249 3112.50\n");
+    }
+
+    @Test
+    void keepsLineEndsInLiteralsOnStandardInput() {
+        String tenantName = cluster.createTenantWithOrders();
+        InputStream originalInput = System.in;
+        try {
+            System.setIn(
+                    new ByteArrayInputStream("\uFEFFSELECT 'a\r\nb\rc\n' AS s;\r\n".getBytes(StandardCharsets.UTF_8)));
+            assertThat(cluster.runCommand("sql", "--tenant", tenantName, "--format=json")
+                            .requireOutput())
+                    .isEqualTo("[{\"s\":\"a\\r\\nb\\rc\\n\"}]\n");
+        } finally {
+            System.setIn(originalInput);
+        }
+    }
+
+    @Test
+    void recognizesRepeatOfStatementWithoutItsComments() {
+        String tenantName = cluster.createTenantWithOrders();
+        String update = "UPDATE orders SET amount = amount + 10";
+        String script = "INSERT INTO orders VALUES (DATE '2026-11-11', 1, 'a', 100); -- The opening amount.\n" + update;
+
+        cluster.runCommand("sql", "--tenant", tenantName, "--producer-id=p", script)
+                .requireOutput();
+        cluster.runCommand("sql", "--tenant", tenantName, "--producer-id=p", "--batch-number=2", update)
+                .requireOutput();
+
+        assertThat(cluster.readOrders(tenantName)).isEqualTo(HEADER + "2026-11-11,1,a,110.00\n");
     }
 
     @Test
