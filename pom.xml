@@ -197,7 +197,7 @@
       <dependency>
         <groupId>de.siegmar</groupId>
         <artifactId>fastcsv</artifactId>
-        <version>4.2.0</version>
+        <version>4.4.1</version>
       </dependency>
       <dependency>
         <groupId>dev.hardwood</groupId>
@@ -218,6 +218,11 @@
         <groupId>commons-io</groupId>
         <artifactId>commons-io</artifactId>
         <version>2.22.0</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.commons</groupId>
+        <artifactId>commons-compress</artifactId>
+        <version>1.28.0</version>
       </dependency>
       <dependency>
         <groupId>org.xerial.snappy</groupId>

@@ -36,7 +36,9 @@ final class LoadCommand implements Callable<Integer> {
     @Option(names = "--table", required = true, paramLabel = "NAME", description = "An existing table.")
     private String tableName;
 
-    @Parameters(paramLabel = "FILE", description = "The file, or - for standard input. A text file may end in .gz.")
+    @Parameters(
+            paramLabel = "FILE",
+            description = "The file, or - for standard input. A text file may be compressed with gzip.")
     private Path file;
 
     @Option(
@@ -69,6 +71,7 @@ final class LoadCommand implements Callable<Integer> {
             FileStager stager = new FileStager(
                     input,
                     client.getTableSchema(tableName),
+                    client.listKeyColumnNames(tableName),
                     fraction -> bar.showProgress(fraction, "checking the file"));
             try (StagedRows rows = stager.stageFile(file, client.getAllocator())) {
                 stager.listNotes().forEach(bar::printMessage);

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
 
 /** Matches a file's column names to a table's, ignoring case and, where that is unique, spaces and punctuation. */
@@ -28,6 +29,12 @@ final class ColumnMatcher {
 
     int getColumnCount() {
         return columns.size();
+    }
+
+    /** @param isText whether the field is empty or blank text rather than NULL. Only a VARCHAR column tells them apart */
+    boolean acceptsBlankField(int columnIndex, boolean isText) {
+        Field column = columns.get(columnIndex);
+        return column.isNullable() || (isText && column.getType() instanceof ArrowType.Utf8);
     }
 
     /** Returns the index of the table column for {@code name}, or NO_COLUMN. */

@@ -9,20 +9,27 @@ import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.FieldModifier;
 import java.io.IOException;
 import java.io.StringReader;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.commons.io.input.SequenceReader;
 import org.jspecify.annotations.Nullable;
 
-/** Reads CSV. An unquoted empty field is NULL and a quoted one is the empty string. Blank rows are skipped. */
+/** Reads CSV. An unquoted empty field is NULL and a quoted one is the empty string. Blank rows without a key are skipped. */
 final class CsvSource implements RowSource {
     private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
     private static final int MAX_TITLE_ROW_COUNT = 20;
+    private static final int SAMPLE_ROW_COUNT = 100;
     private static final Pattern LINE_NUMBER_PATTERN = Pattern.compile("line (\\d+)");
 
     // FastCSV lets an unclosed quote take the rest of the file. This last line, which is not valid text, reveals that.
@@ -53,6 +60,7 @@ final class CsvSource implements RowSource {
         this.matcher = matcher;
         this.layout = layout;
         this.noteSink = noteSink;
+        this.columnIndexes = options.hasNoHeader ? matcher.matchByPosition() : null;
         this.records = CsvReader.builder()
                 .fieldSeparator(layout.delimiter())
                 .trimWhitespacesAroundQuotes(layout.isPadded())
@@ -68,32 +76,66 @@ final class CsvSource implements RowSource {
     static CsvSource open(Path path, InputOptions options, ColumnMatcher matcher, Consumer<String> noteSink)
             throws IOException {
         List<Character> delimiters = options.delimiter == null ? DELIMITERS : List.of(options.delimiter);
-        Layout bestLayout = new Layout(delimiters.getFirst(), 0, 0, false);
+        List<Layout> layouts = new ArrayList<>();
         for (char delimiter : delimiters) {
             try (CsvSource trial =
                     new CsvSource(path, options, matcher, new Layout(delimiter, 0, 0, false), noteSink)) {
-                Layout layout = trial.findHeader();
-                bestLayout = layout.score() > bestLayout.score() ? layout : bestLayout;
+                layouts.add(options.hasNoHeader ? trial.scoreHeaderlessRows() : trial.findHeader());
             }
         }
+        Layout bestLayout = Collections.max(layouts, Comparator.comparingLong(Layout::score));
+        List<String> bestDelimiters = layouts.stream()
+                .filter(layout -> layout.score() == bestLayout.score())
+                .map(layout -> layout.delimiter() == '\t' ? "tab" : "'" + layout.delimiter() + "'")
+                .toList();
+        if (options.hasNoHeader
+                && matcher.getColumnCount() > 1
+                && bestLayout.score() > 0
+                && bestDelimiters.size() > 1) {
+            throw new InvalidInputException(
+                    "the delimiter is ambiguous, because %s give the table's %d columns; pass --delimiter"
+                            .formatted(String.join(" and ", bestDelimiters), matcher.getColumnCount()));
+        }
         return new CsvSource(path, options, matcher, bestLayout, noteSink);
+    }
+
+    /** The score is 2 if the first rows all have the table's column count, and 1 if only some of them do. */
+    private Layout scoreHeaderlessRows() {
+        int columnCount = matcher.getColumnCount();
+        int matchCount = 0;
+        boolean isPadded = true;
+        try {
+            for (CsvRecord record = readRecord();
+                    record != null && matchCount < SAMPLE_ROW_COUNT;
+                    record = readRecord()) {
+                boolean hasTrailingDelimiters = columnCount > 1
+                        && record.getFieldCount() > columnCount
+                        && record.getFields().stream().skip(columnCount).allMatch(String::isBlank);
+                if (record.getFieldCount() != columnCount && !hasTrailingDelimiters) {
+                    return new Layout(layout.delimiter(), 0, Math.min(1, matchCount), false);
+                }
+                isPadded &= isPadded(record);
+                matchCount++;
+            }
+            return new Layout(layout.delimiter(), 0, matchCount == 0 ? 0 : 2, isPadded);
+        } catch (InvalidInputException _) {
+            return new Layout(layout.delimiter(), 0, Math.min(1, matchCount), false);
+        }
     }
 
     private Layout findHeader() {
         Layout bestLayout = layout;
         try {
-            for (int recordIndex = 0; recordIndex <= (options.hasNoHeader ? 0 : MAX_TITLE_ROW_COUNT); recordIndex++) {
+            for (int recordIndex = 0; recordIndex <= MAX_TITLE_ROW_COUNT; recordIndex++) {
                 CsvRecord record = readRecord();
                 if (record == null) {
                     break;
                 }
-                long score = options.hasNoHeader
-                        ? (record.getFieldCount() == matcher.getColumnCount() ? 1 : 0)
-                        : record.getFields().stream()
-                                .map(matcher::findColumn)
-                                .filter(columnIndex -> columnIndex != ColumnMatcher.NO_COLUMN)
-                                .distinct()
-                                .count();
+                long score = record.getFields().stream()
+                        .map(matcher::findColumn)
+                        .filter(columnIndex -> columnIndex != ColumnMatcher.NO_COLUMN)
+                        .distinct()
+                        .count();
                 if (score > bestLayout.score()) {
                     bestLayout = new Layout(layout.delimiter(), recordIndex, score, isPadded(record));
                 }
@@ -104,8 +146,10 @@ final class CsvSource implements RowSource {
         return bestLayout;
     }
 
-    private static boolean isPadded(CsvRecord header) {
-        return header.getFieldCount() > 1 && header.getFields().stream().skip(1).allMatch(name -> name.startsWith(" "));
+    private boolean isPadded(CsvRecord record) {
+        return record.getFieldCount() > 1
+                && IntStream.range(1, record.getFieldCount())
+                        .allMatch(index -> record.getField(index).startsWith(" ") && !quotedFields.get(index));
     }
 
     @Override
@@ -129,11 +173,16 @@ final class CsvSource implements RowSource {
                             "field %d has the value %s but no header; name it or pass --ignore-extra-columns"
                                     .formatted(index + 1, InvalidInputException.quoteValue(field)));
                 }
-            } else if ((!field.isEmpty() && !field.equals(options.nullText)) || quotedFields.get(index)) {
+            } else if (hasValue(record, index)) {
                 values[indexes[index]] = field;
             }
         }
         return true;
+    }
+
+    private boolean hasValue(CsvRecord record, int index) {
+        String field = record.getField(index);
+        return (!field.isEmpty() && !field.equals(options.nullText)) || quotedFields.get(index);
     }
 
     /** Tolerates only trailing delimiters, in the header or in the row. */
@@ -154,9 +203,6 @@ final class CsvSource implements RowSource {
     }
 
     private int[] readHeader() {
-        if (options.hasNoHeader) {
-            return matcher.matchByPosition();
-        }
         for (int recordIndex = 0; recordIndex < layout.recordIndex(); recordIndex++) {
             readRecord();
         }
@@ -192,7 +238,7 @@ final class CsvSource implements RowSource {
                     throw new InvalidInputException(
                             "the quote that opens field %d is never closed".formatted(record.getFieldCount()));
                 }
-                if (!isBlank(record)) {
+                if (!isBlank(record) || isRowOfBlankText(record)) {
                     return record;
                 }
             }
@@ -202,7 +248,20 @@ final class CsvSource implements RowSource {
             Matcher line = LINE_NUMBER_PATTERN.matcher(String.valueOf(error.getMessage()));
             lineNumber = line.find() ? Long.parseLong(line.group(1)) : lineNumber;
             throw new InvalidInputException("invalid CSV: " + cause.getMessage());
+        } catch (UncheckedIOException error) {
+            IOException cause = Objects.requireNonNull(error.getCause());
+            throw new UncheckedIOException(cause.getMessage(), cause);
         }
+    }
+
+    /** Returns whether the blank {@code record} is a row of the table, whose key is then empty or blank text. */
+    private boolean isRowOfBlankText(CsvRecord record) {
+        int[] indexes = columnIndexes;
+        return indexes != null
+                && IntStream.range(0, indexes.length)
+                        .filter(index -> indexes[index] != ColumnMatcher.NO_COLUMN)
+                        .allMatch(index -> index < record.getFieldCount()
+                                && matcher.acceptsBlankField(indexes[index], hasValue(record, index)));
     }
 
     private static boolean isBlank(CsvRecord record) {

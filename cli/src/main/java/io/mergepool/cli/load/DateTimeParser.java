@@ -33,6 +33,8 @@ final class DateTimeParser {
     private static final Pattern YEAR_LAST_DATE = Pattern.compile("(\\d{1,2})([-/.])(\\d{1,2})\\2(\\d{4})");
     private static final List<DateTimeFormatter> OTHER_DATE_FORMATS = Stream.of(
                     "uuuuMMdd",
+                    // A year outside 0000 to 9999 has a sign.
+                    "uuuu-MM-dd",
                     "[EEEE, ][EEE, ]d[ ][-][MMMM][MMM][,][ ][-]uuuu",
                     "[EEEE, ][EEE, ][MMMM][MMM][.] d[,] uuuu")
             .map(pattern -> new DateTimeFormatterBuilder()

@@ -40,6 +40,7 @@ public final class FileStager {
 
     private final InputOptions options;
     private final Schema schema;
+    private final List<String> keyColumnNames;
     private final DoubleConsumer progressListener;
     private final ColumnMatcher matcher;
     private final Convention<DateOrder> dateOrder;
@@ -47,9 +48,11 @@ public final class FileStager {
     private final Convention<EpochUnit> epochUnit;
     private final Set<String> notes = new LinkedHashSet<>();
 
-    public FileStager(InputOptions options, Schema schema, DoubleConsumer progressListener) {
+    public FileStager(
+            InputOptions options, Schema schema, List<String> keyColumnNames, DoubleConsumer progressListener) {
         this.options = options;
         this.schema = schema;
+        this.keyColumnNames = keyColumnNames;
         this.progressListener = progressListener;
         this.matcher = new ColumnMatcher(schema.getFields(), options.ignoresExtraColumns);
         this.dateOrder = new Convention<>("--date-order", "dmy or mdy", options.dateOrder);
@@ -149,7 +152,7 @@ public final class FileStager {
 
     private EncodedChunk convertChunk(RowChunk chunk, BufferAllocator allocator) throws IOException {
         try (VectorSchemaRoot batch = VectorSchemaRoot.create(schema, allocator)) {
-            chunk.convertRows(batch, dateOrder, decimalMark, epochUnit);
+            chunk.convertRows(batch, keyColumnNames, dateOrder, decimalMark, epochUnit);
             return EncodedChunk.encode(batch);
         }
     }
@@ -164,11 +167,13 @@ public final class FileStager {
 
     private FileFormat detectFormat(Path file) throws IOException {
         try (InputStream stream = Files.newInputStream(file)) {
-            String magic = new String(stream.readNBytes(4), StandardCharsets.ISO_8859_1);
-            if (magic.equals("PAR1")) {
+            String magic = new String(stream.readNBytes(5), StandardCharsets.ISO_8859_1);
+            // Text may start with PAR1 too. In Parquet, a page header or the footer follows, and both start with an
+            // i32 field of id 1, which Thrift encodes as 0x15.
+            if (magic.equals("PAR1\u0015") || (magic.startsWith("PAR1") && hasParquetTrailer(file))) {
                 return FileFormat.PARQUET;
             }
-            if (magic.equals("PK\3\4")) {
+            if (magic.startsWith("PK\3\4")) {
                 throw new InvalidInputException("this is a ZIP archive or a spreadsheet; save it as CSV");
             }
         }
@@ -177,10 +182,19 @@ public final class FileStager {
         }
         try (Reader reader = TextFile.open(file, options.encoding).reader()) {
             int character = reader.read();
+            boolean isInArray = false;
             while (character == '[' || Character.isWhitespace(character)) {
+                isInArray |= character == '[';
                 character = reader.read();
             }
-            return character == '{' ? FileFormat.JSONL : FileFormat.CSV;
+            return character == '{' || (isInArray && character == ']') ? FileFormat.JSONL : FileFormat.CSV;
+        }
+    }
+
+    private static boolean hasParquetTrailer(Path file) throws IOException {
+        try (InputStream stream = Files.newInputStream(file)) {
+            stream.skipNBytes(Files.size(file) - 4);
+            return new String(stream.readAllBytes(), StandardCharsets.ISO_8859_1).equals("PAR1");
         }
     }
 

@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import io.mergepool.format.parquet.ForeignParquetReader;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a Parquet file from any writer. */
@@ -37,18 +38,19 @@ final class ParquetSource implements RowSource {
         } catch (InvalidInputException error) {
             throw error;
         } catch (RuntimeException error) {
-            throw new InvalidInputException("cannot read the Parquet data: " + Throwables.getRootCause(error));
+            Throwable cause = Throwables.getRootCause(error);
+            throw new InvalidInputException(
+                    "cannot read the Parquet data: " + Objects.requireNonNullElse(cause.getMessage(), cause));
         }
     }
 
     private @Nullable Object readValue(int index) {
-        Object value = file.readValue(index);
-        if (value != null && file.isNested(index)) {
+        if (file.isNested(index)) {
             throw new InvalidInputException("column %s is nested; expected a single value"
                     .formatted(InvalidInputException.quoteValue(
                             file.getColumnNames().get(index))));
         }
-        return value;
+        return file.readValue(index);
     }
 
     @Override

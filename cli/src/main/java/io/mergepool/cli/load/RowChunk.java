@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Consecutive rows as the file spells them. One thread reads them and another converts them to their columns' types. */
 final class RowChunk {
     private static final int MAX_VALUE_COUNT = 32_768;
-    private static final int MAX_CHARACTER_COUNT = 2 << 20;
+    private static final int MAX_CHARACTER_COUNT = 1 << 19;
 
     private final RowSource source;
     private final List<@Nullable Object[]> rows = new ArrayList<>();
@@ -57,6 +57,7 @@ final class RowChunk {
     /** Fills the empty {@code batch}, or throws InvalidInputException with the position of the first defect. */
     void convertRows(
             VectorSchemaRoot batch,
+            List<String> keyColumnNames,
             Convention<DateOrder> dateOrder,
             Convention<DecimalMark> decimalMark,
             Convention<EpochUnit> epochUnit) {
@@ -83,9 +84,11 @@ final class RowChunk {
                             && value instanceof BigDecimal number
                             && vectors[index] instanceof DecimalVector decimals
                             && number.scale() > decimals.getScale()
+                            && number.stripTrailingZeros().scale() > decimals.getScale()
                             && Double.isFinite(number.doubleValue())) {
                         value = ValueConverter.removeBinaryError(number);
                     }
+                    JavaValues.checkSize(vectors[index], value, keyColumnNames);
                     JavaValues.setValue(vectors[index], rowIndex, value);
                 }
             }

@@ -23,7 +23,10 @@ import org.apache.arrow.vector.util.VectorSchemaRootAppender;
 /** Checked rows in a temporary file. Small chunks are all written first, and then read in order as large batches. */
 public final class StagedRows implements AutoCloseable {
     private static final int MAX_BATCH_ROW_COUNT = 100_000;
-    private static final long MAX_BATCH_BYTES = 16 << 20;
+    private static final long MAX_BATCH_BYTES = 8 << 20;
+
+    /** A node counts 8 bytes for a value, even if that takes one bit in Arrow. */
+    private static final long MAX_BATCH_VALUE_COUNT = MAX_BATCH_BYTES / Long.BYTES;
 
     /** One record batch in Arrow's IPC format. */
     record EncodedChunk(ByteBuffer content, int rowCount) {
@@ -82,7 +85,10 @@ public final class StagedRows implements AutoCloseable {
         batch.getFieldVectors().forEach(FieldVector::reset);
         batch.setRowCount(0);
         long endPosition = Math.min(file.size(), readPosition + MAX_BATCH_BYTES);
-        while (readPosition < endPosition && batch.getRowCount() < MAX_BATCH_ROW_COUNT) {
+        long maxRowCount = Math.min(
+                MAX_BATCH_ROW_COUNT,
+                MAX_BATCH_VALUE_COUNT / batch.getFieldVectors().size());
+        while (readPosition < endPosition && batch.getRowCount() < maxRowCount) {
             try (VectorSchemaRoot chunk = VectorSchemaRoot.create(batch.getSchema(), allocator);
                     ArrowRecordBatch recordBatch = MessageSerializer.deserializeRecordBatch(
                             new ReadChannel(file.position(readPosition)), allocator)) {

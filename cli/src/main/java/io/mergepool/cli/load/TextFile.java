@@ -2,6 +2,7 @@ package io.mergepool.cli.load;
 
 import com.google.common.io.CountingInputStream;
 import java.io.BufferedInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -10,13 +11,15 @@ import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
+import org.apache.commons.io.input.ProxyInputStream;
 
-/** An open text file, decompressed if its name ends in .gz. */
+/** An open text file, decompressed if it is gzip. */
 record TextFile(Reader reader, CountingInputStream fileStream, long sizeBytes) {
     private static final int BUFFER_BYTES = 1 << 16;
+    private static final int GZIP_SIGNATURE_BYTES = 2;
 
     // No valid text has an unpaired surrogate, so ValueConverter can report invalid bytes by line and column.
     private static final String INVALID_BYTES_MARKER = "\uDC00";
@@ -24,8 +27,7 @@ record TextFile(Reader reader, CountingInputStream fileStream, long sizeBytes) {
     static TextFile open(Path file, Charset encoding) throws IOException {
         CountingInputStream fileStream = new CountingInputStream(Files.newInputStream(file));
         try {
-            InputStream content =
-                    file.toString().endsWith(".gz") ? new GZIPInputStream(fileStream, BUFFER_BYTES) : fileStream;
+            InputStream content = decompressStream(new BufferedInputStream(fileStream, BUFFER_BYTES));
             BOMInputStream text = BOMInputStream.builder()
                     .setInputStream(new BufferedInputStream(content, BUFFER_BYTES))
                     .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
@@ -42,6 +44,39 @@ record TextFile(Reader reader, CountingInputStream fileStream, long sizeBytes) {
             fileStream.close();
             throw error;
         }
+    }
+
+    /** The JDK's GZIPInputStream takes a truncated or damaged header of a later member for the end of the file. */
+    private static InputStream decompressStream(BufferedInputStream stream) throws IOException {
+        stream.mark(GZIP_SIGNATURE_BYTES);
+        byte[] signature = stream.readNBytes(GZIP_SIGNATURE_BYTES);
+        stream.reset();
+        if (!GzipCompressorInputStream.matches(signature, signature.length)) {
+            return stream;
+        }
+        InputStream content;
+        try {
+            content = GzipCompressorInputStream.builder()
+                    .setInputStream(stream)
+                    .setDecompressConcatenated(true)
+                    .get();
+        } catch (IOException error) {
+            throw createGzipError(error);
+        }
+        return new ProxyInputStream(content) {
+            @Override
+            protected void handleIOException(IOException error) throws IOException {
+                throw createGzipError(error);
+            }
+        };
+    }
+
+    private static IOException createGzipError(IOException cause) {
+        return new IOException(
+                cause instanceof EOFException
+                        ? "the gzip data is truncated"
+                        : "invalid gzip data: " + cause.getMessage(),
+                cause);
     }
 
     double getProgress() {

@@ -3,7 +3,6 @@ package io.mergepool.cli.load;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import io.mergepool.cli.load.JsonSource.NumberLiteral;
-import io.mergepool.query.SqlLimits;
 import io.mergepool.query.value.SqlValues;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -16,8 +15,10 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.time.temporal.Temporal;
 import java.util.Locale;
 import java.util.Set;
+import java.util.UUID;
 import org.apache.arrow.vector.types.Types.MinorType;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +26,15 @@ import org.jspecify.annotations.Nullable;
 record ValueConverter(NumberParser numbers, DateTimeParser dateTimes, EpochParser epochTimes) {
     private static final Set<String> NULL_TEXTS =
             Set.of("NULL", "null", "Null", "\\N", "NA", "N/A", "n/a", "#N/A", "None", "<NA>", "NaT");
+    private static final CharMatcher EXPONENT_MARK = CharMatcher.anyOf("eE");
     private static final int MAX_NULL_TEXT_LENGTH = 4;
     private static final int MAX_NUMBER_LENGTH = 1_100;
     private static final int MAX_SAFE_LONG_LENGTH = 18;
+
+    /** Every decimal number of this many digits is the shortest form of a double. */
+    private static final int MAX_EXACT_DOUBLE_DIGIT_COUNT = 15;
+
+    private static final int NANOS_PER_MICROSECOND = 1_000;
 
     @Nullable
     Object convertValue(Object value, MinorType type) {
@@ -54,10 +61,7 @@ record ValueConverter(NumberParser numbers, DateTimeParser dateTimes, EpochParse
             case DECIMAL ->
                 trimmedValue instanceof BigDecimal ? trimmedValue : parseDecimal(getNumberText(trimmedValue, false));
             case DATEDAY -> trimmedValue instanceof LocalDate ? trimmedValue : convertToDate(trimmedValue);
-            case TIMESTAMPMICRO ->
-                trimmedValue instanceof Instant
-                        ? trimmedValue
-                        : convertToDateTime(trimmedValue).toInstant();
+            case TIMESTAMPMICRO -> convertToInstant(trimmedValue);
             default -> throw new IllegalArgumentException("Unsupported column type: " + type);
         };
     }
@@ -66,16 +70,21 @@ record ValueConverter(NumberParser numbers, DateTimeParser dateTimes, EpochParse
         return switch (value) {
             case String text -> text.equalsIgnoreCase("NaN");
             case NumberLiteral literal -> isNaN(literal.text());
+            case Double number -> number.isNaN();
+            case Float number -> number.isNaN();
             default -> false;
         };
     }
 
     /** pandas writes the double 1234567.89 to JSON as 1234567.8899999999. Returns the shortest digits of such a number. */
     static BigDecimal removeBinaryError(BigDecimal number) {
-        return new BigDecimal(number.doubleValue())
-                        .setScale(number.scale(), RoundingMode.HALF_EVEN)
-                        .equals(number)
-                ? BigDecimal.valueOf(number.doubleValue())
+        BigDecimal shortestNumber = BigDecimal.valueOf(number.doubleValue()).stripTrailingZeros();
+        return shortestNumber.precision() <= MAX_EXACT_DOUBLE_DIGIT_COUNT
+                        && number.scale() <= MAX_NUMBER_LENGTH
+                        && new BigDecimal(number.doubleValue())
+                                .setScale(number.scale(), RoundingMode.HALF_EVEN)
+                                .equals(number)
+                ? shortestNumber
                 : number;
     }
 
@@ -88,13 +97,12 @@ record ValueConverter(NumberParser numbers, DateTimeParser dateTimes, EpochParse
                             .decode(ByteBuffer.wrap(bytes))
                             .toString();
                 case BigDecimal decimal -> decimal.toPlainString();
-                default -> value.toString();
+                case String _, NumberLiteral _, Number _, Boolean _, Temporal _, UUID _ -> value.toString();
+                default ->
+                    throw createError(
+                            value, "has a type without a text form; cast the column to text when writing the file");
             };
-            int sizeBytes = Utf8.encodedLength(text);
-            if (sizeBytes > SqlLimits.MAX_VALUE_BYTES) {
-                throw new InvalidInputException(
-                        "the value has %d bytes; the limit is %d".formatted(sizeBytes, SqlLimits.MAX_VALUE_BYTES));
-            }
+            int unused = Utf8.encodedLength(text);
             return text;
         } catch (CharacterCodingException _) {
             throw new InvalidInputException("the binary value is not UTF-8 text");
@@ -131,9 +139,10 @@ record ValueConverter(NumberParser numbers, DateTimeParser dateTimes, EpochParse
         }
     }
 
-    private double convertToDouble(Object value) {
+    /** Returns a BigDecimal for a number that may be a large integer, so that JavaValues refuses to round it. */
+    private Number convertToDouble(Object value) {
         if (value instanceof Number number) {
-            return number.doubleValue();
+            return number;
         }
         String text = value.toString();
         if (!Character.isDigit(text.charAt(text.length() - 1))) {
@@ -150,11 +159,15 @@ record ValueConverter(NumberParser numbers, DateTimeParser dateTimes, EpochParse
                 default -> {}
             }
         }
-        double number = Double.parseDouble(getNumberText(value, false));
-        if (Double.isInfinite(number)) {
+        String numberText = getNumberText(value, false);
+        double number = Double.parseDouble(numberText);
+        if (Double.isInfinite(number)
+                || (number == 0 && parseDecimal(numberText).signum() != 0)) {
             throw createError(value, "is outside the range of DOUBLE");
         }
-        return number;
+        // An exponent marks a floating-point number, whose digits only identify the nearest double.
+        boolean mayBeRoundedInteger = Math.ulp(number) > 1 && EXPONENT_MARK.matchesNoneOf(numberText);
+        return mayBeRoundedInteger ? parseDecimal(numberText) : (Number) number;
     }
 
     private String getNumberText(Object value, boolean isInteger) {
@@ -198,6 +211,15 @@ record ValueConverter(NumberParser numbers, DateTimeParser dateTimes, EpochParse
                             : "has a time of day, which a DATE column cannot hold");
         }
         return dateTime.toLocalDate();
+    }
+
+    private Instant convertToInstant(Object value) {
+        Instant instant =
+                value instanceof Instant time ? time : convertToDateTime(value).toInstant();
+        if (instant.getNano() % NANOS_PER_MICROSECOND != 0) {
+            throw createError(value, "has digits beyond microseconds, which a TIMESTAMP column cannot hold");
+        }
+        return instant;
     }
 
     private OffsetDateTime convertToDateTime(Object value) {

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
+import com.google.common.primitives.Bytes;
 import io.mergepool.cli.TestPrograms;
 import io.mergepool.client.JavaValues;
+import io.mergepool.common.ValueLimits;
+import io.mergepool.format.parquet.ForeignParquetReader;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
@@ -18,6 +22,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -45,6 +50,9 @@ class FileStagerTest {
             Field.nullable("is_gift", MinorType.BIT.getType()),
             Field.nullable("seen_at", MinorType.TIMESTAMPMICRO.getType()),
             Field.nullable("quantity", MinorType.INT.getType())));
+
+    private static final Schema TEXT_SCHEMA = new Schema(List.of(
+            Field.notNullable("k", MinorType.VARCHAR.getType()), Field.nullable("v", MinorType.VARCHAR.getType())));
 
     private static final String CLEAN_CSV = """
             order_id,day,note,amount,rate,is_gift,seen_at,quantity
@@ -95,6 +103,8 @@ class FileStagerTest {
                 argumentSet("header spelling", CLEAN_CSV.replace("order_id,day", "Order ID, DAY ")),
                 argumentSet(
                         "title and empty rows", "Orders of the day\n\n" + CLEAN_CSV.replace("\n2", "\n\n,,,,,,,\n2")),
+                argumentSet("quoted empty row", CLEAN_CSV + "\"\",".repeat(7) + "\"\"\n"),
+                argumentSet("title that starts like Parquet", "PAR1 orders\n" + CLEAN_CSV),
                 argumentSet("trailing delimiters", CLEAN_CSV.replace("\n", ",\n")),
                 argumentSet("no final newline", CLEAN_CSV.strip()),
                 argumentSet("NULL spellings", CLEAN_CSV.replace("3,,,,,", "3,NULL,,\\N, ,N/A")),
@@ -161,7 +171,13 @@ class FileStagerTest {
             {"order_id": 1}~{"order_id": 2,}          | line 2: invalid JSON
             {"order_id": 1, "note": {"a": 1}}         | key 'note' holds an object
             {"order_id": 1, "day": 20261111}          | line 1, column day: '20261111' is not a date
-            PAR1 and nothing else                     | invalid Parquet file
+            PAR1\025 and nothing else                  | invalid Parquet file
+            PAR1 and nothing else but PAR1            | invalid Parquet file
+            order_id,rate~1,9007199254740993          | Column rate cannot hold 9007199254740993
+            {"order_id": 1, "rate": 9007199254740993.0} | Column rate cannot hold 9007199254740993.0
+            order_id,rate~1,1e-400                    | is outside the range of DOUBLE
+            order_id,seen_at~1,2026-01-01 00:00:00.123456789 | has digits beyond microseconds
+            {"order_id": 1, "seen_at": 1769953500123456789}  | has digits beyond microseconds
             """)
     void rejectsFileWithPositionAndCause(String content, String expectedMessage) {
         assertThatThrownBy(() -> stageText(content.replace('~', '\n')))
@@ -241,6 +257,136 @@ class FileStagerTest {
     }
 
     @Test
+    void keepsRowsOfBlankText() throws IOException {
+        assertThat(stageText(TEXT_SCHEMA, "k,v\n\"\",\n,\n\n  \n ,\n\"  \",\"\"\n"))
+                .containsExactly(Arrays.asList("", null), Arrays.asList(" ", null), List.of("  ", ""));
+        assertThat(stageText(TEXT_SCHEMA, "\"\";\n", "--no-header")).containsExactly(Arrays.asList("", null));
+    }
+
+    @Test
+    void asksForDelimiterThatRowsWithoutHeaderDoNotShow() throws IOException {
+        String row = "a1\tSmith, John\n";
+        assertThatThrownBy(() -> stageText(TEXT_SCHEMA, row, "--no-header")).hasMessageContaining("pass --delimiter");
+        assertThat(stageText(TEXT_SCHEMA, row, "--no-header", "--delimiter=\t"))
+                .containsExactly(List.of("a1", "Smith, John"));
+        assertThat(stageText(TEXT_SCHEMA, row + "a2\tLee\n", "--no-header"))
+                .containsExactly(List.of("a1", "Smith, John"), List.of("a2", "Lee"));
+        assertThat(stageText(TEXT_SCHEMA, "a1, x\na2,y\n", "--no-header"))
+                .containsExactly(List.of("a1", " x"), List.of("a2", "y"));
+    }
+
+    @Test
+    void keepsEveryDigitOfLargeJsonDecimal() throws IOException {
+        Schema schema = new Schema(List.of(Field.notNullable("k", new ArrowType.Decimal(30, 2, 128))));
+
+        assertThat(stageText(schema, "{\"k\": 1152921504606846976.000}"))
+                .containsExactly(List.of(new BigDecimal("1152921504606846976.00")));
+        assertThatThrownBy(() -> stageText(schema, "{\"k\": 1000000000000000.125}"))
+                .hasMessageContaining("at most 2 digits");
+    }
+
+    @Test
+    void readsAllGzipMembersOrRefusesFile() throws IOException {
+        byte[] firstMember = compressText("k,v\na,1\n");
+        byte[] members = Bytes.concat(firstMember, compressText("b,2\n"));
+        Path file = directory.resolve("input");
+        assertThat(stageFile(TEXT_SCHEMA, Files.write(file, members)))
+                .containsExactly(List.of("a", "1"), List.of("b", "2"));
+
+        for (int length = firstMember.length + 1; length < members.length; length++) {
+            Files.write(file, Arrays.copyOf(members, length));
+            assertThatThrownBy(() -> stageFile(TEXT_SCHEMA, file)).hasMessageContaining("gzip data");
+        }
+        members[firstMember.length] ^= 1;
+        assertThatThrownBy(() -> stageFile(TEXT_SCHEMA, Files.write(file, members)))
+                .hasMessageContaining("gzip data");
+    }
+
+    @Test
+    void readsEmptyJsonArray() throws IOException {
+        assertThat(stageText("[]\n")).isEmpty();
+    }
+
+    @Test
+    void readsDateOfEarly1970AmongMilliseconds() throws IOException {
+        assertThat(stageText("{\"order_id\": 1, \"day\": 1728000000}{\"order_id\": 2, \"day\": 1769904000000}"))
+                .extracting(row -> row.get(1))
+                .containsExactly(LocalDate.of(1970, 1, 21), LocalDate.of(2026, 2, 1));
+    }
+
+    @Test
+    void checksSizeOfKeysAndValues() throws IOException {
+        String longestKey = "é".repeat(ValueLimits.MAX_KEY_VALUE_BYTES / 2);
+        String longestValue = "x".repeat(ValueLimits.MAX_VALUE_BYTES);
+        String content = "k,v\n" + longestKey + "," + longestValue + "\n";
+
+        assertThat(stageText(TEXT_SCHEMA, content)).containsExactly(List.of(longestKey, longestValue));
+        assertThatThrownBy(() -> stageText(TEXT_SCHEMA, content + longestKey + "x,a"))
+                .hasMessageContaining("line 3: The value of column k has 16385 bytes");
+        assertThatThrownBy(() -> stageText(TEXT_SCHEMA, content + "a,x" + longestValue))
+                .hasMessageContaining("line 3: The value of column v has 1048577 bytes");
+    }
+
+    @Test
+    void boundsValueCountOfEachBatch() throws IOException {
+        int columnCount = 200;
+        int rowCount = 50_000;
+        Schema schema = new Schema(IntStream.range(0, columnCount)
+                .mapToObj(index -> Field.nullable("c" + index, MinorType.BIT.getType()))
+                .toList());
+        Path file = Files.writeString(directory.resolve("input"), "c0\n" + "1\n".repeat(rowCount));
+        int batchedRowCount = 0;
+        try (BufferAllocator allocator = new RootAllocator();
+                StagedRows rows =
+                        new FileStager(new InputOptions(), schema, List.of(), _ -> {}).stageFile(file, allocator)) {
+            while (rows.loadNextBatch()) {
+                assertThat((long) Long.BYTES * columnCount * rows.getBatch().getRowCount())
+                        .isLessThan(12 << 20);
+                batchedRowCount += rows.getBatch().getRowCount();
+            }
+        }
+        assertThat(batchedRowCount).isEqualTo(rowCount);
+    }
+
+    @Test
+    void readsParquetValuesExactlyOrRefusesFile() throws Exception {
+        TestPrograms.runPythonResource("write_parquet_edge_cases.py", directory.toString());
+
+        Map.of(
+                        "latin-1", "row 1: cannot read the Parquet data: the value in column note is not UTF-8",
+                        "short-chunk", "the row counts in its footer disagree",
+                        "interval", "has a type without a text form",
+                        "large-integer", "Column rate cannot hold 9007199254740993",
+                        "nanoseconds", "has digits beyond microseconds")
+                .forEach((name, expectedMessage) -> assertThatThrownBy(
+                                () -> stageFile(directory.resolve(name + ".parquet")))
+                        .hasMessageContaining(expectedMessage));
+        assertThat(stageFile(directory.resolve("nan.parquet")))
+                .containsExactly(Arrays.asList(1L, null, null, null, Double.NaN, null, null, null));
+        assertThat(stageFile(directory.resolve("long-text.parquet"), "--ignore-extra-columns"))
+                .hasSize(120_000);
+    }
+
+    @Test
+    void readsParquetColumnWithMoreTextThanOneArrayHolds() throws Exception {
+        TestPrograms.runPythonResource("write_parquet_edge_cases.py", directory.toString());
+
+        long characterCount = 0;
+        try (ForeignParquetReader file = new ForeignParquetReader(directory.resolve("long-text.parquet"))) {
+            while (file.advanceRow()) {
+                characterCount += String.valueOf(file.readValue(1)).length();
+            }
+        }
+        assertThat(characterCount).isEqualTo(120_000L * 20_000);
+    }
+
+    @Test
+    void keepsRowWhoseLastFieldHasCarriageReturn() throws IOException {
+        assertThat(stageText(TEXT_SCHEMA, "k,v\n1,\"a\rb\"\n2,c\n"))
+                .containsExactly(List.of("1", "a\rb"), List.of("2", "c"));
+    }
+
+    @Test
     void readsParquetFromOtherWriters() throws Exception {
         TestPrograms.runPythonResource("write_parquet_variants.py", directory.toString());
 
@@ -264,16 +410,38 @@ class FileStagerTest {
                 .hasMessageContaining("row 1, column order_id: '18446744073709551615'");
     }
 
+    private List<List<Object>> stageText(Schema schema, String content, String... flags) throws IOException {
+        return stageFile(schema, Files.writeString(directory.resolve("input"), content), flags);
+    }
+
+    private static byte[] compressText(String text) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (OutputStream output = new GZIPOutputStream(bytes)) {
+            output.write(text.getBytes(StandardCharsets.UTF_8));
+        }
+        return bytes.toByteArray();
+    }
+
     private List<List<Object>> stageText(String content, String... flags) throws IOException {
         return stageFile(Files.writeString(directory.resolve("input"), content), flags);
     }
 
     private static List<List<Object>> stageFile(Path file, String... flags) throws IOException {
+        return stageFile(SCHEMA, file, flags);
+    }
+
+    /** The first column of {@code schema} is the key. */
+    private static List<List<Object>> stageFile(Schema schema, Path file, String... flags) throws IOException {
         InputOptions options = new InputOptions();
         new CommandLine(options).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(flags);
         List<List<Object>> rows = new ArrayList<>();
         try (BufferAllocator allocator = new RootAllocator();
-                StagedRows stagedRows = new FileStager(options, SCHEMA, _ -> {}).stageFile(file, allocator)) {
+                StagedRows stagedRows = new FileStager(
+                                options,
+                                schema,
+                                List.of(schema.getFields().getFirst().getName()),
+                                _ -> {})
+                        .stageFile(file, allocator)) {
             while (stagedRows.loadNextBatch()) {
                 IntStream.range(0, stagedRows.getBatch().getRowCount())
                         .forEach(rowIndex -> rows.add(stagedRows.getBatch().getFieldVectors().stream()

@@ -1,28 +1,30 @@
 package io.mergepool.format.parquet;
 
 import dev.hardwood.InputFile;
-import dev.hardwood.metadata.LogicalType;
-import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
-import dev.hardwood.reader.RowReader;
+import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.SchemaNode;
 import java.io.Closeable;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a Parquet file from any writer, row by row, through the Hardwood library. Damaged pages cause a RuntimeException. */
+/** Reads a Parquet file from any writer, row by row, through the Hardwood library. It decodes only the columns that are
+ * read. Damaged pages cause a RuntimeException. */
 public final class ForeignParquetReader implements Closeable {
     // Hardwood announces its SIMD support on standard error. The field keeps the logger from being collected.
     private static final Logger LIBRARY_LOGGER = Logger.getLogger("dev.hardwood");
 
     private final ParquetFileReader file;
     private final List<SchemaNode> fields;
-    private @Nullable RowReader rows;
+    private final @Nullable ForeignColumnReader[] columns;
+    private long rowIndex = -1;
 
     public ForeignParquetReader(Path path) throws IOException {
         LIBRARY_LOGGER.setLevel(Level.WARNING);
@@ -32,6 +34,27 @@ public final class ForeignParquetReader implements Closeable {
             throw new IOException("invalid Parquet file: " + error.getMessage(), error);
         }
         this.fields = file.getFileSchema().getRootNode().children();
+        this.columns = new ForeignColumnReader[fields.size()];
+        if (!hasConsistentRowCounts()) {
+            file.close();
+            throw new IOException("invalid Parquet file: the row counts in its footer disagree");
+        }
+    }
+
+    /** Hardwood ends a column where its chunks end, whatever the row count of the file is. */
+    private boolean hasConsistentRowCounts() {
+        List<ColumnSchema> leaves = file.getFileSchema().getColumns();
+        List<RowGroup> rowGroups = file.getFileMetaData().rowGroups();
+        return rowGroups.stream().mapToLong(RowGroup::numRows).sum() == getRowCount()
+                && rowGroups.stream()
+                        .allMatch(rowGroup -> rowGroup.columns().size() == leaves.size()
+                                && leaves.stream()
+                                        .filter(leaf -> leaf.maxRepetitionLevel() == 0)
+                                        .allMatch(leaf -> rowGroup.columns()
+                                                        .get(leaf.columnIndex())
+                                                        .metaData()
+                                                        .numValues()
+                                                == rowGroup.numRows()));
     }
 
     public List<String> getColumnNames() {
@@ -49,45 +72,32 @@ public final class ForeignParquetReader implements Closeable {
 
     /** Moves to the next row, or returns false at the end. */
     public boolean advanceRow() {
-        if (!getRows().hasNext()) {
-            return false;
+        if (rowIndex + 1 < getRowCount()) {
+            rowIndex++;
+            return true;
         }
-        getRows().next();
-        return true;
+        for (ForeignColumnReader column : columns) {
+            if (column != null) {
+                column.checkEnd(getRowCount());
+            }
+        }
+        return false;
     }
 
-    /** Returns a value of the current row as the Java object of its logical type, or null for NULL. */
+    /** Returns the current row's value in a column that is not nested, as the Java object of its logical type, or null for NULL. */
     public @Nullable Object readValue(int columnIndex) {
-        RowReader reader = getRows();
-        if (reader.isNull(columnIndex)) {
-            return null;
+        ForeignColumnReader column = columns[columnIndex];
+        if (column == null) {
+            column = new ForeignColumnReader(file, (SchemaNode.PrimitiveNode) fields.get(columnIndex));
+            columns[columnIndex] = column;
         }
-        if (fields.get(columnIndex) instanceof SchemaNode.PrimitiveNode field && field.maxRepetitionLevel() == 0) {
-            if (field.logicalType() instanceof LogicalType.IntType integerType && !integerType.isSigned()) {
-                return field.type() == PhysicalType.INT32
-                        ? (Object) Integer.toUnsignedLong(reader.getInt(columnIndex))
-                        : new BigDecimal(Long.toUnsignedString(reader.getLong(columnIndex)));
-            }
-            if (field.type() == PhysicalType.INT96) {
-                return reader.getTimestamp(columnIndex);
-            }
-        }
-        return reader.getValue(columnIndex);
-    }
-
-    private RowReader getRows() {
-        if (rows == null) {
-            rows = file.rowReader();
-        }
-        return rows;
+        return column.readValue(rowIndex);
     }
 
     @Override
     public void close() throws IOException {
         try (file) {
-            if (rows != null) {
-                rows.close();
-            }
+            Arrays.stream(columns).filter(Objects::nonNull).forEach(ForeignColumnReader::close);
         }
     }
 }
