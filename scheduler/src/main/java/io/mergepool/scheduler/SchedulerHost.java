@@ -121,7 +121,14 @@ public final class SchedulerHost {
     /** Returns the term, or else a ready relay, or else null. Must run on the event loop. */
     @Nullable
     PeerConnector findConnector() {
-        return relayLink == null ? scheduler : relayLink.findReadyRelay();
+        if (relayLink == null) {
+            return scheduler;
+        }
+        Relay relay = relayLink.findReadyRelay();
+        if (relay == null) {
+            relayLink.recordUnservedPeer();
+        }
+        return relay;
     }
 
     @Nullable

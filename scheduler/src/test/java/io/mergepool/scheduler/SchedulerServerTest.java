@@ -29,6 +29,8 @@ import io.mergepool.protocol.PoolServiceGrpc;
 import io.mergepool.protocol.TenantBacklog;
 import io.mergepool.scheduler.autoscale.ExecutorProvider;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -146,6 +148,23 @@ class SchedulerServerTest {
                 server.close();
 
                 assertThat(exitedAddress).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(leaderAddress);
+            }
+        }
+    }
+
+    @Test
+    void reportsSilentActiveSchedulerToStandbyThatHasPeers() throws Exception {
+        try (SchedulerServer standby = startScheduler("scheduler-2", loop);
+                ServerSocket silentLeader = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            String leaderAddress = "127.0.0.1:" + silentLeader.getLocalPort();
+            CompletableFuture<String> exitedAddress = new CompletableFuture<>();
+            standby.setLeaderExitListener(exitedAddress::complete);
+            standby.setLeaderAddress(leaderAddress);
+            channels.add(new GrpcChannels(TlsSettings.DISABLED, secrets.clusterSecret())
+                    .createChannel("127.0.0.1:" + standby.getPort()));
+            try (PoolJobQueue _ = PoolJobQueue.connect(
+                    loop, List.of(channels.getLast()), "127.0.0.1:1", NodeStatus::getDefaultInstance)) {
+                assertThat(exitedAddress).succeedsWithin(Duration.ofMinutes(2)).isEqualTo(leaderAddress);
             }
         }
     }

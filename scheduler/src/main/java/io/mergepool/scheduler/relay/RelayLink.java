@@ -17,6 +17,9 @@ public final class RelayLink implements AutoCloseable {
     /** After a ready relay has failed, a connection attempt that fails within this time was refused and did not time out. */
     private static final Duration REFUSAL_WINDOW = Duration.ofSeconds(3);
 
+    /** 10 s, counted in intervals so that a pause of this process does not count. */
+    private static final int MAX_UNREADY_INTERVAL_COUNT = 50;
+
     private final EventLoop loop;
     private final String address;
     private final String dashboardUrl;
@@ -25,10 +28,11 @@ public final class RelayLink implements AutoCloseable {
     private final Runnable exitListener;
     private Relay relay;
     private long refusalDeadlineNanos;
+    private long unreadyIntervalCount;
 
     /**
      * @param readinessListener runs whenever a new relay becomes ready
-     * @param exitListener runs when a ready relay fails and the address then refuses a connection
+     * @param exitListener runs when a ready relay fails and the address then refuses a connection, or in {@link #recordUnservedPeer}
      */
     public RelayLink(
             EventLoop loop,
@@ -56,11 +60,23 @@ public final class RelayLink implements AutoCloseable {
         return relay.isReady() ? relay : null;
     }
 
+    /**
+     * Call it when a peer finds no ready relay. The active scheduler may be cut off from the pool but not from the store,
+     * and then keeps its lease. A standby that no peer reaches is the one that is cut off, and must not replace it.
+     */
+    public void recordUnservedPeer() {
+        if (unreadyIntervalCount >= MAX_UNREADY_INTERVAL_COUNT) {
+            unreadyIntervalCount = 0;
+            exitListener.run();
+        }
+    }
+
     /** Opens a relay, and another whenever it has closed. */
     public void maintainRelay() {
         if (channel.isShutdown()) {
             return;
         }
+        unreadyIntervalCount = relay.isReady() ? 0 : unreadyIntervalCount + 1;
         if (!relay.isOpen()) {
             openRelay();
         }
