@@ -1,7 +1,6 @@
 package io.mergepool.storage;
 
 import com.google.common.base.Preconditions;
-import com.google.common.primitives.ImmutableLongArray;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.parquet.BaseFileWriter;
@@ -13,12 +12,12 @@ import io.mergepool.storage.file.FilePins;
 import io.mergepool.storage.file.SortedRun;
 import io.mergepool.storage.index.KeyResolver;
 import io.mergepool.storage.memtable.Memtable;
+import io.mergepool.storage.scan.KeyBounds;
 import io.mergepool.storage.scan.RowWindow;
 import io.mergepool.storage.visibility.ChangeLogEntry;
 import io.mergepool.storage.visibility.RowReference;
 import io.mergepool.storage.visibility.Segment;
 import io.mergepool.storage.visibility.SequenceRanges;
-import io.mergepool.storage.visibility.SequenceSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -50,7 +49,7 @@ public final class PreparedInstall implements AutoCloseable {
         this.lastAppliedChange = snapshot.getChangeLogPosition();
         this.snapshotSequence = snapshot.getLastSequence();
         // Deferred writes read their keys from the memtable, from which this install may remove them.
-        snapshot.resolveVisibility();
+        snapshot.resolveReadablePages(inputs);
         Set<String> baseInputNames = inputs.stream()
                 .filter(file -> file.getKind() != FileKind.DELTA)
                 .map(FileMetadata::getName)
@@ -65,18 +64,14 @@ public final class PreparedInstall implements AutoCloseable {
         this.outputFiles = outputFiles;
         this.outputRuns = SortedRun.groupFiles(outputFiles);
 
-        long[] hiddenSequences = collectHiddenSequences(snapshot);
-        SequenceSet hiddenSet = new SequenceSet(hiddenSequences);
+        long hiddenRowCount = carryOverHiddenRows(snapshot);
         long inputRowCount = inputSequences.countSequences()
                 + inputFiles.stream()
                         .mapToLong(file -> file.reader.getRowCount())
                         .sum();
-        long expectedLiveRowCount = inputRowCount - hiddenSequences.length;
+        long expectedLiveRowCount = inputRowCount - hiddenRowCount;
         long liveRowCount = 0;
         for (BaseFile file : outputFiles) {
-            if (hiddenSequences.length > 0) {
-                hideSequences(file, hiddenSet);
-            }
             liveRowCount += file.reader.getRowCount() - file.getHiddenRowCount();
         }
         if (liveRowCount != expectedLiveRowCount) {
@@ -87,14 +82,16 @@ public final class PreparedInstall implements AutoCloseable {
         }
     }
 
-    private long[] collectHiddenSequences(ShardSnapshot snapshot) {
-        ImmutableLongArray.Builder hiddenSequences = ImmutableLongArray.builder();
+    /** Returns the number of hidden input rows. */
+    private long carryOverHiddenRows(ShardSnapshot snapshot) {
+        HiddenSequences hiddenSequences = new HiddenSequences(outputFiles, HiddenSequences.MAX_BATCH_COUNT);
         int[] selection = new int[BaseFileWriter.MAX_PAGE_ROW_COUNT];
         for (Memtable.ChunkSlice slice : snapshot.memoryRows.getSlices(inputSequences)) {
             int hiddenCount = selectHiddenRows(snapshot, slice.chunk(), slice.startRow(), slice.endRow(), selection);
             for (int index = 0; index < hiddenCount; index++) {
-                hiddenSequences.add(slice.chunk().firstLocation + slice.startRow() + selection[index]);
+                hiddenSequences.addSequence(slice.chunk().firstLocation + slice.startRow() + selection[index]);
             }
+            hiddenSequences.finishRows(KeyBounds.ALL);
         }
         long[] sequences = new long[BaseFileWriter.MAX_PAGE_ROW_COUNT];
         for (BaseFile file : inputFiles) {
@@ -110,11 +107,12 @@ public final class PreparedInstall implements AutoCloseable {
                     file.readLongPage(cursor, pageIndex, sequences);
                 }
                 for (int index = 0; index < hiddenCount; index++) {
-                    hiddenSequences.add(sequences[selection[index]]);
+                    hiddenSequences.addSequence(sequences[selection[index]]);
                 }
+                hiddenSequences.finishRows(file.getKeyBounds(pageIndex, pageIndex + 1));
             }
         }
-        return hiddenSequences.build().toArray();
+        return hiddenSequences.finishAll();
     }
 
     /** Writes {@code rowIndex - startRow} for each hidden row in [startRow, endRow), and returns their count. */
@@ -126,21 +124,6 @@ public final class PreparedInstall implements AutoCloseable {
         }
         bits[bits.length - 1] &= -1L >>> (startRow - endRow);
         return RowWindow.listSetBits(bits, selection);
-    }
-
-    private static void hideSequences(BaseFile file, SequenceSet hiddenSequences) {
-        file.prefetcher.prefetchColumn(file.reader.getSequenceColumnIndex());
-        long[] sequences = new long[BaseFileWriter.MAX_PAGE_ROW_COUNT];
-        int[] selection = new int[BaseFileWriter.MAX_PAGE_ROW_COUNT];
-        ColumnCursor cursor = file.reader.createCursor(file.reader.getSequenceColumnIndex());
-        for (int pageIndex = 0; pageIndex < file.reader.getPageCount(); pageIndex++) {
-            file.readLongPage(cursor, pageIndex, sequences);
-            int startRow = file.reader.getPageStartRow(pageIndex);
-            int hiddenCount = hiddenSequences.selectMembers(sequences, file.getPageRowCount(pageIndex), selection);
-            for (int index = 0; index < hiddenCount; index++) {
-                file.hideRow(startRow + selection[index]);
-            }
-        }
     }
 
     /** Hides the output rows whose input rows were hidden since the last call. After a failure it can be repeated. */

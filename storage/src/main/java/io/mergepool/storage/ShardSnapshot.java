@@ -5,6 +5,7 @@ import io.mergepool.format.TableSchema;
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.index.KeyBloomFilter;
 import io.mergepool.format.key.Keys;
+import io.mergepool.protocol.FileMetadata;
 import io.mergepool.storage.cache.ConcurrencyLimit;
 import io.mergepool.storage.file.BaseFile;
 import io.mergepool.storage.file.FilePins;
@@ -25,11 +26,14 @@ import io.mergepool.storage.visibility.UnsearchedWrites;
 import io.mergepool.storage.visibility.VisibilityResolver;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,8 +138,26 @@ public final class ShardSnapshot implements AutoCloseable {
 
     /** Brings all bitmaps up to date with this snapshot, so that no later read of them blocks. */
     public void resolveVisibility() {
+        resolveVisibility(() -> {});
+    }
+
+    /** @param stepListener runs before each few pages, and may throw to stop */
+    void resolveVisibility(Runnable stepListener) {
         searchWrites();
-        resolver.resolveFiles(fileSet.files, lastSequence);
+        resolver.resolveFiles(fileSet.files, lastSequence, stepListener);
+    }
+
+    /** Like {@link #resolveVisibility}, but gives up the damaged pages of files other than {@code requiredFiles}. */
+    void resolveReadablePages(List<FileMetadata> requiredFiles) {
+        searchWrites();
+        Set<String> requiredNames =
+                requiredFiles.stream().map(FileMetadata::getName).collect(Collectors.toSet());
+        for (BaseFile file : fileSet.files) {
+            if (requiredNames.contains(file.metadata.getName())) {
+                resolver.resolveFiles(List.of(file), lastSequence, () -> {});
+            }
+        }
+        resolver.resolveReadablePages(fileSet.files, lastSequence);
     }
 
     /** Searches the keys of the snapshot's writes in the local key indexes.  */

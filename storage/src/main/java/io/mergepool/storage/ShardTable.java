@@ -311,7 +311,7 @@ public final class ShardTable implements AutoCloseable {
         files.addAll(install.outputFiles);
         SequenceRanges memorySequences = current.memoryRows().sequences.removeRanges(install.inputSequences);
         unsearchedWrites.searchWrites(current.memoryRows().lastSequence);
-        resolver.resolveFiles(install.inputFiles, Long.MAX_VALUE);
+        resolver.resolveFiles(install.inputFiles, Long.MAX_VALUE, () -> {});
         install.applyChanges();
         Memtable memoryRows = install.inputSequences.getRangeCount() == 0
                 ? current.memoryRows()
@@ -407,6 +407,17 @@ public final class ShardTable implements AutoCloseable {
                 .filter(file -> !file.hasKeyIndex())
                 .map(file -> file.metadata.getName())
                 .collect(Collectors.toSet());
+    }
+
+    /** Brings all bitmaps up to date. Blocks, and fails with NOT_OWNER soon after the table is closed. */
+    public void resolveVisibility() {
+        try (ShardSnapshot snapshot = acquireSnapshot()) {
+            snapshot.resolveVisibility(() -> {
+                synchronized (pins) {
+                    checkOpen();
+                }
+            });
+        }
     }
 
     /** May block; see {@link ShardSnapshot#getLiveRowCount}. */

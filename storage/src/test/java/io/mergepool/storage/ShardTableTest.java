@@ -83,6 +83,74 @@ final class ShardTableTest {
     }
 
     @Test
+    void hidesOutputRowsInBatchesOfBoundedSize() {
+        shard.writeDeltaFile(IntStream.range(0, 30_000), false);
+        compactShard();
+        try (ShardSnapshot snapshot = shard.table.acquireSnapshot()) {
+            List<BaseFile> files = snapshot.fileSet.files;
+            HiddenSequences hiddenSequences = new HiddenSequences(files, 100);
+            long expectedCount = 0;
+            for (BaseFile file : files) {
+                for (int pageIndex = 0; pageIndex < file.reader.getPageCount(); pageIndex++) {
+                    long[] sequences = file.readLongPage(file.reader.getSequenceColumnIndex(), pageIndex);
+                    for (int index = 0; index < file.getPageRowCount(pageIndex); index += 64) {
+                        hiddenSequences.addSequence(sequences[index]);
+                        expectedCount++;
+                    }
+                    hiddenSequences.finishRows(file.getKeyBounds(pageIndex, pageIndex + 1));
+
+                    assertThat(expectedCount
+                                    - files.stream()
+                                            .mapToLong(BaseFile::getHiddenRowCount)
+                                            .sum())
+                            .as("sequences in memory")
+                            .isLessThan(100);
+                }
+            }
+
+            assertThat(hiddenSequences.finishAll()).isEqualTo(expectedCount);
+            assertThat(files.stream().mapToLong(BaseFile::getHiddenRowCount).sum())
+                    .isEqualTo(expectedCount);
+        }
+    }
+
+    /** Leaves one base file with a tombstone, whose bitmap is not yet computed. */
+    private FileMetadata reopenWithUnresolvedFile() {
+        shard.installMerge(shard.mergeFiles(List.of(shard.writeDeltaFile(IntStream.of(1), true)), _ -> true));
+        shard.reopenTable();
+        return shard.liveFiles.getFirst();
+    }
+
+    @Test
+    void installsMergeBesideFileWithDamagedPage() {
+        FileMetadata file = reopenWithUnresolvedFile();
+        byte[] content = shard.cache.readFile(file);
+        BaseFileReader reader = BaseFileReader.open(RandomAccessSource.wrap(content), shard.definition.schema);
+        content[(int) reader.getPagesRange(reader.getDeletedColumnIndex(), 0, 1).offset()] ^= 1;
+
+        for (int id : List.of(2, 3)) {
+            shard.installMerge(shard.mergeFiles(List.of(shard.writeDeltaFile(IntStream.of(id), false)), _ -> true));
+        }
+
+        assertThat(shard.liveFiles).hasSize(3);
+        assertFailsWith(ErrorCode.CORRUPT_DATA, file.getName(), shard.table::getLiveRowCount);
+    }
+
+    @Test
+    void stopsResolvingVisibilityWhenStepListenerThrows() {
+        reopenWithUnresolvedFile();
+        try (ShardSnapshot snapshot = shard.table.acquireSnapshot()) {
+            assertThatThrownBy(() -> snapshot.resolveVisibility(() -> {
+                        throw new IllegalStateException("closed");
+                    }))
+                    .hasMessage("closed");
+
+            assertThat(snapshot.fileSet.files.getFirst().unresolvedPages.isEmpty())
+                    .isFalse();
+        }
+    }
+
+    @Test
     void verificationFindsAWronglyDroppedTombstone() {
         shard.writeDeltaFile(IntStream.range(0, 10), false);
         compactShard();

@@ -1,6 +1,12 @@
 package io.mergepool.format.key;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableRangeMap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.TreeRangeMap;
+import com.google.protobuf.ByteString;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.key.PartitionRanges.Overlap;
 import io.mergepool.format.vector.ColumnVector;
@@ -9,22 +15,48 @@ import io.mergepool.protocol.PartitionTombstone;
 import io.mergepool.protocol.ScalarValue;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that the partition tombstones of some files delete. Thread-safe. */
 public final class DroppedPartitions {
+    /** A value of the partition column, in the encoding of a {@link PartitionRange}. */
+    private record EncodedValue(ByteString bytes) implements Comparable<EncodedValue> {
+        @Override
+        public int compareTo(EncodedValue other) {
+            return ByteString.unsignedLexicographicalComparator().compare(bytes, other.bytes);
+        }
+    }
+
     private final List<PartitionTombstone> tombstones;
+    /** The highest sequence that is deleted in each range of values. */
+    private final RangeMap<EncodedValue, Long> maxSequences;
+
     private final PartitionRanges ranges;
     private final KeyCodec keyCodec;
     private final int keyIndex;
 
     private DroppedPartitions(TableSchema schema, List<PartitionTombstone> tombstones) {
         this.tombstones = tombstones;
+        this.maxSequences = indexTombstones(tombstones);
         this.ranges = new PartitionRanges(schema);
         this.keyCodec = new KeyCodec(schema);
         this.keyIndex =
                 schema.keyColumnIndexes().indexOf(schema.partitionColumnIndex().orElseThrow());
+    }
+
+    private static RangeMap<EncodedValue, Long> indexTombstones(List<PartitionTombstone> tombstones) {
+        RangeMap<EncodedValue, Long> maxSequences = TreeRangeMap.create();
+        for (PartitionTombstone tombstone :
+                ImmutableList.sortedCopyOf(Comparator.comparingLong(PartitionTombstone::getMaxSequence), tombstones)) {
+            EncodedValue start = new EncodedValue(tombstone.getPartitions().getStart());
+            ByteString end = tombstone.getPartitions().getEnd();
+            maxSequences.put(
+                    end.isEmpty() ? Range.atLeast(start) : Range.closedOpen(start, new EncodedValue(end)),
+                    tombstone.getMaxSequence());
+        }
+        return ImmutableRangeMap.copyOf(maxSequences);
     }
 
     /** Returns null if {@code files} have no partition tombstone. */
@@ -42,20 +74,15 @@ public final class DroppedPartitions {
     }
 
     public boolean containsRow(ColumnVector partitionColumn, int rowIndex, long sequence) {
-        for (PartitionTombstone tombstone : tombstones) {
-            if (sequence <= tombstone.getMaxSequence()
-                    && ranges.containsRow(tombstone.getPartitions(), partitionColumn, rowIndex)) {
-                return true;
-            }
-        }
-        return false;
+        Long maxSequence = maxSequences.get(new EncodedValue(ranges.encodeRow(partitionColumn, rowIndex)));
+        return maxSequence != null && sequence <= maxSequence;
     }
 
     /** For an instance of one file, all of whose rows precede its tombstones. */
     public boolean containsKey(byte[] data, int start, int end) {
         ScalarValue value =
                 keyCodec.decodeKey(Arrays.copyOfRange(data, start, end)).get(keyIndex);
-        return computeOverlap(value, value) == Overlap.ALL;
+        return maxSequences.get(new EncodedValue(ranges.encodeValue(value))) != null;
     }
 
     /** For an instance of one file; see {@link PartitionRanges#computeOverlap}. */

@@ -67,8 +67,11 @@ public final class PartitionRanges {
     }
 
     public boolean containsRow(PartitionRange range, ColumnVector partitionColumn, int rowIndex) {
-        return containsValue(
-                range, UnsafeByteOperations.unsafeWrap(valueCodec.encodeKey(List.of(partitionColumn), rowIndex)));
+        return containsValue(range, encodeRow(partitionColumn, rowIndex));
+    }
+
+    ByteString encodeRow(ColumnVector partitionColumn, int rowIndex) {
+        return UnsafeByteOperations.unsafeWrap(valueCodec.encodeKey(List.of(partitionColumn), rowIndex));
     }
 
     private static boolean containsValue(PartitionRange range, ByteString value) {
@@ -79,7 +82,7 @@ public final class PartitionRanges {
         return range.getEnd().isEmpty() || ORDER.compare(value, range.getEnd()) < 0;
     }
 
-    private ByteString encodeValue(ScalarValue value) {
+    ByteString encodeValue(ScalarValue value) {
         return UnsafeByteOperations.unsafeWrap(valueCodec.encodePrefix(List.of(value)));
     }
 }

@@ -90,7 +90,10 @@ public final class VisibilityCheckpointer {
 
     private void resolveVisibility() {
         context.handleResult(
-                readSnapshot(ShardSnapshot::getLiveRowCount),
+                readSnapshot(snapshot -> {
+                    shard.getTable().resolveVisibility();
+                    return snapshot.getLiveRowCount();
+                }),
                 liveRowCount -> {
                     LOGGER.debug(
                             "{} has {} live rows", StoredManifest.describeShard(shard.getManifest()), liveRowCount);

@@ -171,10 +171,15 @@ final class BlockFile implements AutoCloseable {
     /** Writes one block of {@code data} for each of {@code slotDescriptors} to adjacent slots. */
     void writeSlots(int firstSlot, ByteBuffer data, List<Descriptor> slotDescriptors, boolean isDirect)
             throws IOException {
+        // The rest of a short block's slot may hold a deleted tenant's values, which no later erasure would reach.
+        int slotBytes = slotDescriptors.size() * BLOCK_BYTES;
+        ByteBuffer paddedData = data.remaining() == slotBytes
+                ? data
+                : ByteBuffer.allocate(slotBytes).put(data).clear();
         if (isDirect && directChannel != null) {
-            directChannel.writeBytes(data, getOffset(firstSlot));
+            directChannel.writeBytes(paddedData, getOffset(firstSlot));
         } else {
-            writeFully(blocks, data, getOffset(firstSlot));
+            writeFully(blocks, paddedData, getOffset(firstSlot));
         }
         ByteBuffer encoded = ByteBuffer.allocate(slotDescriptors.size() * DESCRIPTOR_BYTES);
         for (Descriptor descriptor : slotDescriptors) {

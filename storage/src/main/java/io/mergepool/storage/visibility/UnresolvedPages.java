@@ -17,6 +17,10 @@ public final class UnresolvedPages {
         /** The low 32 bits of the ascending sequences of the in-memory rows whose keys may be in the page. */
         int[] writes = NO_WRITES;
 
+        /** Set once the page is given up. Writes are then no longer recorded. */
+        @Nullable
+        String failureCause;
+
         int writeCount;
         int appliedWriteCount;
 

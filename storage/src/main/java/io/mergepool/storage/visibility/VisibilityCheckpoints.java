@@ -62,7 +62,9 @@ public final class VisibilityCheckpoints {
         try {
             return StoredMessages.decodeMessage(file.getName(), cache.readFile(file), VisibilityCheckpoint.parser());
         } catch (MergepoolException error) {
-            if (error.getCode() != ErrorCode.NOT_FOUND && error.getCode() != ErrorCode.CORRUPT_DATA) {
+            // The store rejects a read beyond the end of a truncated object as INVALID_ARGUMENT.
+            if (!List.of(ErrorCode.NOT_FOUND, ErrorCode.CORRUPT_DATA, ErrorCode.INVALID_ARGUMENT)
+                    .contains(error.getCode())) {
                 throw error;
             }
             LOGGER.warn("Recomputing visibility from the key indexes: {}", error.getMessage());

@@ -2,6 +2,8 @@ package io.mergepool.storage.visibility;
 
 import static java.util.Objects.requireNonNull;
 
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnBuilder;
 import io.mergepool.storage.cache.ConcurrencyLimit;
@@ -15,6 +17,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,7 @@ public final class VisibilityResolver {
     /** A read of this many rows is probably followed by one of the next page. */
     private static final int MIN_SEQUENTIAL_ROW_COUNT = 1024;
 
+    private static final int PAGES_PER_PERMIT = 64;
     private static final ConcurrencyLimit WHOLE_FILE_LIMIT = new ConcurrencyLimit(0.75);
 
     private ChangeLogEntry lastChange;
@@ -72,9 +76,12 @@ public final class VisibilityResolver {
     /** Records searches in sequence order. {@code sequences} has, by key index, those of their rows in {@code rows}. */
     synchronized void deferSearches(List<SkippedSearch> searches, long[] sequences, Memtable rows) {
         for (SkippedSearch search : searches) {
-            getOrAddPage(search.file(), search.pageIndex()).addWrite(sequences[search.keyIndex()]);
+            UnresolvedPages.Page page = getOrAddPage(search.file(), search.pageIndex());
+            if (page.failureCause == null) {
+                page.addWrite(sequences[search.keyIndex()]);
+            }
         }
-        memtable = rows;
+        memtable = unresolvedPageCount == 0 ? null : rows;
     }
 
     private UnresolvedPages.Page getOrAddPage(BaseFile file, int pageIndex) {
@@ -86,35 +93,78 @@ public final class VisibilityResolver {
         return file.unresolvedPages.addPage(pageIndex);
     }
 
-    /** Makes the bitmaps of {@code files}, which the caller pins, reflect the writes up to lastSequence. Blocks. */
-    public void resolveFiles(List<BaseFile> files, long lastSequence) {
+    /**
+     * Makes the bitmaps of {@code files}, which the caller pins, reflect the writes up to lastSequence. Blocks.
+     *
+     * @param stepListener runs before each few pages, and may throw to stop
+     */
+    public void resolveFiles(List<BaseFile> files, long lastSequence, Runnable stepListener) {
+        visitPages(files, lastSequence, stepListener, this::resolvePage);
+    }
+
+    /**
+     * Like {@link #resolveFiles}, but a page whose resolution meets a damaged or missing file is given up. Its readers
+     * then fail until the shard is opened again, and it no longer needs the memtable's rows or the other files.
+     */
+    public void resolveReadablePages(List<BaseFile> files, long lastSequence) {
+        visitPages(files, lastSequence, () -> {}, (file, pageIndex) -> {
+            try {
+                resolvePage(file, pageIndex);
+            } catch (MergepoolException error) {
+                if (error.getCode() != ErrorCode.CORRUPT_DATA && error.getCode() != ErrorCode.NOT_FOUND) {
+                    throw error;
+                }
+                abandonPage(file, pageIndex, String.valueOf(error.getMessage()));
+            }
+        });
+    }
+
+    /** Takes a permit for a few pages at a time, so that one shard's large files do not keep the other shards waiting. */
+    private void visitPages(
+            List<BaseFile> files, long lastSequence, Runnable stepListener, ObjIntConsumer<BaseFile> visitor) {
         // The cache downloads the indexes in the same order.
-        files.stream()
+        List<BaseFile> unresolvedFiles = files.stream()
                 .filter(file -> !file.unresolvedPages.isEmpty())
                 .sorted(Comparator.comparingLong(file -> file.metadata.getSizeBytes()))
-                .forEach(file -> {
-                    WHOLE_FILE_LIMIT.acquirePermit();
-                    try {
-                        resolvePages(file, 0, file.reader.getPageCount(), READAHEAD_PAGE_COUNT, lastSequence);
-                    } finally {
-                        WHOLE_FILE_LIMIT.releasePermit();
-                    }
-                });
+                .toList();
+        for (BaseFile file : unresolvedFiles) {
+            int pageCount = file.reader.getPageCount();
+            for (int firstPage = 0; firstPage < pageCount; firstPage += PAGES_PER_PERMIT) {
+                int endPage = Math.min(pageCount, firstPage + PAGES_PER_PERMIT);
+                if (IntStream.range(firstPage, endPage).noneMatch(file.unresolvedPages::containsPage)) {
+                    continue;
+                }
+                WHOLE_FILE_LIMIT.acquirePermit();
+                try {
+                    stepListener.run();
+                    visitPages(file, firstPage, endPage, READAHEAD_PAGE_COUNT, lastSequence, visitor);
+                } finally {
+                    WHOLE_FILE_LIMIT.releasePermit();
+                }
+            }
+        }
     }
 
     /** Like {@link #resolveFiles}, for the rows [startRow, endRow) of one file. */
     public void resolveRows(BaseFile file, int startRow, int endRow, long lastSequence) {
         if (!file.unresolvedPages.isEmpty()) {
-            resolvePages(
+            visitPages(
                     file,
                     file.reader.findPageOfRow(startRow),
                     file.reader.findPageOfRow(endRow - 1) + 1,
                     endRow - startRow < MIN_SEQUENTIAL_ROW_COUNT ? 0 : READAHEAD_PAGE_COUNT,
-                    lastSequence);
+                    lastSequence,
+                    this::resolvePage);
         }
     }
 
-    private void resolvePages(BaseFile file, int firstPage, int endPage, int readaheadPageCount, long lastSequence) {
+    private void visitPages(
+            BaseFile file,
+            int firstPage,
+            int endPage,
+            int readaheadPageCount,
+            long lastSequence,
+            ObjIntConsumer<BaseFile> visitor) {
         int requestedEndPage = firstPage;
         for (int pageIndex = firstPage; pageIndex < endPage; pageIndex++) {
             if (!needsResolution(file, pageIndex, lastSequence)) {
@@ -125,14 +175,15 @@ public final class VisibilityResolver {
                     .filter(nextPage -> needsResolution(file, nextPage, lastSequence))
                     .forEach(file::prefetchKeyPage);
             requestedEndPage = readaheadEndPage;
-            resolvePage(file, pageIndex);
+            visitor.accept(file, pageIndex);
         }
     }
 
     private synchronized boolean needsResolution(BaseFile file, int pageIndex, long lastSequence) {
         UnresolvedPages.Page page = file.unresolvedPages.findPage(pageIndex);
         return page != null
-                && (page.needsRecovery
+                && (page.failureCause != null
+                        || page.needsRecovery
                         || page.getSequence(page.appliedWriteCount, requireNonNull(memtable).lastSequence)
                                 <= lastSequence);
     }
@@ -147,6 +198,11 @@ public final class VisibilityResolver {
             page = file.unresolvedPages.findPage(pageIndex);
             if (page == null) {
                 return;
+            }
+            if (page.failureCause != null) {
+                throw new MergepoolException(
+                        ErrorCode.CORRUPT_DATA,
+                        page.failureCause + ". After restoring the file, restart or drain the shard's owner");
             }
             pageRecovery = page.needsRecovery ? recovery : null;
             rows = memtable;
@@ -222,9 +278,23 @@ public final class VisibilityResolver {
     private synchronized void finishPage(BaseFile file, int pageIndex, UnresolvedPages.Page page, int writeCount) {
         page.needsRecovery = false;
         page.appliedWriteCount = Math.max(page.appliedWriteCount, writeCount);
-        if (page.appliedWriteCount == page.writeCount
-                && file.unresolvedPages.removePage(pageIndex, page)
-                && --unresolvedPageCount == 0) {
+        if (page.failureCause == null
+                && page.appliedWriteCount == page.writeCount
+                && file.unresolvedPages.removePage(pageIndex, page)) {
+            countFinishedPage();
+        }
+    }
+
+    private synchronized void abandonPage(BaseFile file, int pageIndex, String cause) {
+        UnresolvedPages.Page page = file.unresolvedPages.findPage(pageIndex);
+        if (page != null && page.failureCause == null) {
+            page.failureCause = cause;
+            countFinishedPage();
+        }
+    }
+
+    private synchronized void countFinishedPage() {
+        if (--unresolvedPageCount == 0) {
             memtable = null;
             recovery = null;
         }

@@ -17,6 +17,7 @@ import io.mergepool.storage.RandomTable;
 import io.mergepool.storage.ReferenceScan;
 import io.mergepool.storage.ShardTable;
 import io.mergepool.storage.scan.Scans;
+import io.mergepool.storage.visibility.VisibilityCheckpoints;
 import io.mergepool.store.InMemoryObjectStore;
 import io.mergepool.store.ObjectStore;
 import java.io.IOException;
@@ -472,6 +473,28 @@ final class BlockCacheTest {
                         .indexOf(new String(contents.get("deleted"), 0, 64, ISO_8859_1)))
                 .isEqualTo(-1);
         verifyFile(keptFile, source);
+    }
+
+    @Test
+    void overwritesWholeSlotWithShortBlock() throws IOException {
+        loadFile(storeFile("deleted", 2, 0));
+        closeCache();
+        Files.delete(directory.resolve("descriptors"));
+        startCache(UNLIMITED_BLOCK_COUNT);
+
+        loadFile(storeFile("short", 1, 0));
+
+        assertThat(Arrays.copyOfRange(Files.readAllBytes(directory.resolve("blocks")), BLOCK_BYTES - 5, BLOCK_BYTES))
+                .isEqualTo(new byte[5]);
+    }
+
+    @Test
+    void ignoresTruncatedVisibilityCheckpoint() {
+        FileMetadata file = storeFile("checkpoint", 1, 0);
+        bucket.put(file.getName(), ByteBuffer.allocate(100)).join();
+
+        assertThat(VisibilityCheckpoints.readCheckpoint(file, cache).getFilesList())
+                .isEmpty();
     }
 
     @Test
