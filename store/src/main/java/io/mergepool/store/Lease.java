@@ -53,6 +53,7 @@ public final class Lease {
     private boolean isWriting;
     private boolean hasUnsentTiming;
     private LeaseRecord observedHolder = LeaseRecord.getDefaultInstance();
+    private @Nullable String firstObservedEtag;
     private @Nullable String replacedHolderId;
 
     /**
@@ -81,7 +82,10 @@ public final class Lease {
         return acquisition;
     }
 
-    /** Returns the address of the holder that this process is waiting to replace, or "" if it knows none. */
+    /**
+     * Returns the address of the holder that this process is waiting to replace, or "" until it has seen that holder write the
+     * lease. In a copy of a bucket, the lease names a holder that uses the original.
+     */
     public String getObservedAddress() {
         return acquisition.isDone() ? "" : observedHolder.getAddress();
     }
@@ -187,7 +191,11 @@ public final class Lease {
             record.setVersion(observation.get().lease().getVersion());
             writeRecord(observation.get().etag());
         } else {
-            observedHolder = observation.get().lease();
+            if (firstObservedEtag == null) {
+                firstObservedEtag = observation.get().etag();
+            } else if (!firstObservedEtag.equals(observation.get().etag())) {
+                observedHolder = observation.get().lease();
+            }
             loop.schedule(configuration.renewalInterval().dividedBy(2), this::pollHolder);
         }
     }

@@ -194,4 +194,25 @@ class LeaseTest {
                 .isEqualTo(2);
         assertThat(lease.isValid()).isTrue();
     }
+
+    @Test
+    void reportsAddressOnlyOfHolderThatWritesToThisBucket() {
+        LeaseRecord.Builder record =
+                LeaseRecord.newBuilder().setHolderId("holder").setAddress("holder:1");
+        bucket.put(KEY, ByteBuffer.wrap(StoredMessages.encodeMessage(record.build())))
+                .join();
+        Lease contender = createLease("contender");
+        var _ = contender.acquire();
+        loop.advanceTime(Duration.ofSeconds(3));
+        assertThat(contender.getObservedAddress()).isEmpty();
+
+        bucket.put(
+                        KEY,
+                        ByteBuffer.wrap(StoredMessages.encodeMessage(
+                                record.setVersion(1).build())))
+                .join();
+        loop.advanceTime(Duration.ofSeconds(1));
+
+        assertThat(contender.getObservedAddress()).isEqualTo("holder:1");
+    }
 }
