@@ -22,6 +22,8 @@ final class InvariantViolation extends AssertionError {
         NO_PINNED_FILE_DELETED,
         /** An honest merge on a healthy store does not fail, and a request fails only with a documented code. */
         NO_UNEXPECTED_ERROR,
+        /** No leader accepts a direct append to a shard whose credit the log records as exhausted. */
+        NO_APPEND_WITHOUT_CREDIT,
         BACKLOG_MATCHES_MANIFESTS,
         PROGRESS,
         NO_LEAKED_OBJECT

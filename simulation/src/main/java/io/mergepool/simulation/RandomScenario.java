@@ -49,6 +49,7 @@ final class RandomScenario {
         simulator = new Simulator(seed);
         TestTable table = TestTable.createTable(simulator.drawElement(List.of(TestTable.Layout.values())));
         cluster = new SimulatedCluster(simulator, table, drawConfiguration(simulator));
+        cluster.bucket.addListener(new CreditChecker(simulator));
         placement = new Placement(cluster, references);
     }
 

@@ -28,6 +28,7 @@ final class SimulatedNetwork {
     private final Simulator simulator;
     private final Set<Link> blockedLinks = new HashSet<>();
     private double faultProbability;
+    private Duration addedLatency = Duration.ZERO;
 
     SimulatedNetwork(Simulator simulator) {
         this.simulator = simulator;
@@ -35,6 +36,11 @@ final class SimulatedNetwork {
 
     void setFaultProbability(double probability) {
         faultProbability = probability;
+    }
+
+    /** Delays each message of a call by {@code latency}. */
+    void setLatency(Duration latency) {
+        addedLatency = latency;
     }
 
     void blockLink(String from, String to) {
@@ -60,7 +66,7 @@ final class SimulatedNetwork {
             simulator.recordEvent("message delayed", from.getName());
             to.schedule(simulator.drawMillis(0, MAX_DELAY_MILLIS), delivery);
         } else {
-            to.schedule(simulator.drawMillis(0, 3), delivery);
+            to.schedule(simulator.drawMillis(0, 3).plus(addedLatency), delivery);
             if (simulator.drawBoolean(faultProbability / 2)) {
                 simulator.recordEvent("message duplicated", from.getName());
                 to.schedule(simulator.drawMillis(0, 500), delivery);

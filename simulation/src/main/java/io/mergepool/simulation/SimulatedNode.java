@@ -39,6 +39,8 @@ final class SimulatedNode {
     private boolean hasChangedTable;
     private boolean wasLeaseValid;
     private boolean isStarted;
+    /** The size of this node's unanswered requests to leaders on other nodes. */
+    long inFlightLogBytes;
 
     SimulatedNode(SimulatedCluster cluster, ShardHostConfiguration configuration) {
         this.cluster = cluster;
@@ -91,7 +93,11 @@ final class SimulatedNode {
 
     private CompletableFuture<LogResponse> callLeader(String address, LogRequest request) {
         SimulatedNode leader = cluster.getNode(address);
-        return cluster.network.callServer(process, leader.process, () -> leader.host.handleLogRequest(request));
+        inFlightLogBytes += request.getSerializedSize();
+
+        return cluster.network
+                .callServer(process, leader.process, () -> leader.host.handleLogRequest(request))
+                .whenComplete((_, _) -> inFlightLogBytes -= request.getSerializedSize());
     }
 
     private void runWorkerTask(Runnable task, Duration delay) {

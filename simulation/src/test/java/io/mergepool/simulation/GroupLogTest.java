@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -273,5 +274,84 @@ class GroupLogTest {
         }
 
         assertThat(refused.startup.exceptionNow()).hasMessageContainingAll("Node old", "format version 2");
+    }
+
+    /** Returns how many of 300 appends of 5 rows the leader accepts. */
+    private long appendManyRows(SimulatedNode node) {
+        long rowCount = 0;
+        for (int index = 0; index < 300; index++) {
+            rowCount += tryAppend(node, 0, createAppend(script.createUpserts(1, 1, 2, 3, 4, 5))) ? 5 : 0;
+        }
+        return rowCount;
+    }
+
+    @Test
+    void acceptsNothingAfterLeaderChangeForSilentOwnerWithoutRoom() {
+        followStream(second, 1);
+        script.upsertRows(1, LongStream.range(0, 1000).toArray());
+        simulator.advanceTime(Duration.ofMillis(500));
+
+        first.process.pause(false);
+
+        assertThat(appendManyRows(second)).isZero();
+    }
+
+    @Test
+    void overcommitsOneBoundAcrossLeaderChanges() {
+        followStream(second, 1);
+        appendRows(second, 1, 0);
+        first.process.pause(false);
+        assertThat(appendManyRows(second)).isEqualTo(1000);
+
+        second.process.kill();
+        SimulatedNode third = script.startNode("third");
+        followStream(third, 2);
+
+        assertThat(appendManyRows(third)).isZero();
+    }
+
+    @Test
+    void deletesFlushedRowsFromLogThatIsNeverIdle() {
+        ShardId otherShard = SHARD.toBuilder().setShardIndex(1).build();
+        followStream(first, 1);
+        appendRows(second, 1, 1);
+        String slotKey = script.cluster.bucket.listKeys(LogDamage.SLOT_PREFIX).getLast();
+
+        // The shards take turns, so one always has unflushed rows, in too few slots for a regular checkpoint.
+        for (int index = 0; index < 11; index++) {
+            simulator.waitForResult(first.host.write(
+                    index % 2 == 0 ? otherShard : SHARD, BatchCodec.encode(script.createUpserts(2, 2)), null));
+            simulator.advanceTime(Duration.ofSeconds(2));
+        }
+
+        assertThat(script.cluster.bucket.readObject(slotKey)).isEmpty();
+    }
+
+    @Test
+    void holdsAtMostOneCopyOfEachAppendInFlightDuringStoreOutage() {
+        ScriptedCluster large = new ScriptedCluster();
+        large.simulator.waitForResult(large.owner.host.releaseShard(SHARD));
+        large.acquireOnNewNode("owner");
+        SimulatedNode owner = large.owner;
+        large.cluster.network.blockLink("first", SimulatedNetwork.STORE_NAME);
+        large.cluster.network.blockLink("owner", SimulatedNetwork.STORE_NAME);
+        large.simulator.advanceTime(Duration.ofSeconds(4));
+        // The leader refuses each append, and its responses are late.
+        large.cluster.network.setLatency(Duration.ofMillis(400));
+        byte[] rows = BatchCodec.encode(
+                large.createUpserts(1, LongStream.range(0, 2000).toArray()));
+        List<CompletableFuture<Void>> writes = new ArrayList<>();
+        for (int index = 0; index < 20; index++) {
+            writes.add(owner.host.write(SHARD, rows, null));
+            large.simulator.advanceTime(Duration.ofMillis(50));
+        }
+        long maxBytes = (long) writes.size() * rows.length + 10_000;
+
+        assertThat(large.simulator.runUntil(() -> owner.inFlightLogBytes > maxBytes, Duration.ofSeconds(30)))
+                .isFalse();
+
+        large.cluster.network.setLatency(Duration.ZERO);
+        large.cluster.network.unblockAllLinks();
+        writes.forEach(large.simulator::waitForResult);
     }
 }

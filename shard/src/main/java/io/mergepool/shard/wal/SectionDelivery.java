@@ -92,8 +92,7 @@ final class SectionDelivery {
         shard.neededSlot = Math.max(shard.neededSlot, position.getNeededSlot());
         shard.sections.discardSections(position.getNextSlot());
         if (position.hasVolumeLimit()) {
-            shard.volumeLimit = position.getVolumeLimit();
-            shard.hasCredit = position.getHasCredit();
+            shard.updateCredit(position.getVolumeLimit(), position.getHasCredit());
             shard.lastCreditNanos = shard.lastFetchNanos;
         }
     }

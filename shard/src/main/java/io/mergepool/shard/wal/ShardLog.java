@@ -53,6 +53,8 @@ public final class ShardLog {
     private static final Duration REOPEN_DELAY = Duration.ofMillis(500);
 
     private static final long TARGET_APPEND_BYTES = 4L << 20;
+    /** A failed append is repeated after its size times this delay, which limits a shard to 8 MB a second. */
+    private static final Duration RESEND_DELAY_PER_BYTE = Duration.ofNanos(125);
 
     private final HostContext context;
     private final GroupLog groupLog;
@@ -73,8 +75,13 @@ public final class ShardLog {
     private long nextSlot;
     private LogVolume receivedVolume = LogVolume.getDefaultInstance();
     private long lastAppendNumber;
-    private long sentAppendNumber;
+
     private long storedAppendNumber;
+    private int inFlightAppendCount;
+    /** Set from a failed append until one has succeeded with no other in flight. */
+    private boolean isResending;
+
+    private long resendNanos;
     /** The receipt of the CLOSE entry, unless an OPEN entry follows it. */
     private volatile @Nullable CompletableFuture<Void> closing;
 
@@ -135,7 +142,8 @@ public final class ShardLog {
         nextSlot = manifest.getLog().getNextSlot();
         receivedVolume = LogVolume.getDefaultInstance();
         lastAppendNumber = 0;
-        sentAppendNumber = 0;
+        inFlightAppendCount = 0;
+        isResending = false;
         storedAppendNumber = 0;
         isSuspended = false;
         // A deferred entry may be the result of a statement, which no direct append may precede.
@@ -217,54 +225,68 @@ public final class ShardLog {
             pending.entry().setGeneration(lastAppendNumber == 0 ? generation : 0);
             pending.entry().setAttachment(attachment).setAppendNumber(++lastAppendNumber);
             pendingEntries.add(pending);
-            // After a failure, the next tick sends the entries again.
-            if (sentAppendNumber == lastAppendNumber - 1) {
+            if (!isResending) {
                 sendAppend(List.of(pending.entry().build()));
             }
         }
     }
 
-    void sendEntries() {
-        if (sentAppendNumber == lastAppendNumber) {
-            return;
+    /** The transport holds a copy of each append in flight, so only one at a time is repeated until the leader accepts it. */
+    void resendEntries() {
+        if (isResending && inFlightAppendCount == 0 && context.hasElapsed(resendNanos, Duration.ZERO)) {
+            List<List<LogEntry>> appends = listUnstoredAppends();
+            isResending = !appends.isEmpty();
+            appends.stream().limit(1).forEach(this::sendAppend);
         }
-        List<LogEntry> entries = new ArrayList<>();
+    }
+
+    private List<List<LogEntry>> listUnstoredAppends() {
+        List<List<LogEntry>> appends = new ArrayList<>();
         long sizeBytes = 0;
         for (PendingEntry pending : pendingEntries) {
-            if (pending.entry().getAppendNumber() > sentAppendNumber) {
+            if (pending.entry().getAppendNumber() > storedAppendNumber) {
                 sizeBytes += pending.entry().getRows().size();
-                if (sizeBytes > TARGET_APPEND_BYTES && !entries.isEmpty()) {
-                    sendAppend(entries);
-                    entries.clear();
+                if (appends.isEmpty() || sizeBytes > TARGET_APPEND_BYTES) {
+                    appends.add(new ArrayList<>());
                     sizeBytes = pending.entry().getRows().size();
                 }
-                entries.add(pending.entry().build());
+                appends.getLast().add(pending.entry().build());
             }
         }
-        if (!entries.isEmpty()) {
-            sendAppend(entries);
-        }
-        sentAppendNumber = lastAppendNumber;
+        return appends;
     }
 
     private void sendAppend(List<LogEntry> entries) {
         LogEntry lastEntry = entries.getLast();
-        sentAppendNumber = lastEntry.getAppendNumber();
+        long sizeBytes =
+                entries.stream().mapToLong(entry -> entry.getRows().size()).sum();
+        inFlightAppendCount++;
         context.handleResult(
                 follower.connection.callLeader(LogRequest.newBuilder()
                         .setOwnerAppend(OwnerAppend.newBuilder().setShard(id).addAllEntries(entries))),
                 _ -> {
-                    if (isOwnEntry(lastEntry)) {
-                        storedAppendNumber = Math.max(storedAppendNumber, lastEntry.getAppendNumber());
-                        follower.requestFetch(this);
+                    if (hasAttachment(lastEntry.getAttachment())) {
+                        handleStoredAppend(lastEntry.getAppendNumber());
                     }
                 },
                 error -> {
-                    sentAppendNumber = Math.min(sentAppendNumber, storedAppendNumber);
-                    if (isOwnEntry(lastEntry)) {
+                    if (hasAttachment(lastEntry.getAttachment())) {
+                        inFlightAppendCount--;
+                        isResending = true;
+                        resendNanos = context.loop.getNanoTime() + sizeBytes * RESEND_DELAY_PER_BYTE.toNanos();
                         handleError(error);
                     }
                 });
+    }
+
+    private void handleStoredAppend(long appendNumber) {
+        inFlightAppendCount--;
+        storedAppendNumber = Math.max(storedAppendNumber, appendNumber);
+        if (isResending && inFlightAppendCount == 0) {
+            isResending = false;
+            listUnstoredAppends().forEach(this::sendAppend);
+        }
+        follower.requestFetch(this);
     }
 
     /** Any error but CORRUPT_DATA is transient, and the call is repeated. */

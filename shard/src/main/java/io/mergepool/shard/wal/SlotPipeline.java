@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -54,6 +55,8 @@ final class SlotPipeline {
     private static final int MAX_CHECKPOINT_SLOT_COUNT = 128;
     private static final int LOG_BYTES_PER_CHECKPOINT_BYTE = 16;
     private static final long MAX_CHECKPOINT_DISTANCE_BYTES = 16L << 20;
+    /** In leader timeouts. */
+    private static final double MAX_CHECKPOINT_AGE = 18;
 
     private final LeaderTerm term;
     private final Map<ShardId, StreamShard> shards;
@@ -68,6 +71,8 @@ final class SlotPipeline {
     private long storedBytes;
     private long lastCheckpointSlot;
     private long lastCheckpointBytes;
+    private long lastCheckpointNeededSlot;
+    private long lastCheckpointNanos;
     private long bytesSinceCheckpoint;
     private boolean hasUntrimmableEntries = true;
     private long trimmableEndSlot;
@@ -85,6 +90,7 @@ final class SlotPipeline {
         committedEndSlot = firstSlot;
         lastCommitNanos = term.loop.getNanoTime();
         lastCheckpointSlot = firstSlot - MAX_CHECKPOINT_SLOT_COUNT;
+        lastCheckpointNanos = lastCommitNanos;
     }
 
     /** Returns the slot of the entries that are added in this task. */
@@ -146,13 +152,37 @@ final class SlotPipeline {
         }
     }
 
-    /** Once every shard is flushed, a last checkpoint lets the rows of an idle stream be deleted. */
+    /** A shard without credit causes no slot, so a change of credit may need one of its own. */
+    void logCredits() {
+        if (openSlot.sections.isEmpty()
+                && sentSlots.isEmpty()
+                && term.store.findRefusal().isEmpty()
+                && shards.values().stream().anyMatch(shard -> shard.hasUnloggedCredit)) {
+            hasUntrimmableEntries = true;
+            sealSlot(isCheckpointDue());
+            advanceSlots();
+        }
+    }
+
+    /** Only a checkpoint lets flushed rows be deleted, and an idle or slow stream has too few slots for a regular one. */
     void checkpointIfFlushed() {
-        if (hasUntrimmableEntries && shards.values().stream().noneMatch(StreamShard::needsSlots)) {
-            hasUntrimmableEntries = false;
+        OptionalLong neededSlot = findNeededSlot();
+        if (neededSlot.isEmpty()
+                ? hasUntrimmableEntries
+                : neededSlot.getAsLong() > lastCheckpointNeededSlot
+                        && term.hasElapsed(lastCheckpointNanos, MAX_CHECKPOINT_AGE)
+                        && term.store.findRefusal().isEmpty()) {
+            hasUntrimmableEntries = neededSlot.isPresent();
             sealSlot(true);
             advanceSlots();
         }
+    }
+
+    private OptionalLong findNeededSlot() {
+        return shards.values().stream()
+                .filter(StreamShard::needsSlots)
+                .mapToLong(shard -> shard.neededSlot)
+                .min();
     }
 
     private void advanceSlots() {
@@ -195,16 +225,20 @@ final class SlotPipeline {
         slot.sections.forEach((id, section) -> content.addSections(section.setShard(id)
                 .setSlot(slot.number)
                 .setVolume(requireNonNull(shards.get(id)).getVolume())));
+        for (StreamShard shard : shards.values()) {
+            if (shard.hasUnloggedCredit) {
+                shard.hasUnloggedCredit = false;
+                content.addCredits(shard.createCredit().setShard(shard.id));
+            }
+        }
         bytesSinceCheckpoint += slot.sizeBytes;
         if (hasCheckpoint) {
             content.setCheckpoint(LogCheckpoint.newBuilder()
                     .addAllShards(
                             shards.values().stream().map(StreamShard::toMessage).toList()));
-            slot.neededSlot = shards.values().stream()
-                    .filter(StreamShard::needsSlots)
-                    .mapToLong(shard -> shard.neededSlot)
-                    .min()
-                    .orElse(slot.number);
+            slot.neededSlot = findNeededSlot().orElse(slot.number);
+            lastCheckpointNeededSlot = slot.neededSlot;
+            lastCheckpointNanos = term.loop.getNanoTime();
             lastCheckpointSlot = slot.number;
             lastCheckpointBytes = content.getCheckpoint().getSerializedSize();
             bytesSinceCheckpoint = 0;

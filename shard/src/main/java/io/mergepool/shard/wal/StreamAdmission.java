@@ -41,11 +41,12 @@ final class StreamAdmission {
         for (StreamShard shard : shards.values()) {
             // The previous leader may have owned the shard, and then no credit arrives before its takeover.
             shard.volumeLimit = shard.getVolume();
-            shard.hasCredit = true;
+
             shard.lastCreditNanos =
                     term.loop.getNanoTime() - term.configuration.leaderTimeout().toNanos();
             shard.lastFetchNanos = shard.lastCreditNanos;
         }
+        handleTick();
     }
 
     void appendDirectly(DirectAppend append, CompletableFuture<LogResponse> result) {
@@ -92,6 +93,7 @@ final class StreamAdmission {
         }
         overcommitRowCount += piece.getRowCount();
         overcommitBytes += piece.getExpandedBytes();
+        shard.addOvercommit(piece);
         return true;
     }
 
@@ -105,8 +107,8 @@ final class StreamAdmission {
         overcommitBytes = 0;
         for (StreamShard shard : shards.values()) {
             if (isInOvercommitPeriod(shard)) {
-                overcommitRowCount += Math.max(0, shard.rowCount - shard.volumeLimit.getRowCount());
-                overcommitBytes += Math.max(0, shard.expandedBytes - shard.volumeLimit.getExpandedBytes());
+                overcommitRowCount += shard.overcommitRowCount;
+                overcommitBytes += shard.overcommitBytes;
             }
         }
     }

@@ -81,7 +81,7 @@ final class StreamFollower {
 
     void handleTick() {
         connection.handleTick(!shards.isEmpty());
-        shards.forEach(ShardLog::sendEntries);
+        shards.forEach(ShardLog::resendEntries);
         isFullFetchDue |= !isFullFetchScheduled;
         startFetch();
     }

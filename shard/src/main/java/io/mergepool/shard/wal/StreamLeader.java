@@ -142,6 +142,7 @@ final class StreamLeader {
         lease.handleTick();
         if (parts != null && !isResigning) {
             parts.admission().handleTick();
+            parts.pipeline().logCredits();
             parts.delivery().handleTick();
             parts.trimmer().handleTick();
             // A slot in flight is in memory both as entries and encoded.

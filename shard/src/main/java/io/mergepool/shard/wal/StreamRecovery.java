@@ -1,5 +1,7 @@
 package io.mergepool.shard.wal;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Longs;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -153,6 +155,9 @@ final class StreamRecovery {
                             .forEach(entry ->
                                     StreamShard.recordEntry(shards, section.getShard(), entry, section.getSlot()));
                 }
+                slot.getCreditsList()
+                        .forEach(credit ->
+                                requireNonNull(shards.get(credit.getShard())).restoreCredit(credit));
             }
         }
         return shards;

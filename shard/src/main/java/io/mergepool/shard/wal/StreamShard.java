@@ -1,7 +1,9 @@
 package io.mergepool.shard.wal;
 
+import io.mergepool.protocol.BatchPiece;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.LogVolume;
+import io.mergepool.protocol.ShardCredit;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StreamShardState;
 import java.util.Map;
@@ -21,11 +23,16 @@ final class StreamShard {
     long endSlot;
     long rowCount;
     long expandedBytes;
+    boolean hasCredit;
+    long overcommitRowCount;
+    long overcommitBytes;
 
     // Not stored.
     final SectionBuffer sections = new SectionBuffer();
     LogVolume volumeLimit = LogVolume.getDefaultInstance();
-    boolean hasCredit;
+    /** Whether the log lacks the current values of hasCredit and the overcommit. */
+    boolean hasUnloggedCredit;
+
     long lastCreditNanos;
     long lastFetchNanos;
     long lastFetchAttachment;
@@ -41,6 +48,7 @@ final class StreamShard {
         endSlot = state.getEndSlot();
         rowCount = state.getVolume().getRowCount();
         expandedBytes = state.getVolume().getExpandedBytes();
+        restoreCredit(state.getCredit());
     }
 
     /** Updates {@code shards} for an entry that is logged in {@code slot}, and returns the entry's shard. */
@@ -50,6 +58,7 @@ final class StreamShard {
             shard = new StreamShard(StreamShardState.newBuilder()
                     .setShard(id)
                     .setGeneration(entry.getGeneration())
+                    .setCredit(ShardCredit.newBuilder().setIsExhausted(true))
                     .build());
             shards.put(id, shard);
         }
@@ -71,6 +80,38 @@ final class StreamShard {
         endSlot = slot + 1;
         rowCount += entry.getRowCount();
         expandedBytes += entry.getExpandedBytes();
+    }
+
+    void restoreCredit(ShardCredit credit) {
+        hasCredit = !credit.getIsExhausted();
+        overcommitRowCount = credit.getOvercommit().getRowCount();
+        overcommitBytes = credit.getOvercommit().getExpandedBytes();
+    }
+
+    ShardCredit.Builder createCredit() {
+        return ShardCredit.newBuilder()
+                .setIsExhausted(!hasCredit)
+                .setOvercommit(
+                        LogVolume.newBuilder().setRowCount(overcommitRowCount).setExpandedBytes(overcommitBytes));
+    }
+
+    /** Rows that the owner has yet to fetch stay overcommitted, unless {@code limit} covers them. */
+    void updateCredit(LogVolume limit, boolean newHasCredit) {
+        long uncoveredRowCount = Math.clamp(rowCount - limit.getRowCount(), 0, overcommitRowCount);
+        long uncoveredBytes = Math.clamp(expandedBytes - limit.getExpandedBytes(), 0, overcommitBytes);
+        hasUnloggedCredit |= newHasCredit != hasCredit
+                || uncoveredRowCount != overcommitRowCount
+                || uncoveredBytes != overcommitBytes;
+        volumeLimit = limit;
+        hasCredit = newHasCredit;
+        overcommitRowCount = uncoveredRowCount;
+        overcommitBytes = uncoveredBytes;
+    }
+
+    void addOvercommit(BatchPiece piece) {
+        overcommitRowCount += piece.getRowCount();
+        overcommitBytes += piece.getExpandedBytes();
+        hasUnloggedCredit = true;
     }
 
     boolean needsSlots() {
@@ -111,6 +152,7 @@ final class StreamShard {
                 .setNeededSlot(neededSlot)
                 .setEndSlot(endSlot)
                 .setVolume(getVolume())
+                .setCredit(createCredit())
                 .build();
     }
 }
