@@ -135,8 +135,8 @@ final class EngineGroup implements AutoCloseable {
     /** Waits until no node has a part of a query, or memory of one. */
     void waitUntilIdle() {
         waitUntil(() -> members.stream()
-                .allMatch(member ->
-                        member.countQueries() == 0 && member.memory.getReservedBytes(MemoryUse.STATEMENT) == 0));
+                .allMatch(member -> !member.engine.hasRunningQueries()
+                        && member.memory.getReservedBytes(MemoryUse.STATEMENT) == 0));
     }
 
     static void waitUntil(BooleanSupplier condition) {

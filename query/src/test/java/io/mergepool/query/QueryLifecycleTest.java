@@ -285,6 +285,8 @@ class QueryLifecycleTest {
             CompletableFuture<?> result = CompletableFuture.supplyAsync(() -> group.runPlan(window), CLIENTS);
             EngineGroup.waitUntil(
                     () -> link.hasLostMessage && group.members.get(1).countQueries() == 0);
+            // A node that stops gracefully keeps its links open for as long.
+            assertThat(group.members.get(1).engine.hasRunningQueries()).isTrue();
             link.breakLink();
 
             checkFailure(result::join, ErrorCode.UNAVAILABLE, "link is broken");

@@ -295,6 +295,8 @@ public final class Exchanges {
             combineValues(new long[1], List.of(Long::sum));
         }
         hasSentToOtherNodes = true;
+        // A node that is stopping accepts no new link, and the first rows or credit for it may follow the first result.
+        mailboxes.openLinks();
         Inbox inbox = mailboxes.getInbox(nextExchangeId);
         return Pipeline.createSource(
                         types,

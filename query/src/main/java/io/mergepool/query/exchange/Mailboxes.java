@@ -92,6 +92,10 @@ public final class Mailboxes {
         return links.updateAndGet(receiverIndex, link -> link != null ? link : connector.apply(receiverIndex));
     }
 
+    void openLinks() {
+        IntStream.range(0, getNodeCount()).filter(index -> index != nodeIndex).forEach(this::getLink);
+    }
+
     public boolean usesLink(QueryLink link) {
         return IntStream.range(0, links.length()).anyMatch(index -> link.equals(links.get(index)));
     }

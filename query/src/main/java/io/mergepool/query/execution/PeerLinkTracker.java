@@ -35,6 +35,10 @@ final class PeerLinkTracker {
                 queryId, (_, sender) -> hasFailed || sender.peerLinks.isEmpty() ? null : sender);
     }
 
+    boolean hasQueries() {
+        return !sendersByQueryId.isEmpty();
+    }
+
     void removeQuery(long queryId) {
         sendersByQueryId.remove(queryId);
     }

@@ -371,9 +371,9 @@ public final class QueryEngine implements AutoCloseable {
         return queries.build();
     }
 
-    /** Returns whether this node coordinates a query or runs a fragment of one. */
+    /** Returns whether this node coordinates a query, runs a fragment of one, or has links that another node's fragment needs. */
     public boolean hasRunningQueries() {
-        return !registrationsByQueryId.isEmpty();
+        return !registrationsByQueryId.isEmpty() || peerLinks.hasQueries();
     }
 
     @Override
