@@ -36,7 +36,7 @@ class DuckDbComparisonTest {
 
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("sql.firstSeed", 1);
-        return LongStream.range(firstSeed, firstSeed + Long.getLong("sql.seedCount", 1));
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("sql.seedCount", 3));
     }
 
     @ParameterizedTest
@@ -160,7 +160,7 @@ class DuckDbComparisonTest {
         }
     }
 
-    private static List<List<Object>> readRows(Statement statement, String sql) {
+    static List<List<Object>> readRows(Statement statement, String sql) {
         List<List<Object>> rows = new ArrayList<>();
         try (ResultSet result = statement.executeQuery(sql)) {
             while (result.next()) {
@@ -181,7 +181,7 @@ class DuckDbComparisonTest {
         return rows;
     }
 
-    private static List<String> formatRows(List<List<Object>> rows, boolean isOrdered) {
+    static List<String> formatRows(List<List<Object>> rows, boolean isOrdered) {
         Stream<String> lines = rows.stream()
                 .map(row -> row.stream().map(DuckDbComparisonTest::formatValue).collect(Collectors.joining("|")));
         return (isOrdered ? lines : lines.sorted()).toList();
