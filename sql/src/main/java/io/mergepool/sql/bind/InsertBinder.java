@@ -3,11 +3,12 @@ package io.mergepool.sql.bind;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 import static io.mergepool.query.value.SqlErrors.createUnsupported;
 
+import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
+import io.mergepool.query.SqlLimits;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.Call;
@@ -36,16 +37,25 @@ import org.jspecify.annotations.Nullable;
 final class InsertBinder {
     private static final int CHUNK_ROW_COUNT = 4096;
 
+    /** A chunk ends with the row that reaches this size. */
+    private static final long CHUNK_BYTES = 16 << 20;
+
+    /** The plan for the rows before {@code endRow} that no earlier chunk has. */
+    private record Chunk(PlanNode plan, long endRow) {}
+
     private final BindContext context;
     private final QuerySyntax source;
     private final TableDefinition table;
     private final List<ColumnType> types;
     private final List<Expression> nullRow;
     private final List<Integer> columnIndexes;
+    private final ExpressionBinder expressions;
+    private boolean hasBoundWholeList;
 
     InsertBinder(BindContext context, StatementSyntax.Insert insert) {
         this.context = context;
         source = insert.source();
+        expressions = new ExpressionBinder(context, new Scope(null, NamedQueries.NONE, List.of(), Scope.Clause.VALUES));
         table = context.requireTable(insert.tableName());
         types = table.schema().getColumnTypes();
         nullRow =
@@ -70,19 +80,26 @@ final class InsertBinder {
     }
 
     StatementPlan.Insert planInsert(List<@Nullable Object[]> parameterRows) {
-        int rowsPerExecution =
-                source instanceof QuerySyntax.ValueRows values ? values.rows().size() : CHUNK_ROW_COUNT;
-        int chunkSize = Math.max(1, CHUNK_ROW_COUNT / rowsPerExecution);
-        List<List<@Nullable Object[]>> chunks = Lists.partition(parameterRows, chunkSize);
-
-        PlanNode firstPlan = planChunk(chunks.getFirst(), 0);
+        Chunk firstChunk = planChunk(parameterRows, 0);
+        PlanNode firstPlan = firstChunk.plan();
         if (parameterRows.size() > 1 && context.hasScan(table)) {
             // Each execution would have to see the rows of the earlier ones.
             throw createUnsupported("A batch of parameter rows for an INSERT that reads its own table");
         }
-        List<PlanNode> laterPlans = Lists.transform(
-                IntStream.range(1, chunks.size()).boxed().toList(),
-                index -> planChunk(chunks.get(index), (long) index * chunkSize * rowsPerExecution));
+        long rowCount = (long) parameterRows.size() * countRowsPerExecution();
+        Iterable<PlanNode> laterPlans = () -> new AbstractIterator<>() {
+            private long nextRow = firstChunk.endRow();
+
+            @Override
+            protected @Nullable PlanNode computeNext() {
+                if (nextRow == rowCount) {
+                    return endOfData();
+                }
+                Chunk chunk = planChunk(parameterRows, nextRow);
+                nextRow = chunk.endRow();
+                return chunk.plan();
+            }
+        };
         boolean isConstant = !context.hasScan() && !isVolatile(firstPlan) && context.getTimeReadCount() == 0;
         return new StatementPlan.Insert(table, isConstant, Iterables.concat(List.of(firstPlan), laterPlans));
     }
@@ -94,39 +111,92 @@ final class InsertBinder {
                 : !(plan instanceof PlanNode.Values);
     }
 
-    private PlanNode planChunk(List<@Nullable Object[]> parameterRows, long precedingRowCount) {
-        if (!(source instanceof QuerySyntax.ValueRows values)) {
-            context.setParameters(parameterRows.getFirst());
-            BoundQuery query = new QueryBinder(context, null, NamedQueries.NONE).bindQuery(source);
-            checkValueCount(() -> "The query", query.outputs().size());
-
-            return context.createPlan(query.relation(), convertRow(query.outputs()));
-        }
-        ExpressionBinder expressions =
-                new ExpressionBinder(context, new Scope(null, NamedQueries.NONE, List.of(), Scope.Clause.VALUES));
-        List<List<Expression>> rows = new ArrayList<>();
-        long rowNumber = precedingRowCount;
-        for (@Nullable Object[] parameters : parameterRows) {
-            context.setParameters(parameters);
-            for (List<ExpressionSyntax> cells : values.rows()) {
-                rows.add(bindRow(cells, ++rowNumber, expressions));
-            }
-        }
-        return Iterables.all(Iterables.concat(rows), Constant.class::isInstance)
-                ? new PlanNode.Values(
-                        types, rows.stream().map(Calls::evaluateConstants).toList())
-                : planComputedRows(rows);
+    /** A query counts as one row. */
+    private int countRowsPerExecution() {
+        return source instanceof QuerySyntax.ValueRows values ? values.rows().size() : 1;
     }
 
-    private List<Expression> bindRow(List<ExpressionSyntax> cells, long rowNumber, ExpressionBinder expressions) {
-        checkValueCount(() -> "Row " + rowNumber + " of VALUES", cells.size());
-        List<Operand> values = new ArrayList<>(cells.size());
-        cells.forEach(cell -> values.add(expressions.bindAssignedValue(cell)));
+    /**
+     * @param startRow counts the rows of all executions
+     */
+    private Chunk planChunk(List<@Nullable Object[]> parameterRows, long startRow) {
+        if (source instanceof QuerySyntax.ValueRows values) {
+            return planValues(values.rows(), parameterRows, startRow);
+        }
+        context.setParameters(parameterRows.get((int) startRow));
+        BoundQuery query = new QueryBinder(context, null, NamedQueries.NONE).bindQuery(source);
+        checkValueCount(() -> "The query", query.outputs().size());
+        return new Chunk(context.createPlan(query.relation(), convertRow(query.outputs())), startRow + 1);
+    }
+
+    private Chunk planValues(
+            List<List<ExpressionSyntax>> valueRows, List<@Nullable Object[]> parameterRows, long startRow) {
+        int listSize = valueRows.size();
+        long endRow = listSize
+                * Math.min(parameterRows.size(), startRow / listSize + Math.max(1, CHUNK_ROW_COUNT / listSize));
+        List<List<Expression>> rows = new ArrayList<>();
+        long sizeBytes = 0;
+        for (long row = startRow; row < endRow; row++) {
+            @Nullable Object[] parameters = parameterRows.get((int) (row / listSize));
+            int listIndex = (int) (row % listSize);
+            if (sizeBytes >= CHUNK_BYTES && (listIndex == 0 || canDivideList(valueRows, parameters))) {
+                break;
+            }
+            if (listIndex == 0 || row == startRow) {
+                context.setParameters(parameters);
+            }
+            rows.add(bindRow(valueRows.get(listIndex), row + 1));
+            sizeBytes += estimateSizeBytes(rows.getLast());
+            if (sizeBytes > CHUNK_BYTES + SqlLimits.MAX_WRITE_BYTES && context.hasSubquery()) {
+                throw createInvalidArgument(
+                        "A VALUES list with a subquery has more than the limit of %d bytes, counting 8 for each column of the table"
+                                .formatted(SqlLimits.MAX_WRITE_BYTES));
+            }
+        }
+        return new Chunk(
+                Iterables.all(Iterables.concat(rows), Constant.class::isInstance)
+                        ? new PlanNode.Values(
+                                types,
+                                rows.stream().map(Calls::evaluateConstants).toList())
+                        : planComputedRows(rows),
+                startRow + rows.size());
+    }
+
+    /** Subqueries must share one plan. The first call binds the whole list, which also shows whether it reads the time. */
+    private boolean canDivideList(List<List<ExpressionSyntax>> valueRows, @Nullable Object[] parameters) {
+        if (!hasBoundWholeList) {
+            hasBoundWholeList = true;
+            context.setParameters(parameters);
+            for (int index = 0; index < valueRows.size(); index++) {
+                bindValues(valueRows.get(index), index + 1L);
+            }
+            context.setParameters(parameters);
+        }
+        return !context.hasSubquery();
+    }
+
+    private static long estimateSizeBytes(List<Expression> row) {
+        long sizeBytes = 0;
+        for (Expression value : row) {
+            sizeBytes += value instanceof Constant constant
+                    ? Long.BYTES + (constant.value() instanceof String text ? text.length() : 0)
+                    : Expressions.measureSize(value) * Expressions.CHARACTERS_PER_NODE;
+        }
+        return sizeBytes;
+    }
+
+    private List<Expression> bindRow(List<ExpressionSyntax> cells, long rowNumber) {
+        List<Operand> values = bindValues(cells, rowNumber);
         try {
             return convertRow(values);
         } catch (MergepoolException error) {
             throw SqlErrors.addLocation("Row " + rowNumber, error);
         }
+    }
+
+    private List<Operand> bindValues(List<ExpressionSyntax> cells, long rowNumber) {
+        checkValueCount(() -> "Row " + rowNumber + " of VALUES", cells.size());
+        return cells.stream().map(expressions::bindAssignedValue).toList();
     }
 
     /** Returns one plan, so that all subqueries share their snapshots, which keeps the order of {@code rows}. */
