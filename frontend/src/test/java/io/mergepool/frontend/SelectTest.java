@@ -3,6 +3,11 @@ package io.mergepool.frontend;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.math.BigDecimal;
+import java.sql.Date;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -129,6 +134,60 @@ class SelectTest {
                         "SELECT CAST(x / 3 AS DECIMAL(38, 22)), round(x / 3 * 100, 2), x / 3 < 0.5, CAST(x / 3 AS INT)"
                                 + from + 1))
                 .isEqualTo("3.333333333E-13|0.00|true|0");
+    }
+
+    @Test
+    void decimalOfMoreThan38DigitsIsExactOrRefused() throws Exception {
+        server.executeUpdate("CREATE TABLE balances (id BIGINT PRIMARY KEY, amount DECIMAL(38, 18))");
+        BigDecimal amount = new BigDecimal("1234567.123456789012345678");
+        BigDecimal longAmount = amount.add(new BigDecimal("4e-40"));
+        BigDecimal id = new BigDecimal("1800000000000000002");
+        server.queryRows(
+                "INSERT INTO balances VALUES (1800000000000000001, ?), (?, ?), (1800000000000000003, '%s'), (4, %1$s)"
+                        .formatted(longAmount),
+                amount.setScale(36),
+                id,
+                longAmount);
+        server.queryRows("UPDATE balances SET amount = amount + ?", new BigDecimal(100).setScale(36));
+
+        assertThat(server.queryText("SELECT DISTINCT amount - 100 FROM balances"))
+                .isEqualTo(amount.toString());
+        String count = "SELECT count(*) FROM balances WHERE ";
+        assertThat(server.queryText(count + "id = ?", id.setScale(20))).isEqualTo("1");
+        assertThat(server.queryText(count + "id IN (?, 5)", id.add(new BigDecimal("1e-30"))))
+                .isEqualTo("0");
+        assertThat(server.queryText(count + "id < ?", id.add(new BigDecimal("1e-30"))))
+                .isEqualTo("3");
+        assertThat(server.queryText(count + "amount - 100 < ? AND id > ?", longAmount, new BigDecimal("-1e50")))
+                .isEqualTo("4");
+        for (String expression : List.of("amount + ?", "round(?, 2)", "coalesce(amount, ?)", "?")) {
+            assertThatThrownBy(
+                            () -> server.queryRows("SELECT " + expression + " FROM balances", longAmount), expression)
+                    .hasMessageContaining("limit of 38 digits");
+        }
+    }
+
+    @Test
+    void preparesArithmeticWhoseUseGivesItsParametersTheirType() throws Exception {
+        try (PreparedStatement statement = server.connection.prepareStatement(
+                "SELECT id FROM customers WHERE CAST(joined_at AS DATE) > ? - 7 AND id < ? + 1 ORDER BY id LIMIT 1 OFFSET ? * ?")) {
+            statement.setDate(1, Date.valueOf("2020-06-01"));
+            statement.setInt(2, 3);
+            statement.setInt(3, 1);
+            statement.setInt(4, 1);
+            try (ResultSet rows = statement.executeQuery()) {
+                assertThat(rows.next()).isTrue();
+                assertThat(rows.getInt(1)).isEqualTo(3);
+            }
+        }
+    }
+
+    @Test
+    void describesConstantAtCurrentTime() throws Exception {
+        server.executeUpdate("CREATE TABLE scores (id INT PRIMARY KEY, score DOUBLE)");
+
+        assertThat(server.executeUpdate("INSERT INTO scores VALUES (1, ln(extract(EPOCH FROM now())))"))
+                .isEqualTo(1);
     }
 
     @Test

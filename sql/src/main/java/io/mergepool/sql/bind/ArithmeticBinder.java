@@ -42,6 +42,10 @@ final class ArithmeticBinder {
     }
 
     Operand bindArithmetic(ScalarFunction operation, Operand left, Operand right) {
+        Operand parameter = context.defersParameterTypes() ? findDeferredParameter(left, right) : null;
+        if (parameter != null) {
+            return parameter;
+        }
         boolean isAdditive = operation == ScalarFunction.ADD || operation == ScalarFunction.SUBTRACT;
         if (isAdditive && isTime(left)) {
             return bindTimeArithmetic(operation, coercions.resolveOperand(left), right);
@@ -71,6 +75,28 @@ final class ArithmeticBinder {
                 DESCRIPTION);
         return Operand.of(createArithmetic(
                 operation, coercions.requireNumber(Operand.of(sides.getFirst()), DESCRIPTION), sides.getLast()));
+    }
+
+    /** Returns the unbound parameter that stands for the result, if the other operand is one too or is an integer constant. */
+    private @Nullable Operand findDeferredParameter(Operand left, Operand right) {
+        if (isUnboundParameter(left) && isUnboundParameter(right)) {
+            coercions.linkParameters(
+                    ((Operand.Untyped) left).parameterIndex(), ((Operand.Untyped) right).parameterIndex());
+            return left;
+        }
+        Operand parameter = isUnboundParameter(left) ? left : right;
+        Operand other = isUnboundParameter(left) ? right : left;
+        return isUnboundParameter(parameter)
+                        && other instanceof Operand.Typed(Constant constant)
+                        && constant.value() instanceof Long
+                ? parameter
+                : null;
+    }
+
+    private static boolean isUnboundParameter(Operand operand) {
+        return operand instanceof Operand.Untyped untyped
+                && untyped.value() == null
+                && untyped.parameterIndex() != Operand.NO_PARAMETER;
     }
 
     /** Converts two numbers as {@code operation} requires. */

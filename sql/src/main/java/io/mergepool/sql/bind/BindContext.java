@@ -50,6 +50,7 @@ final class BindContext {
     private final boolean hasBoundParameters;
     private @Nullable Object[] parameters = {};
     private boolean subtractsOffsets;
+    private boolean defersParameterTypes;
     private boolean hasReadParameter;
     private boolean hasSubquery;
     private int timeReadCount;
@@ -95,7 +96,7 @@ final class BindContext {
         hasReadParameter = true;
         Object value = parameters[index];
         countText(value);
-        return value == null || value instanceof String || value instanceof Double
+        return value == null || value instanceof String || value instanceof Double || TypeRules.isOversized(value)
                 ? new Operand.Untyped(value, index)
                 : Operand.of(TypeRules.createLiteral(value));
     }
@@ -183,6 +184,15 @@ final class BindContext {
 
     boolean subtractsOffsets() {
         return subtractsOffsets;
+    }
+
+    /** Makes arithmetic on unbound parameters and integer constants leave the parameters' type to its own use. */
+    void deferParameterTypes() {
+        defersParameterTypes = true;
+    }
+
+    boolean defersParameterTypes() {
+        return defersParameterTypes;
     }
 
     void countQuery() {

@@ -14,6 +14,8 @@ import io.mergepool.query.value.Casts;
 import io.mergepool.query.value.SqlErrors;
 import io.mergepool.query.value.SqlValues;
 import io.mergepool.sql.relation.Calls;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +28,7 @@ final class Coercions {
     private static final int DOUBLE_DIGITS = 15;
 
     private final Map<Integer, ColumnType> parameterTypes = new HashMap<>();
+    private final Map<Integer, Integer> leftIndexesByRightIndex = new HashMap<>();
 
     /** How an untyped operand relates to the type beside it. */
     enum Usage {
@@ -39,7 +42,19 @@ final class Coercions {
 
     /** Stock drivers convert a value to this type without any check, so it is the one that loses least. */
     ColumnType getParameterType(int index) {
-        return parameterTypes.getOrDefault(index, ColumnType.VARCHAR);
+        Integer leftIndex = leftIndexesByRightIndex.get(index);
+        if (leftIndex == null) {
+            return parameterTypes.getOrDefault(index, ColumnType.VARCHAR);
+        }
+        ColumnType leftType = getParameterType(leftIndex);
+        return Casts.isTemporal(leftType) ? ColumnType.BIGINT : leftType;
+    }
+
+    /** Records that two parameters are the operands of one operator, so that the right one's type follows the left one's. */
+    void linkParameters(int leftIndex, int rightIndex) {
+        if (leftIndex < rightIndex) {
+            leftIndexesByRightIndex.put(rightIndex, leftIndex);
+        }
     }
 
     private static ColumnType widenParameterType(ColumnType type, Usage usage) {
@@ -92,12 +107,41 @@ final class Coercions {
                     ? readDouble(number, type, usage)
                     : TypeRules.createLiteral(number);
         }
+        if (value instanceof BigDecimal number) {
+            return readOversizedNumber(number, type, usage);
+        }
         if (!Casts.isExactNumeric(type)) {
             return new Constant(Casts.castValue(value, type), type);
         }
         String text = ((String) value).strip();
         Long integer = Longs.tryParse(text);
-        return TypeRules.createLiteral(integer != null ? integer : SqlValues.parseDecimal(text));
+        if (integer != null) {
+            return TypeRules.createLiteral(integer);
+        }
+        BigDecimal number = SqlValues.parseDecimal(text);
+        return TypeRules.isOversized(number)
+                ? readOversizedNumber(number, type, usage)
+                : TypeRules.createLiteral(number);
+    }
+
+    /** An assignment rounds {@code number} once, and a comparison is exact. Exact arithmetic on it is refused. */
+    private static Constant readOversizedNumber(BigDecimal number, ColumnType type, Usage usage) {
+        if (type.kind() == TypeKind.DOUBLE || (Casts.isExactNumeric(type) && usage == Usage.ASSIGNMENT)) {
+            return new Constant(Casts.castValue(number, type), type);
+        }
+        if (!Casts.isExactNumeric(type) || usage != Usage.COMPARISON) {
+            throw TypeRules.createOversizedError(number);
+        }
+        // Each replacement has the same order as the number with respect to every value of the type.
+        if (number.compareTo(Casts.getMaximum(type)) > 0 || number.compareTo(Casts.getMinimum(type)) < 0) {
+            return TypeRules.createLiteral(number.signum() * Double.POSITIVE_INFINITY);
+        }
+        BigDecimal midpoint =
+                number.setScale(type.scale(), RoundingMode.FLOOR).add(BigDecimal.valueOf(5, type.scale() + 1));
+        if (TypeRules.isOversized(midpoint)) {
+            throw TypeRules.createOversizedError(number);
+        }
+        return TypeRules.createLiteral(midpoint);
     }
 
     private static Constant readDouble(double number, ColumnType type, Usage usage) {
@@ -108,7 +152,8 @@ final class Coercions {
                     "%s beside a %s may be an integer that was rounded to DOUBLE; write CAST(? AS BIGINT) or CAST(? AS DOUBLE)"
                             .formatted(Casts.formatValue(number), type));
         }
-        return TypeRules.createLiteral(SqlValues.toDecimal(number).stripTrailingZeros());
+        BigDecimal decimal = SqlValues.toDecimal(number).stripTrailingZeros();
+        return TypeRules.createLiteral(TypeRules.isOversized(decimal) ? number : decimal);
     }
 
     /** Resolves each untyped operand by the common type of the others, or by {@code defaultType} if all are untyped. */
@@ -123,6 +168,9 @@ final class Coercions {
             }
         }
         if (expressions.size() < operands.size()) {
+            if (expressions.isEmpty()) {
+                operands.forEach(Coercions::checkNotOversized);
+            }
             type = expressions.isEmpty() ? type : TypeRules.getCommonType(expressions, description);
             expressions.clear();
             for (Operand operand : operands) {
@@ -157,7 +205,15 @@ final class Coercions {
         return Calls.createCast(expression, type);
     }
 
+    /** Keeps a number from becoming a DOUBLE where nothing asks for that type. */
+    private static void checkNotOversized(Operand operand) {
+        if (operand instanceof Operand.Untyped untyped && untyped.value() instanceof BigDecimal number) {
+            throw TypeRules.createOversizedError(number);
+        }
+    }
+
     Expression requireNumber(Operand operand, String description) {
+        checkNotOversized(operand);
         Expression expression = resolveOperand(operand, ColumnType.DOUBLE, Usage.TERM);
         if (!Casts.isNumeric(expression.type())) {
             throw createTypeError(description, "number", expression);

@@ -82,7 +82,10 @@ final class ExpressionBinder {
 
     private Operand bindNode(ExpressionSyntax syntax) {
         return switch (syntax) {
-            case ExpressionSyntax.Literal literal -> Operand.of(TypeRules.createLiteral(literal.value()));
+            case ExpressionSyntax.Literal(Object value) ->
+                TypeRules.isOversized(value)
+                        ? new Operand.Untyped(value, Operand.NO_PARAMETER)
+                        : Operand.of(TypeRules.createLiteral(value));
             case ExpressionSyntax.UntypedLiteral literal ->
                 context.countCopy(new Operand.Untyped(literal.text(), Operand.NO_PARAMETER));
             case ExpressionSyntax.Parameter parameter -> context.getParameter(parameter.index());

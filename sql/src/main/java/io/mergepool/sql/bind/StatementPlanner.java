@@ -1,6 +1,7 @@
 package io.mergepool.sql.bind;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+import static java.util.Objects.requireNonNull;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.Identifiers;
@@ -19,8 +20,11 @@ import io.mergepool.sql.parse.StatementSyntax;
 import io.mergepool.sql.plan.PlanFormatter;
 import io.mergepool.sql.plan.StatementPlan;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,6 +32,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds and optimizes a parsed statement. It reads no rows, and is fast enough to run for every execution. */
 public final class StatementPlanner {
+    /** Tried in turn. The parameter in "day - ?" may be a date or a number of days, and that in "? - 7" a date or a number. */
+    private static final List<Consumer<BindContext>> PARAMETER_TYPINGS =
+            List.of(_ -> {}, BindContext::subtractOffsets, BindContext::deferParameterTypes, context -> {
+                context.subtractOffsets();
+                context.deferParameterTypes();
+            });
+
     private StatementPlanner() {}
 
     /**
@@ -44,21 +55,27 @@ public final class StatementPlanner {
      */
     public static Description describeStatement(
             ParsedStatement statement, Catalog catalog, @Nullable Object @Nullable [] parameters) {
-        BindContext context = new BindContext(statement, catalog, Instant.EPOCH, parameters != null);
-        if (parameters != null) {
-            return describeStatement(context, parameters);
+        // A constant that is computed from now() may fail for any other time.
+        Instant startTime = Instant.now().truncatedTo(ChronoUnit.MICROS);
+        if (parameters != null || statement.parameterCount() == 0) {
+            return describeStatement(
+                    new BindContext(statement, catalog, startTime, parameters != null),
+                    parameters == null ? new Object[0] : parameters);
         }
-        try {
-            return describeStatement(context, new Object[statement.parameterCount()]);
-        } catch (MergepoolException error) {
-            if (statement.parameterCount() == 0 || error.getCode() != ErrorCode.INVALID_ARGUMENT) {
-                throw error;
+        MergepoolException firstError = null;
+        for (Consumer<BindContext> typing : PARAMETER_TYPINGS) {
+            BindContext context = new BindContext(statement, catalog, startTime, false);
+            typing.accept(context);
+            try {
+                return describeStatement(context, new Object[statement.parameterCount()]);
+            } catch (MergepoolException error) {
+                if (error.getCode() != ErrorCode.INVALID_ARGUMENT) {
+                    throw error;
+                }
+                firstError = Objects.requireNonNullElse(firstError, error);
             }
-            // The parameter in "day - ?" may be a date or a number of days.
-            BindContext alternative = new BindContext(statement, catalog, Instant.EPOCH, false);
-            alternative.subtractOffsets();
-            return describeStatement(alternative, new Object[statement.parameterCount()]);
         }
+        throw requireNonNull(firstError);
     }
 
     private static Description describeStatement(BindContext context, @Nullable Object[] values) {

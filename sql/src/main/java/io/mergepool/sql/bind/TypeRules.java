@@ -3,6 +3,7 @@ package io.mergepool.sql.bind;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import com.google.common.primitives.Ints;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.format.ColumnType;
 import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.expression.Expression;
@@ -10,12 +11,14 @@ import io.mergepool.query.expression.Expression.ColumnReference;
 import io.mergepool.query.expression.Expression.Constant;
 import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.value.Casts;
+import io.mergepool.query.value.SqlErrors;
 import io.mergepool.query.value.SqlValues;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The types of literals and results. Where 38 digits cannot hold both parts of a DECIMAL, it keeps its fraction. */
 final class TypeRules {
@@ -37,14 +40,33 @@ final class TypeRules {
 
     private TypeRules() {}
 
-    /** Returns one of {@link SqlValues} as a constant of the narrowest type that holds it. */
+    /** Returns whether {@code value} is a decimal that no DECIMAL type holds. */
+    static boolean isOversized(@Nullable Object value) {
+        return value instanceof BigDecimal decimal
+                && countDigits(decimal) > ColumnType.MAX_PRECISION
+                && countDigits(decimal.stripTrailingZeros()) > ColumnType.MAX_PRECISION;
+    }
+
+    private static long countDigits(BigDecimal decimal) {
+        return Math.max((long) decimal.precision() - Math.min(0, decimal.scale()), decimal.scale());
+    }
+
+    static MergepoolException createOversizedError(BigDecimal number) {
+        return createInvalidArgument(
+                "The number %s has more than the limit of %d digits; CAST it to a DECIMAL or to DOUBLE"
+                        .formatted(SqlErrors.quoteValue(number.toString()), ColumnType.MAX_PRECISION));
+    }
+
+    /** Returns one of {@link SqlValues} as a constant of the narrowest type that holds it, or throws if none does. */
     static Constant createLiteral(Object value) {
         if (value instanceof BigDecimal decimal) {
-            BigDecimal plain = decimal.setScale(Math.max(0, decimal.scale()), RoundingMode.UNNECESSARY);
-            int precision = Math.max(plain.precision(), plain.scale());
-            return precision > ColumnType.MAX_PRECISION
-                    ? createLiteral(decimal.doubleValue())
-                    : new Constant(plain, ColumnType.createDecimal(precision, plain.scale()));
+            if (isOversized(decimal)) {
+                throw createOversizedError(decimal);
+            }
+            BigDecimal digits =
+                    countDigits(decimal) > ColumnType.MAX_PRECISION ? decimal.stripTrailingZeros() : decimal;
+            BigDecimal plain = digits.setScale(Math.max(0, digits.scale()), RoundingMode.UNNECESSARY);
+            return new Constant(plain, ColumnType.createDecimal((int) countDigits(plain), plain.scale()));
         }
         return new Constant(
                 value,

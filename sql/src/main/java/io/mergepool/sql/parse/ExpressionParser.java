@@ -298,15 +298,14 @@ final class ExpressionParser {
                 : new ExpressionSyntax.ColumnName(parts, token.start());
     }
 
-    /** A number with an exponent, or with more digits than a DECIMAL has, is a DOUBLE. */
+    /** A number with an exponent is a DOUBLE. */
     private static ExpressionSyntax parseNumber(String text) {
         Long integer = Longs.tryParse(text);
         if (integer != null) {
             return new ExpressionSyntax.Literal(integer);
         }
         BigDecimal decimal = SqlValues.parseDecimal(text);
-        boolean isDouble = CharMatcher.anyOf("eE").matchesAnyOf(text)
-                || Math.max(decimal.precision(), decimal.scale()) > ColumnType.MAX_PRECISION;
+        boolean isDouble = CharMatcher.anyOf("eE").matchesAnyOf(text);
         return new ExpressionSyntax.Literal(isDouble ? Casts.castValue(text, ColumnType.DOUBLE) : decimal);
     }
 
