@@ -1,0 +1,16 @@
+# A join of a long text with a text key ended every node
+
+**Found by:** an independent model tester of the query engine area.
+
+**How it showed:** A FULL JOIN on 3 MB of data ended both nodes with `OutOfMemoryError`.
+
+**Cause:** Partitioning by shard encoded the keys of a whole batch into one unreserved array, and a join had repeated a value of 1 MB 4,096
+times.
+
+**Fix:** Keys of variable length are encoded one at a time. In the same audit, an exchange now checks the size of a batch and reserves
+before it encodes it, the coordinator's merge reserves its output, and `ByteOutput` no longer overflows its growth step. The reproduction's
+query, which moves 140 GB, now ends at its client's timeout.
+
+**Cost:** A small allocation for each such key. Not measured.
+
+**Test:** `PartitionFunctionTest`, whose keys exceed the size of an array.
