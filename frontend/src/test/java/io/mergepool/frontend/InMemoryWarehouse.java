@@ -57,7 +57,7 @@ final class InMemoryWarehouse implements Warehouse {
 
     private final Map<List<String>, TableDefinition> tables = new HashMap<>();
     private final Map<Long, NavigableMap<byte[], Object[]>> rowsByTableId = new HashMap<>();
-    private final Set<RequestId> appliedRequestIds = new HashSet<>();
+    final Set<RequestId> appliedRequestIds = new HashSet<>();
 
     @Override
     public String authenticateTenant(String token) {

@@ -146,13 +146,22 @@ final class ScriptedCluster {
     }
 
     ScriptedCluster(BacklogBound bound, TestTable table) {
-        cluster = new SimulatedCluster(simulator, table, name -> createConfiguration(name, bound));
+        this(bound, table, RequestConfiguration.DEFAULT);
+    }
+
+    ScriptedCluster(BacklogBound bound, TestTable table, RequestConfiguration requests) {
+        cluster = new SimulatedCluster(simulator, table, name -> createConfiguration(name, bound, requests));
         owner = startNode("first");
         createShard(SHARD, "tenant");
     }
 
     /** Production timing, except that rows are flushed and their deltas submitted within seconds. */
     static ShardHostConfiguration createConfiguration(String name, BacklogBound bound) {
+        return createConfiguration(name, bound, RequestConfiguration.DEFAULT);
+    }
+
+    private static ShardHostConfiguration createConfiguration(
+            String name, BacklogBound bound, RequestConfiguration requests) {
         return new ShardHostConfiguration(
                 SimulatedCluster.GROUP_NAME,
                 name,
@@ -170,7 +179,7 @@ final class ScriptedCluster {
                         Duration.ofSeconds(3)),
                 JobConfiguration.DEFAULT,
                 new MergePolicyConfiguration(6, 12, 100, 1L << 30, 1L << 20, Duration.ZERO, Duration.ofDays(1)),
-                RequestConfiguration.DEFAULT,
+                requests,
                 Duration.ofMillis(250),
                 Duration.ofSeconds(10));
     }

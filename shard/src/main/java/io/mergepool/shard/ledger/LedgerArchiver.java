@@ -54,8 +54,10 @@ final class LedgerArchiver {
                             state.getRequestRunsList(),
                             requestTemplate,
                             LedgerStates.toMap(state.getRequests()).entrySet())
-                    .thenAccept(
-                            runs -> result.clearRequests().clearRequestRuns().addAllRequestRuns(runs)));
+                    .thenAccept(runs -> result.clearRequests()
+                            .clearRequestExpiries()
+                            .clearRequestRuns()
+                            .addAllRequestRuns(runs)));
         }
         if (hasTooManyProducers) {
             List<Map.Entry<Long, Long>> producers =

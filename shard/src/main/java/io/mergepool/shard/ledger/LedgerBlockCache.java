@@ -2,6 +2,8 @@ package io.mergepool.shard.ledger;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.protocol.LedgerEntries;
 import io.mergepool.protocol.LedgerRun;
@@ -9,6 +11,8 @@ import io.mergepool.store.ObjectStore;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +47,7 @@ public final class LedgerBlockCache {
     CompletableFuture<Long> findValue(LedgerRun run, long key) {
         int blockIndex = LedgerRuns.findBlockIndex(run, key);
         int start = LedgerRuns.getBlockStart(run, blockIndex);
+        AtomicReference<Throwable> readError = new AtomicReference<>();
         return blocks.get(
                         new BlockKey(run.getName(), blockIndex),
                         (_, _) -> store.getRange(run.getName(), start, run.getBlockEndOffsets(blockIndex) - start)
@@ -50,8 +55,17 @@ public final class LedgerBlockCache {
                                 .exceptionally(error -> {
                                     // Caffeine logs a stack trace for a failed load, and drops a null value silently.
                                     LOGGER.warn("Cannot read {}: {}", run.getName(), error.getMessage());
+                                    readError.set(error);
                                     return null;
                                 }))
-                .thenApply(block -> LedgerRuns.findValue(Objects.requireNonNull(block, run.getName()), key));
+                .thenApply(block -> {
+                    if (block == null) {
+                        // Only the caller that started the read learns its error.
+                        throw new CompletionException(Objects.requireNonNullElseGet(
+                                readError.get(),
+                                () -> new MergepoolException(ErrorCode.UNAVAILABLE, "A concurrent read failed")));
+                    }
+                    return LedgerRuns.findValue(block, key);
+                });
     }
 }

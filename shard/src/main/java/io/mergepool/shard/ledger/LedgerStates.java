@@ -6,6 +6,7 @@ import io.mergepool.protocol.LedgerEntries;
 import io.mergepool.protocol.LedgerState;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ProducerState;
+import io.mergepool.protocol.RequestExpiry;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.UnfinishedMutation;
 import java.nio.ByteBuffer;
@@ -20,7 +21,14 @@ import java.util.stream.Stream;
 
 /** Pure functions on the stored state of a {@link RequestLedger}. */
 public final class LedgerStates {
+    private static final int EXPIRY_STEPS_PER_RETENTION = 25;
+
     private LedgerStates() {}
+
+    /** Returns the precision of the inline requests' expiry times. */
+    static long computeExpiryStepMillis(Duration retention) {
+        return Math.max(1, retention.toMillis() / EXPIRY_STEPS_PER_RETENTION);
+    }
 
     public static long hashProducerId(String producerId) {
         return Hashing.sha256().hashString(producerId, StandardCharsets.UTF_8).asLong();
@@ -124,7 +132,47 @@ public final class LedgerStates {
         } else if (state.getVersion1ExpiryMillis() <= nowMillis) {
             result.clearVersion1Producers().clearVersion1ExpiryMillis();
         }
+        long stepMillis = computeExpiryStepMillis(retention);
+        removeExpiredRequests(result, Math.ceilDiv(expiryMillis, stepMillis) * stepMillis);
         return result.build();
+    }
+
+    /** @param newExpiryMillis for the inline requests that have none */
+    private static void removeExpiredRequests(LedgerState.Builder state, long newExpiryMillis) {
+        LedgerEntries requests = state.getRequests();
+        List<RequestExpiry> expiries = state.getRequestExpiriesList();
+        state.clearRequestExpiries();
+        int expiredCount = 0;
+        int keptCount = 0;
+        for (RequestExpiry expiry : expiries) {
+            if (expiry.getExpiryMillis() <= state.getClockMillis()) {
+                expiredCount += expiry.getRequestCount();
+            } else if (expiry.getExpiryMillis() < newExpiryMillis) {
+                keptCount += expiry.getRequestCount();
+                state.addRequestExpiries(expiry);
+            }
+        }
+        int endIndex = requests.getKeysCount();
+        if (expiredCount + keptCount < endIndex) {
+            state.addRequestExpiries(RequestExpiry.newBuilder()
+                    .setRequestCount(endIndex - expiredCount - keptCount)
+                    .setExpiryMillis(newExpiryMillis));
+        }
+        if (expiredCount > 0) {
+            state.setRequests(LedgerEntries.newBuilder()
+                    .addAllKeys(requests.getKeysList().subList(expiredCount, endIndex))
+                    .addAllValues(requests.getValuesList().subList(expiredCount, endIndex)));
+        }
+    }
+
+    /** Returns whether the passing of time can remove an entry of {@code state}. */
+    static boolean hasExpiringEntries(LedgerState state) {
+        return state.getRequests().getKeysCount()
+                        + state.getRequestRunsCount()
+                        + state.getProducerRunsCount()
+                        + state.getUnfinishedMutationsCount()
+                        + state.getVersion1ProducersCount()
+                > 0;
     }
 
     /** Returns the keys of the objects that {@code state} refers to. */

@@ -8,6 +8,7 @@ import io.mergepool.protocol.LedgerState;
 import io.mergepool.protocol.ProducerState;
 import io.mergepool.protocol.UnfinishedMutation;
 import io.mergepool.shard.HostContext;
+import io.mergepool.shard.StoredFileErrors;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,12 +44,15 @@ public final class RequestLedger {
     /** The monotonic time at which the ledger's clock was zero. */
     private final long clockOriginNanos;
 
-    private LedgerState state;
+    /** Other threads read which runs it has. */
+    private volatile LedgerState state;
 
     /** @param runPrefix the start of the keys of new runs */
     public RequestLedger(HostContext context, String runPrefix, LedgerState state) {
         this.context = context;
-        this.state = state;
+        // Entries of earlier format versions have no expiry time. The clock continues from its stored value.
+        this.state = LedgerStates.removeExpiredEntries(
+                state, state.getClockMillis(), context.configuration.requests().retention());
         this.clockOriginNanos = context.loop.getNanoTime() - TimeUnit.MILLISECONDS.toNanos(state.getClockMillis());
         this.archiver = new LedgerArchiver(context, () -> {
             String name = runPrefix + context.createUniqueName() + ".ledger";
@@ -60,7 +64,7 @@ public final class RequestLedger {
 
     /**
      * Returns null if {@link #findOutcome} may be called in this task of the event loop. Otherwise the caller waits for
-     * the result, which completes on any thread and may fail with UNAVAILABLE, and calls this method again.
+     * the result, which completes on any thread and may fail with UNAVAILABLE or CORRUPT_DATA, and calls this method again.
      */
     public @Nullable CompletableFuture<Void> readRuns(RequestLookup lookup) {
         CompletableFuture<Void> read = searchProducerRuns(lookup.producerSearch);
@@ -132,21 +136,26 @@ public final class RequestLedger {
         }
         List<CompletableFuture<Long>> values = runs.stream()
                 .filter(run -> run.getMaxBatchNumber() >= batchNumber && !search.searchedRuns.contains(run))
-                .map(run -> context.ledgerBlocks.findValue(run, search.key))
+                .map(run -> context.ledgerBlocks.findValue(run, search.key).exceptionally(error -> {
+                    throw createReadError(run, error);
+                }))
                 .toList();
-        CompletableFuture<Void> read = HostContext.combineFutures(values).handle((_, error) -> {
-            if (error != null) {
-                throw new MergepoolException(
-                        ErrorCode.UNAVAILABLE,
-                        "Cannot read the shard's request ids: "
-                                + HostContext.unwrapError(error).getMessage(),
-                        error);
-            }
+        CompletableFuture<Void> read = HostContext.combineFutures(values).thenRun(() -> {
             values.forEach(value -> search.value = Math.max(search.value, value.join()));
             search.searchedRuns = runs;
-            return null;
         });
         return read.state() == Future.State.SUCCESS ? null : read;
+    }
+
+    /** Runs on any thread. A run that a checkpoint has replaced meanwhile may rightly be deleted. */
+    private MergepoolException createReadError(LedgerRun run, Throwable error) {
+        boolean isDamaged = StoredFileErrors.isMissingOrDamaged(error)
+                && LedgerStates.listRunNames(state).contains(run.getName());
+        return new MergepoolException(
+                isDamaged ? ErrorCode.CORRUPT_DATA : ErrorCode.UNAVAILABLE,
+                "Cannot read the shard's request ids from %s: %s"
+                        .formatted(run.getName(), HostContext.unwrapError(error).getMessage()),
+                error);
     }
 
     private @Nullable RequestOutcome findInlineOutcome(ProducerState request) {
@@ -202,8 +211,20 @@ public final class RequestLedger {
     public CompletableFuture<LedgerState> prepareCheckpoint(List<ProducerState> requests) {
         return archiver.archiveEntries(LedgerStates.removeExpiredEntries(
                 LedgerStates.addRequests(state, requests),
-                TimeUnit.NANOSECONDS.toMillis(context.loop.getNanoTime() - clockOriginNanos),
+                getClockMillis(),
                 context.configuration.requests().retention()));
+    }
+
+    private long getClockMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(context.loop.getNanoTime() - clockOriginNanos);
+    }
+
+    /** Returns whether entries would outlive their retention, or a restart would set the clock back too far, without a checkpoint. */
+    public boolean isCheckpointDue() {
+        return LedgerStates.hasExpiringEntries(state)
+                && getClockMillis() - state.getClockMillis()
+                        >= LedgerStates.computeExpiryStepMillis(
+                                context.configuration.requests().retention());
     }
 
     /** Adopts {@code storedState}, which is durable, and returns the names of the runs that it no longer needs. */

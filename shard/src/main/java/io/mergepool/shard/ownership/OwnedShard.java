@@ -16,6 +16,7 @@ import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.ledger.RequestLedger;
 import io.mergepool.shard.wal.ShardLog;
 import io.mergepool.shard.write.KeySearchSchedule;
+import io.mergepool.shard.write.LedgerCheckpointSchedule;
 import io.mergepool.shard.write.LogApplier;
 import io.mergepool.shard.write.MutationSequencer;
 import io.mergepool.shard.write.ShardBacklog;
@@ -56,6 +57,7 @@ public final class OwnedShard {
     private final ShardCollector collector;
     private final VisibilityCheckpointer checkpointer;
     private final KeySearchSchedule keySearches;
+    private final LedgerCheckpointSchedule ledgerCheckpoints;
     private final CompletableFuture<Void> release = new CompletableFuture<>();
     private @Nullable Memtable measuredMemtable;
     private MemtableSize memtableSize = MemtableSize.ZERO;
@@ -82,7 +84,8 @@ public final class OwnedShard {
         this.writer = new ShardWriter(context, this);
         this.applier = new LogApplier(context, this);
         this.log = shardSet.log.createShardLog(claimed.manifest(), applier, this::handleDamage);
-        this.mutationSequencer = new MutationSequencer(context, this, writer);
+        this.ledgerCheckpoints = new LedgerCheckpointSchedule(context, this);
+        this.mutationSequencer = new MutationSequencer(context, this, writer, ledgerCheckpoints);
         this.flusher = new ShardFlusher(context, this, shardSet.flushPolicy);
         this.jobs = new ShardJobs(context, this, shardSet.jobDirectory, shardSet.backlog);
         this.keySearches = new KeySearchSchedule(context, this);
@@ -225,9 +228,18 @@ public final class OwnedShard {
         var _ = releaseShard();
     }
 
+    /** Releases the shard because of a missing or damaged file. Its requests then fail with {@code error}. */
+    public void releaseUnreadableShard(Throwable error) {
+        // Only a completed release proves that no other owner has deleted the file.
+        context.handleResult(
+                releaseShard(),
+                _ -> shardSet.unreadableShards.recordFailure(id, StoredManifest.describeShard(getManifest()), error));
+    }
+
     void handleTick() {
         jobs.handleTick();
         keySearches.handleTick();
+        ledgerCheckpoints.handleTick();
         checkpointer.handleTick();
 
         if ((isServing() && backlog.isReadyToLoad()) || (!hasReplayedLog && shardSet.log.isIsolated())) {

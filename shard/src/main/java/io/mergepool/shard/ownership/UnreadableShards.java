@@ -5,11 +5,11 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.HostContext;
+import io.mergepool.shard.StoredFileErrors;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 
 /**
  * The shards that this node could not claim, open or replay because a file is missing or damaged. They are claimed again
@@ -32,9 +32,7 @@ final class UnreadableShards {
 
     /** Ignores an {@code error} that says nothing about the stored files, such as an outage of the store. */
     void recordFailure(ShardId id, String description, Throwable error) {
-        // The store rejects a read beyond the end of a truncated object as INVALID_ARGUMENT.
-        if (Stream.of(ErrorCode.NOT_FOUND, ErrorCode.CORRUPT_DATA, ErrorCode.INVALID_ARGUMENT)
-                .anyMatch(code -> MergepoolException.hasCode(error, code))) {
+        if (StoredFileErrors.isMissingOrDamaged(error)) {
             Failure previous = failures.get(id);
             int retryIndex = previous == null ? 0 : previous.retryIndex + 1;
             Duration delay = CLAIM_BACKOFF.computeDelay(retryIndex, context.environment.random());

@@ -1,6 +1,7 @@
 package io.mergepool.shard.write;
 
 import com.google.common.collect.Lists;
+import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.EncodedBatch;
@@ -189,7 +190,11 @@ public final class LogApplier implements ShardLog.Subscriber {
                 prefetchLedger(delivery);
                 context.handleResult(read, _ -> checkDeliveries(), error -> {
                     LOGGER.warn("Cannot apply the log to {}", StoredManifest.describeShard(shard.getManifest()), error);
-                    context.scheduleTask(LEDGER_RETRY_DELAY, this::checkDeliveries);
+                    if (MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA)) {
+                        shard.releaseUnreadableShard(error);
+                    } else {
+                        context.scheduleTask(LEDGER_RETRY_DELAY, this::checkDeliveries);
+                    }
                 });
                 return false;
             }

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.BatchIterator;
@@ -137,8 +138,7 @@ public final class MutationEvaluator {
     private void recordSkippedRow(RowBatch row) {
         skippedRowCount++;
         if (skippedKeyBytes < MAX_SKIPPED_KEY_BYTES) {
-            skippedKeys.add(
-                    ByteString.copyFrom(listKeys(keyCodec, row).findAny().orElseThrow()));
+            skippedKeys.add(ByteString.copyFrom(listKeys(row).findAny().orElseThrow()));
             skippedKeyBytes += skippedKeys.getLast().size();
         }
     }
@@ -198,22 +198,46 @@ public final class MutationEvaluator {
     /** Passes nonempty batches of changes to {@code consumer} while it returns true, and returns whether it accepted all. */
     private boolean scanChanges(
             ShardSnapshot snapshot, ScanRequest request, SkipHandler skipHandler, Predicate<RowBatch> consumer) {
-        int sliceRowCount =
-                Math.clamp(MAX_SLICE_BYTES / Math.max(1, mutation.getMaxAssignedBytes()), 1, Integer.MAX_VALUE);
+
         try (BatchIterator candidates = Scans.scan(List.of(snapshot), request, mutation.createFilter());
                 MemoryReservation scanMemory = memoryManager.createReservation(tenantName, MemoryUse.STATEMENT)) {
             for (RowBatch batch = candidates.readBatch(); batch != null; batch = candidates.readBatch()) {
                 long copyBytes = CANDIDATE_COPY_COUNT * RowBatches.estimateSizeBytes(batch);
                 scanMemory.reserveBytes(Math.max(0, copyBytes - scanMemory.getUsedBytes()));
                 memoryManager.awaitHeapHeadroom(copyBytes);
-                for (int start = 0; start < batch.rowCount(); start += sliceRowCount) {
-                    if (!evaluateRows(
-                            RowBatches.sliceRows(batch, start, Math.min(sliceRowCount, batch.rowCount() - start)),
-                            skipHandler,
-                            consumer)) {
-                        return false;
-                    }
+                if (!evaluateSlices(batch, skipHandler, consumer)) {
+                    return false;
                 }
+            }
+        }
+        return true;
+    }
+
+    /** Returns whether the statement would change or skip one of the written {@code rows}. */
+    boolean matchesAnyRow(RowBatch rows) {
+        int[] upsertIndexes = IntStream.range(0, rows.rowCount())
+                .filter(index -> !rows.isTombstone(index))
+                .toArray();
+        List<ColumnType> types = schema.getColumnTypes();
+        try (MemoryReservation memory = memoryManager.createReservation(tenantName, MemoryUse.STATEMENT)) {
+            memory.reserveBytes(CANDIDATE_COPY_COUNT * RowBatches.estimateSizeBytes(rows));
+            RowBatch upserts = RowBatches.appendNullColumns(
+                    RowBatches.selectRows(rows, upsertIndexes, upsertIndexes.length),
+                    types.size(),
+                    index -> types.get(index).isBytes());
+            return !evaluateSlices(upserts, (_, _) -> false, _ -> false);
+        }
+    }
+
+    private boolean evaluateSlices(RowBatch rows, SkipHandler skipHandler, Predicate<RowBatch> consumer) {
+        int sliceRowCount =
+                Math.clamp(MAX_SLICE_BYTES / Math.max(1, mutation.getMaxAssignedBytes()), 1, Integer.MAX_VALUE);
+        for (int start = 0; start < rows.rowCount(); start += sliceRowCount) {
+            if (!evaluateRows(
+                    RowBatches.sliceRows(rows, start, Math.min(sliceRowCount, rows.rowCount() - start)),
+                    skipHandler,
+                    consumer)) {
+                return false;
             }
         }
         return true;
@@ -245,7 +269,7 @@ public final class MutationEvaluator {
                 ? new RowBatchBuilder(schema.getColumnTypes()).build()
                 : RowBatches.concatenate(batches);
         batches.clear();
-        List<ByteBuffer> keys = listKeys(keyCodec, rows).toList();
+        List<ByteBuffer> keys = listKeys(rows).toList();
         // A key followed by a zero byte is the least byte string above it.
         ByteString resumeKey = isComplete
                 ? ByteString.EMPTY
@@ -259,7 +283,7 @@ public final class MutationEvaluator {
                 skippedKeys.stream().limit(skippedRowCount).toList());
     }
 
-    static Stream<ByteBuffer> listKeys(KeyCodec keyCodec, RowBatch rows) {
+    Stream<ByteBuffer> listKeys(RowBatch rows) {
         BytesVector keys = keyCodec.encodeKeys(rows);
         return IntStream.range(0, rows.rowCount())
                 .mapToObj(index ->

@@ -1,11 +1,12 @@
 package io.mergepool.shard.write;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchCodec;
-import io.mergepool.format.key.KeyCodec;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.ProducerState;
@@ -16,9 +17,9 @@ import io.mergepool.shard.ownership.OwnedShard;
 import io.mergepool.shard.write.MutationEvaluator.Changes;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.scan.RowMutation;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -30,12 +31,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Detects a shard's repeated requests, and orders its UPDATE and DELETE statements among its plain writes. A statement is
- * evaluated on a snapshot and is applied only if no write that the snapshot may lack has a key that the statement changes.
- * After repeated conflicts it is evaluated exclusively, with other writes deferred, so it cannot starve. A large statement
+ * evaluated on a snapshot and is applied only if no write that the snapshot may lack has a key that the statement changes
+ * or, if another statement is among those writes, a row that it matches. After repeated conflicts it is evaluated exclusively, with other writes deferred, so it cannot starve. A large statement
  * is applied in parts, one per call, and the ledger holds the key at which the next one starts.
  */
 public final class MutationSequencer {
@@ -46,12 +48,13 @@ public final class MutationSequencer {
         final @Nullable RequestLookup lookup;
         final CompletableFuture<RequestOutcome> completion;
         final MemoryReservation memory;
-        /** The writes that have not yet been compared with the current evaluation. */
-        final List<ShardWriter.Write> concurrentWrites = new ArrayList<>();
 
         /** The parts that were applied before the current evaluation. */
         @Nullable
         RequestOutcome progress;
+
+        /** Whether another attempt of the request was admitted during the current evaluation. */
+        boolean hasLaterPart;
 
         boolean isChecked;
         boolean hasPartPermit;
@@ -83,21 +86,22 @@ public final class MutationSequencer {
     private final HostContext context;
     private final OwnedShard shard;
     private final ShardWriter writer;
-    private final KeyCodec keyCodec;
+    private final LedgerCheckpointSchedule ledgerCheckpoints;
     private final Set<Statement> unansweredStatements = new LinkedHashSet<>();
-    private final Set<Statement> activeStatements = new LinkedHashSet<>();
+    private final Map<Statement, ConcurrentWrites> activeStatements = new LinkedHashMap<>();
     private final Map<RequestLookup, CompletableFuture<RequestOutcome>> ledgerWaiters = new LinkedHashMap<>();
     private final Deque<DeferredRequest> deferredRequests = new ArrayDeque<>();
     private final VersionedWrites versionedWrites;
     /** The statement, or versionedWrites, for which all other requests wait. */
     private @Nullable Object exclusiveRequest;
 
-    public MutationSequencer(HostContext context, OwnedShard shard, ShardWriter writer) {
+    public MutationSequencer(
+            HostContext context, OwnedShard shard, ShardWriter writer, LedgerCheckpointSchedule ledgerCheckpoints) {
         this.context = context;
         this.shard = shard;
         this.writer = writer;
         this.versionedWrites = new VersionedWrites(context, shard);
-        this.keyCodec = new KeyCodec(shard.getSchema());
+        this.ledgerCheckpoints = ledgerCheckpoints;
     }
 
     public void submitWrite(ShardWriter.Write write) {
@@ -107,13 +111,13 @@ public final class MutationSequencer {
     private void submitWrite(ShardWriter.Write write, @Nullable RequestLookup lookup) {
         findProgress(lookup, write.completion(), _ -> {
             if (shard.getSchema().versioning() != null) {
-                if (!writer.refuseWrite(write.completion()) && checkCapacity(write.completion())) {
+                if (!writer.refuseWrite(write.completion()) && checkCapacity(write)) {
                     versionedWrites.addWrite(write);
                     filterVersionedWrites();
                 }
             } else if (exclusiveRequest == null) {
                 admitWrite(write);
-            } else if (checkCapacity(write.completion())) {
+            } else if (checkCapacity(write)) {
                 deferredRequests.add(new DeferredRequest(() -> submitWrite(write, lookup), write.completion()));
             }
         });
@@ -176,7 +180,7 @@ public final class MutationSequencer {
             completion.completeExceptionally(context.createNotOwnerError(shard.getId()));
             return;
         }
-        CompletableFuture<Void> read = lookup == null ? null : shard.getLedger().readRuns(lookup);
+        CompletableFuture<Void> read = lookup == null ? null : prepareLedger(lookup);
         if (read != null) {
             ledgerWaiters.put(lookup, completion);
             context.handleResult(
@@ -187,7 +191,8 @@ public final class MutationSequencer {
                     },
                     error -> {
                         ledgerWaiters.remove(lookup);
-                        completion.completeExceptionally(error);
+                        completion.completeExceptionally(
+                                shard.isLeaseValid() ? error : context.createNotOwnerError(shard.getId()));
                     });
             return;
         }
@@ -204,6 +209,13 @@ public final class MutationSequencer {
         } else {
             continuation.accept(outcome);
         }
+    }
+
+    /** An entry of format version 1 also matches other content, so it is not used while its expiry may be overdue. */
+    private @Nullable CompletableFuture<Void> prepareLedger(RequestLookup lookup) {
+        CompletableFuture<Void> checkpoint =
+                shard.getLedger().canRefuse() ? ledgerCheckpoints.requestDueCheckpoint() : null;
+        return checkpoint != null ? checkpoint : shard.getLedger().readRuns(lookup);
     }
 
     private MutationEvaluator createEvaluator(RowMutation mutation) {
@@ -223,19 +235,40 @@ public final class MutationSequencer {
         return false;
     }
 
+    /** A write may wait for a statement for longer than its sender does, so it holds a reservation meanwhile. */
+    private boolean checkCapacity(ShardWriter.Write write) {
+        if (exclusiveRequest instanceof Statement) {
+            MemoryReservation memory =
+                    context.environment.memory().createReservation(shard.getTenantName(), MemoryUse.INGEST);
+            var _ = write.completion().whenComplete((_, _) -> memory.close());
+            if (!memory.tryReserveBytes(write.encodedRows().length)) {
+                write.completion()
+                        .completeExceptionally(new MergepoolException(
+                                ErrorCode.RETRY_LATER,
+                                "The tenant has no memory for a write that waits for an UPDATE or DELETE on the shard",
+                                null,
+                                RETRY_AFTER));
+                return false;
+            }
+        }
+        return checkCapacity(write.completion());
+    }
+
     /** Returns false if {@code write} is refused or a duplicate. */
     private boolean admitWrite(ShardWriter.Write write) {
         boolean isAdmitted = writer.admitWrite(write);
         if (isAdmitted) {
-            activeStatements.forEach(statement -> statement.concurrentWrites.add(write));
+            activeStatements.forEach((statement, writes) -> {
+                statement.hasLaterPart |= isLaterPart(statement, write.producer());
+                writes.addWrite(write);
+            });
         }
         return isAdmitted;
     }
 
     /** A statement waits for a permit before it becomes active, so that it delays no write meanwhile. */
     private void scheduleEvaluation(Statement statement) {
-        int keyCount = statement.mutation.getScanRequest().getKeysCount();
-        if (statement.hasPartPermit || (keyCount > 0 && keyCount <= MAX_LOOKUP_KEY_COUNT)) {
+        if (statement.hasPartPermit || isLookup(statement)) {
             startEvaluation(statement, new CompletableFuture<>());
             return;
         }
@@ -244,6 +277,11 @@ public final class MutationSequencer {
             startEvaluation(statement, scanEnd);
             return CompletableFuture.anyOf(scanEnd, statement.completion);
         });
+    }
+
+    private static boolean isLookup(Statement statement) {
+        int keyCount = statement.mutation.getScanRequest().getKeysCount();
+        return keyCount > 0 && keyCount <= MAX_LOOKUP_KEY_COUNT;
     }
 
     private void schedulePart(Statement statement) {
@@ -265,12 +303,15 @@ public final class MutationSequencer {
                 scanEnd.complete(null);
                 schedulePart(statement);
             } else if (!writer.refuseWrite(statement.completion)) {
-                activeStatements.add(statement);
+                ConcurrentWrites writes = new ConcurrentWrites(
+                        context.environment.memory().createReservation(shard.getTenantName(), MemoryUse.STATEMENT));
+                activeStatements.put(statement, writes);
+                statement.hasLaterPart = false;
                 if (statement.conflictCount >= MAX_OPTIMISTIC_EVALUATION_COUNT) {
                     exclusiveRequest = statement;
                     writer.runAfterWrites(() -> evaluateStatement(statement, scanEnd));
                 } else {
-                    statement.concurrentWrites.addAll(writer.getWritesInFlight());
+                    writer.getWritesInFlight().forEach(writes::addWrite);
                     evaluateStatement(statement, scanEnd);
                 }
             }
@@ -327,38 +368,66 @@ public final class MutationSequencer {
                 shard.acquireSnapshot(), statement.isChecked, partBytes / SMALL_STATEMENTS_PER_PART, statement.memory));
     }
 
-    private boolean hasConflict(Changes changes, List<ShardWriter.Write> writes) {
-        return !changes.keys().isEmpty()
-                && writes.stream()
-                        .anyMatch(write -> MutationEvaluator.listKeys(keyCodec, BatchCodec.decode(write.encodedRows()))
-                                .anyMatch(changes.keys()::contains));
-    }
-
-    private void validateChanges(Statement statement, Changes changes, boolean mayUseBackground) {
-        List<ShardWriter.Write> writes = List.copyOf(statement.concurrentWrites);
-        statement.concurrentWrites.clear();
-        if (writes.stream().anyMatch(write -> isLaterPart(statement, write.producer()))) {
-            // Another attempt of this request was admitted meanwhile, and the ledger has its outcome.
+    /**
+     * Admits {@code changes} unless they conflict. A long comparison runs beside other writes once. The writes that arrive meanwhile
+     * are compared exclusively, so they cannot starve the statement.
+     */
+    private void validateChanges(Statement statement, Changes changes, boolean isFirstComparison) {
+        ConcurrentWrites concurrentWrites = requireNonNull(activeStatements.get(statement));
+        List<ShardWriter.Write> writes = concurrentWrites.listUncomparedWrites();
+        boolean comparesMatches = concurrentWrites.hasStatement();
+        boolean canConflict = comparesMatches || !changes.keys().isEmpty();
+        boolean isShort = writes.isEmpty()
+                || !canConflict
+                || ((!comparesMatches || isLookup(statement))
+                        && writes.stream()
+                                        .mapToLong(ShardWriter.Write::rowCount)
+                                        .sum()
+                                <= MAX_LOOP_COMPARISON_ROW_COUNT);
+        Supplier<Boolean> comparison = () -> canConflict && hasConflict(statement, changes, writes, comparesMatches);
+        if (statement.hasLaterPart) {
+            // The ledger has the outcome of the other attempt.
             endEvaluation(statement);
             scheduleEvaluation(statement);
-        } else if (mayUseBackground
-                && writes.stream().mapToLong(ShardWriter.Write::rowCount).sum() > MAX_LOOP_COMPARISON_ROW_COUNT) {
-            context.handleResult(context.computeInBackground(() -> hasConflict(changes, writes)), isConflict -> {
+        } else if (canConflict && concurrentWrites.hasOverflowed()) {
+            statement.conflictCount = MAX_OPTIMISTIC_EVALUATION_COUNT;
+            repeatEvaluation(statement);
+        } else if (exclusiveRequest != null && exclusiveRequest != statement && (isShort || !isFirstComparison)) {
+            deferredRequests.add(
+                    new DeferredRequest(() -> validateChanges(statement, changes, false), statement.completion));
+        } else if (!isShort) {
+            if (!isFirstComparison) {
+                exclusiveRequest = statement;
+            }
+            concurrentWrites.markCompared();
+            context.handleResult(context.computeInBackground(comparison).exceptionally(_ -> true), isConflict -> {
                 if (isConflict) {
                     repeatEvaluation(statement);
                 } else {
                     validateChanges(statement, changes, false);
                 }
             });
-        } else if (hasConflict(changes, writes)) {
+        } else if (comparison.get()) {
             repeatEvaluation(statement);
-        } else if (exclusiveRequest != null && exclusiveRequest != statement) {
-            deferredRequests.add(
-                    new DeferredRequest(() -> validateChanges(statement, changes, true), statement.completion));
         } else {
             admitChanges(statement, changes);
             endEvaluation(statement);
         }
+    }
+
+    /** For a statement that names few keys, those stand for the rows that it matches, so that no expression is evaluated. */
+    private boolean hasConflict(
+            Statement statement, Changes changes, List<ShardWriter.Write> writes, boolean comparesMatches) {
+        MutationEvaluator evaluator = createEvaluator(statement.mutation);
+        Set<ByteBuffer> keys = comparesMatches && isLookup(statement)
+                ? statement.mutation.getScanRequest().getKeysList().stream()
+                        .map(ByteString::asReadOnlyByteBuffer)
+                        .collect(Collectors.toSet())
+                : changes.keys();
+        return writes.stream()
+                .map(write -> BatchCodec.decode(write.encodedRows()))
+                .anyMatch(rows -> evaluator.listKeys(rows).anyMatch(keys::contains)
+                        || (comparesMatches && !isLookup(statement) && evaluator.matchesAnyRow(rows)));
     }
 
     private static boolean isLaterPart(Statement statement, @Nullable ProducerState request) {
@@ -398,8 +467,7 @@ public final class MutationSequencer {
     }
 
     private void endEvaluation(Statement statement) {
-        activeStatements.remove(statement);
-        statement.concurrentWrites.clear();
+        requireNonNull(activeStatements.remove(statement)).close();
         if (exclusiveRequest == statement) {
             endExclusion();
         }
@@ -422,6 +490,7 @@ public final class MutationSequencer {
 
     public void failRequests(MergepoolException error) {
         versionedWrites.failWrites(error);
+        activeStatements.values().forEach(ConcurrentWrites::close);
         unansweredStatements.forEach(statement -> statement.completion.completeExceptionally(error));
         ledgerWaiters.values().forEach(completion -> completion.completeExceptionally(error));
         deferredRequests.forEach(request -> request.completion().completeExceptionally(error));

@@ -106,12 +106,16 @@ public final class ShardWriter {
 
     /** Returns whether {@code write} was appended to the log; otherwise it has been answered. */
     boolean admitWrite(Write write) {
-        if (write.encodedRows().length > MAX_ENTRY_BYTES) {
+        int sizeBytes = write.encodedRows().length
+                + (write.producer() == null
+                        ? 0
+                        : write.producer().getResumeKey().size());
+        if (sizeBytes > MAX_ENTRY_BYTES) {
             write.completion()
                     .completeExceptionally(new MergepoolException(
                             ErrorCode.INVALID_ARGUMENT,
                             "A batch has %d encoded bytes for one shard; the limit is %d. Split it into smaller ones"
-                                    .formatted(write.encodedRows().length, MAX_ENTRY_BYTES)));
+                                    .formatted(sizeBytes, MAX_ENTRY_BYTES)));
             return false;
         }
         if (refuseWrite(write.rowCount(), write.expandedBytes(), write.completion())) {

@@ -47,4 +47,24 @@ class LedgerStatesTest {
                         .setProducers(state.getProducers())
                         .build());
     }
+
+    @Test
+    void removesInlineRequestsInTheOrderOfTheirCheckpoints() {
+        LedgerState state = LedgerState.getDefaultInstance();
+        for (long requestHash : List.of(1L, 2L, 3L)) {
+            ProducerState request =
+                    ProducerState.newBuilder().setRequestHash(requestHash).build();
+            state = LedgerStates.removeExpiredEntries(
+                    LedgerStates.addRequests(state, List.of(request)), 1000 + 2 * requestHash, RETENTION);
+        }
+
+        assertThat(LedgerStates.removeExpiredEntries(state, 1103, RETENTION)
+                        .getRequests()
+                        .getKeysList())
+                .containsExactly(1L, 2L, 3L);
+        assertThat(LedgerStates.removeExpiredEntries(state, 1104, RETENTION)
+                        .getRequests()
+                        .getKeysList())
+                .containsExactly(3L);
+    }
 }

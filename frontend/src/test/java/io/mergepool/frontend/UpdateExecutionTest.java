@@ -1,0 +1,143 @@
+package io.mergepool.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.frontend.statement.ProducerPool;
+import io.mergepool.frontend.statement.SessionCatalog;
+import io.mergepool.frontend.statement.StatementStore;
+import io.mergepool.frontend.statement.UpdateEvaluator;
+import io.mergepool.frontend.statement.UpdateExecution;
+import io.mergepool.frontend.statement.UpdateServices;
+import io.mergepool.protocol.RequestId;
+import io.mergepool.query.Session;
+import io.mergepool.query.SqlLimits;
+import io.mergepool.query.Warehouse;
+import io.mergepool.sql.bind.StatementPlanner;
+import io.mergepool.sql.parse.SqlParser;
+import io.mergepool.store.InMemoryObjectStore;
+import java.lang.reflect.InvocationTargetException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Attempts of a statement under a scripted clock, with scripted responses of the shards. */
+class UpdateExecutionTest {
+    private static final RequestId REQUEST_ID =
+            RequestId.newBuilder().setProducerId("weekly").setBatchNumber(1).build();
+
+    /** Supplies the error that replaces the response to the next applied change. */
+    private final AtomicReference<Supplier<MergepoolException>> nextError = new AtomicReference<>();
+
+    private Instant now = Instant.parse("2027-01-01T00:00:00Z");
+    private final StatementStore store = new StatementStore(new InMemoryObjectStore(), "statements/", () -> now);
+    private SqlServerFixture server;
+
+    @BeforeEach
+    void createTable() throws Exception {
+        server = new SqlServerFixture();
+        server.executeUpdate("CREATE TABLE t (k BIGINT PRIMARY KEY, n INT, at TIMESTAMP)");
+        server.executeUpdate("INSERT INTO t (k, n) VALUES (1, 0)");
+    }
+
+    @AfterEach
+    void stopServer() throws Exception {
+        server.close();
+    }
+
+    private long executeUpdate(String sql, RequestId requestId) {
+        Warehouse warehouse = Reflection.newProxy(Warehouse.class, (_, method, arguments) -> {
+            Object result;
+            try {
+                result = method.invoke(server.warehouse, arguments);
+            } catch (InvocationTargetException error) {
+                throw error.getCause();
+            }
+            Supplier<MergepoolException> error =
+                    method.getName().matches("write|mutateShards") ? nextError.getAndSet(null) : null;
+            return error == null ? result : CompletableFuture.failedFuture(error.get());
+        });
+        Session session =
+                new Session(warehouse, server.queries, SqlLimits.createDefault(), server.memory, "acme", () -> false);
+        return new UpdateExecution(
+                        session,
+                        new UpdateServices(store, new ProducerPool()),
+                        requestId,
+                        () -> new UpdateEvaluator(session, sql)
+                                .toPlannedUpdate(StatementPlanner.planStatement(
+                                        SqlParser.parseStatement(sql),
+                                        new SessionCatalog(session),
+                                        Collections.singletonList(new Object[0]),
+                                        now)))
+                .executeUpdate();
+    }
+
+    private static void assertFails(ErrorCode expectedCode, Runnable call) {
+        assertThatThrownBy(call::run)
+                .matches(error -> MergepoolException.hasCode(error, expectedCode), "has code " + expectedCode);
+    }
+
+    /** The router reports only the refusal of its second call if the response to the first one is lost. */
+    @ParameterizedTest
+    @ValueSource(strings = {"UPDATE t SET n = n + 1", "INSERT INTO t (k, n) SELECT k, n + 1 FROM t"})
+    void statementWithoutRequestIdWaitsOutARefusalThatHidesItsChange(String sql) throws Exception {
+        nextError.set(() -> new MergepoolException(ErrorCode.RETRY_LATER, "The backlog is at its bound"));
+
+        executeUpdate(sql, null);
+
+        assertThat(server.queryText("SELECT n FROM t")).isEqualTo("1");
+    }
+
+    @Test
+    void statementIsNotPlannedAgainAfterItsChange() throws Exception {
+        nextError.set(() -> new MergepoolException(ErrorCode.NOT_FOUND, "The table was replaced by its copy"));
+
+        assertFails(ErrorCode.NOT_FOUND, () -> executeUpdate("UPDATE t SET n = n + 1", null));
+
+        assertThat(server.queryText("SELECT n FROM t")).isEqualTo("1");
+    }
+
+    @Test
+    void repeatOfAnInterruptedUpdateKeepsItsTime() throws Exception {
+        String sql = "UPDATE t SET at = now()";
+        server.warehouse.writeError = new MergepoolException(ErrorCode.UNAVAILABLE, "The owner has stopped");
+        assertFails(ErrorCode.UNAVAILABLE, () -> executeUpdate(sql, REQUEST_ID));
+        server.warehouse.writeError = null;
+        server.warehouse.appliedRequestIds.clear();
+        now = now.plusSeconds(60);
+
+        executeUpdate(sql, REQUEST_ID);
+
+        assertThat(server.queryText("SELECT at FROM t")).isEqualTo("2027-01-01T00:00");
+    }
+
+    /** The warehouse never forgets a request id. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void expiredRequestIdStartsANewRequest(boolean isRecordDeleted) throws Exception {
+        String sql = "INSERT INTO t (k, n) SELECT k, n + 1 FROM t";
+        for (int expectedValue = 1; expectedValue <= 3; expectedValue++) {
+            executeUpdate(sql, REQUEST_ID);
+            now = now.plus(Duration.ofHours(24));
+            executeUpdate(sql, REQUEST_ID);
+            assertThat(server.queryText("SELECT n FROM t")).isEqualTo(Integer.toString(expectedValue));
+
+            now = now.plus(Duration.ofHours(1));
+            for (int index = 0; isRecordDeleted && index < 256; index++) {
+                store.deleteExpiredObjects(now.plus(StatementStore.SWEEP_INTERVAL.multipliedBy(index))
+                        .toEpochMilli());
+            }
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package io.mergepool.shard.write;
+
+import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.format.batch.RowBatchBuilder;
+import io.mergepool.shard.HostContext;
+import io.mergepool.shard.ownership.OwnedShard;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets the ledger of a shard without writes expire, by flushing an empty batch. That flush also moves the start of the next
+ * replay past every duplicate that was dropped, which a replay without the expired entries would apply. Runs on the event loop.
+ */
+public final class LedgerCheckpointSchedule {
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
+
+    private final HostContext context;
+    private final OwnedShard shard;
+    private CompletableFuture<Void> checkpoint = CompletableFuture.completedFuture(null);
+    private long nextAttemptNanos;
+
+    public LedgerCheckpointSchedule(HostContext context, OwnedShard shard) {
+        this.context = context;
+        this.shard = shard;
+        this.nextAttemptNanos = context.loop.getNanoTime();
+    }
+
+    public void handleTick() {
+        if (checkpoint.isDone() && context.hasElapsed(nextAttemptNanos, Duration.ZERO) && isCheckpointDue()) {
+            nextAttemptNanos = context.loop.getNanoTime() + RETRY_DELAY.toNanos();
+            startCheckpoint();
+        }
+    }
+
+    /** Returns the checkpoint that is due, starting it if necessary, or null if there is none. It fails if it is refused. */
+    @Nullable
+    CompletableFuture<Void> requestDueCheckpoint() {
+        if (!isCheckpointDue()) {
+            return null;
+        }
+        if (checkpoint.isDone()) {
+            startCheckpoint();
+        }
+        return checkpoint;
+    }
+
+    private boolean isCheckpointDue() {
+        return shard.isServing() && shard.getLedger().isCheckpointDue();
+    }
+
+    private void startCheckpoint() {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        checkpoint = result;
+        ShardWriter.Write write = ShardWriter.Write.createWrite(
+                BatchCodec.encode(new RowBatchBuilder(shard.getSchema().getColumnTypes()).build()), null, false);
+        shard.getWriter().admitWrite(write);
+        context.handleResult(
+                write.completion(),
+                _ -> shard.getApplier()
+                        .runAfterDeliveries(() ->
+                                HostContext.forwardOutcome(shard.getFlusher().flushAll(), result)),
+                result::completeExceptionally);
+    }
+}

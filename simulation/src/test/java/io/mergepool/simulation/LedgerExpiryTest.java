@@ -1,0 +1,128 @@
+package io.mergepool.simulation;
+
+import static io.mergepool.simulation.ScriptedCluster.SHARD;
+import static io.mergepool.simulation.ScriptedCluster.createRequestId;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.protocol.BatchPiece;
+import io.mergepool.protocol.DirectAppend;
+import io.mergepool.protocol.ProducerState;
+import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.ledger.LedgerStates;
+import io.mergepool.shard.ledger.RequestConfiguration;
+import io.mergepool.shard.wal.GroupLog;
+import io.mergepool.shard.write.BacklogBound;
+import io.mergepool.store.StoredMessages;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** The ledger of a shard without other writes. */
+class LedgerExpiryTest {
+    private static final Duration RETENTION = Duration.ofSeconds(250);
+
+    private final ScriptedCluster script = new ScriptedCluster(
+            new BacklogBound(1000, 1L << 30, 10_000),
+            TestTable.createTable(TestTable.Layout.PARTITIONED_BY_FIRST_KEY),
+            new RequestConfiguration(RETENTION, 2048, 4, 4096, 16L << 20));
+    private final Simulator simulator = script.simulator;
+
+    @Test
+    void recognizesARepeatDuringItsRetentionOnlyAlsoAcrossRestarts() {
+        writeRow("weekly", 1);
+        script.deleteRows(1);
+        for (int index = 0; index < 4; index++) {
+            simulator.advanceTime(Duration.ofSeconds(50));
+            script.restartOwner();
+            writeRow("weekly", 1);
+            assertThat(script.queryRows()).isEmpty();
+        }
+
+        simulator.advanceTime(Duration.ofSeconds(130));
+        writeRow("weekly", 1);
+        assertThat(script.queryRows()).containsOnlyKeys(1L);
+    }
+
+    @Test
+    void replayAfterTheExpiryAppliesNoDroppedDuplicate() {
+        writeRow("weekly", 1);
+        script.deleteRows(1);
+        simulator.advanceTime(Duration.ofSeconds(20));
+        appendRowDirectly("weekly", 1);
+        simulator.advanceTime(RETENTION.multipliedBy(2));
+        script.restartOwner();
+
+        assertThat(script.getManifest().getLedger().getRequests().getKeysList()).isEmpty();
+        assertThat(script.queryRows()).isEmpty();
+    }
+
+    @Test
+    void endsTheRetentionOfAProducerOfFormatVersion1() {
+        simulator.waitForResult(script.owner.host.releaseShard(SHARD));
+        script.putObject(
+                BucketLayout.getManifestKey(SHARD),
+                StoredMessages.encodeMessage(script.getManifest().toBuilder()
+                        .addProducers(ProducerState.newBuilder()
+                                .setProducerHash(LedgerStates.hashProducerId("nightly"))
+                                .setBatchNumber(1))
+                        .build()));
+        simulator.waitForResult(script.owner.host.acquireShard(SHARD));
+
+        simulator.advanceTime(RETENTION.minusSeconds(10));
+        writeRow("nightly", 1);
+        assertThat(script.queryRows()).isEmpty();
+        simulator.advanceTime(Duration.ofSeconds(30));
+        writeRow("nightly", 1);
+        assertThat(script.queryRows()).containsOnlyKeys(1L);
+    }
+
+    @Test
+    void namesADamagedRunUntilItIsRestored() {
+        for (int index = 0; index < 5; index++) {
+            writeRow("producer-" + index, 1);
+        }
+        script.requestCompaction(false);
+        String name = script.getManifest().getLedger().getProducerRuns(0).getName();
+        byte[] content = script.cluster.bucket.readObject(name).orElseThrow();
+        script.putObject(name, new byte[content.length]);
+
+        appendRowDirectly("new", 2);
+        acquireShardRepeatedly();
+        assertThatThrownBy(script::queryRows)
+                .hasMessageContaining(name)
+                .matches(error -> MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA));
+
+        script.putObject(name, content);
+        acquireShardRepeatedly();
+        assertThat(script.queryRows()).containsOnlyKeys(1L, 2L);
+    }
+
+    /** Asks for the shard for 40 s, as the node's reconciler does. */
+    private void acquireShardRepeatedly() {
+        for (int index = 0; index < 40; index++) {
+            var _ = script.owner.host.acquireShard(SHARD);
+            simulator.advanceTime(Duration.ofSeconds(1));
+        }
+    }
+
+    private void writeRow(String producerId, long rowId) {
+        simulator.waitForResult(script.owner.host.write(
+                SHARD, BatchCodec.encode(script.createUpserts(1, rowId)), createRequestId(producerId, 1)));
+    }
+
+    private void appendRowDirectly(String producerId, long rowId) {
+        BatchPiece piece = GroupLog.createPiece(0, BatchCodec.encode(script.createUpserts(1, rowId)));
+        DirectAppend append = DirectAppend.newBuilder()
+                .setTableId(SHARD.getTableId())
+                .setProducer(LedgerStates.createRequest(createRequestId(producerId, 1)))
+                .addPieces(piece)
+                .build();
+        assertThat(simulator
+                        .waitForResult(script.owner.host.appendDirectly(0, append))
+                        .getDeclinedShardIndexesList())
+                .isEmpty();
+    }
+}

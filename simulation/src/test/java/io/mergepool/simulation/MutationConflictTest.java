@@ -1,0 +1,123 @@
+package io.mergepool.simulation;
+
+import static io.mergepool.simulation.ScriptedCluster.SHARD;
+import static io.mergepool.simulation.ScriptedCluster.createRequestId;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergepool.format.TableSchema;
+import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.protocol.ScanRequest;
+import io.mergepool.protocol.SchemaMessage;
+import io.mergepool.shard.ledger.RequestConfiguration;
+import io.mergepool.shard.ledger.RequestOutcome;
+import io.mergepool.shard.write.BacklogBound;
+import io.mergepool.simulation.TestTable.Row;
+import io.mergepool.storage.scan.RowMutation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** UPDATE and DELETE beside other writes of their shard. */
+class MutationConflictTest {
+    private static final BacklogBound BOUND = new BacklogBound(10_000_000, 1L << 32, 10_000);
+    private static final TestTable TABLE = TestTable.createTable(TestTable.Layout.PARTITIONED_BY_FIRST_KEY);
+
+    /** UPDATE table SET value = newValue WHERE value = oldValue */
+    private record Replacement(long oldValue, long newValue) implements RowMutation {
+        @Override
+        public ScanRequest getScanRequest() {
+            return TABLE.createMutation(_ -> true, Optional::of).getScanRequest();
+        }
+
+        @Override
+        public long getMaxAssignedBytes() {
+            return 0;
+        }
+
+        @Override
+        public RowBatch computeChanges(RowBatch candidates) {
+            return TABLE.createBatch(TestTable.listChanges(candidates).stream()
+                    .filter(row -> row.getValue().orElseThrow().value() == oldValue)
+                    .map(row -> Map.entry(row.getKey(), Optional.of(new Row(newValue, 0))))
+                    .toList());
+        }
+    }
+
+    @Test
+    void concurrentStatementsGiveTheResultOfOneOrder() {
+        ScriptedCluster script = new ScriptedCluster(BOUND, TABLE);
+        script.upsertRows(1, 1);
+        script.upsertRows(2, 2);
+
+        Stream.of(new Replacement(1, 2), new Replacement(2, 1))
+                .map(mutation -> script.owner.host.mutate(SHARD, mutation, false, null))
+                .toList()
+                .forEach(script.simulator::waitForResult);
+
+        Map<Long, Row> rows = script.queryRows();
+        assertThat(rows.get(1L)).isEqualTo(rows.get(2L));
+    }
+
+    @Test
+    void finishesStatementWhileLargeVersionedBatchesArrive() {
+        SchemaMessage.Builder schema = TABLE.schema().toMessage().toBuilder();
+        schema.getColumnsBuilder(3).setIsNullable(false);
+        schema.getVersioningBuilder().setColumnIndex(3).setTombstoneRetentionSeconds(600);
+        TestTable table = new TestTable(TableSchema.fromMessage(schema.build()));
+        ScriptedCluster script = new ScriptedCluster(BOUND, table);
+        script.upsertRows(1, 0);
+        byte[] rows = BatchCodec.encode(
+                script.createUpserts(1, LongStream.rangeClosed(1, 5000).toArray()));
+        List<CompletableFuture<Void>> writes = new ArrayList<>();
+        CompletableFuture<RequestOutcome> statement =
+                script.owner.host.mutate(SHARD, table.createMutation(id -> id == 0, Optional::of), false, null);
+
+        // A write is waiting at the end of every round of the version filter.
+        while (!statement.isDone() && writes.size() < 100) {
+            if (writes.stream().filter(write -> !write.isDone()).count() < 4) {
+                writes.add(script.owner.host.write(SHARD, rows, null));
+            }
+            script.simulator.advanceTime(Duration.ofMillis(1));
+        }
+
+        assertThat(statement).isCompletedWithValue(new RequestOutcome(1));
+    }
+
+    @Test
+    void countsEachSkippedRowOnceAcrossPartsAndTakeovers() {
+        ScriptedCluster script =
+                new ScriptedCluster(BOUND, TABLE, new RequestConfiguration(Duration.ofDays(1), 2048, 1024, 4096, 500));
+        script.upsertRows(1, LongStream.range(0, 60).filter(id -> id % 3 != 0).toArray());
+        script.upsertRows(2, LongStream.range(0, 60).filter(id -> id % 3 == 0).toArray());
+        RowMutation mutation = TABLE.createMutation(_ -> true, row -> {
+            if (row.value() == 2) {
+                throw new RowMutation.StaleRowException();
+            }
+            return Optional.empty();
+        });
+        List<RequestOutcome> outcomes = new ArrayList<>();
+        while (outcomes.isEmpty() || !outcomes.getLast().isComplete()) {
+            outcomes.add(script.simulator.waitForResult(
+                    script.owner.host.mutate(SHARD, mutation, true, createRequestId("p", 1))));
+        }
+        script.requestCompaction(false);
+        script.restartOwner();
+        RequestOutcome repeated = script.simulator.waitForResult(
+                script.owner.host.mutate(SHARD, mutation, true, createRequestId("p", 1)));
+
+        assertThat(outcomes)
+                .hasSizeGreaterThan(2)
+                .flatMap(RequestOutcome::skippedKeys)
+                .hasSize(20)
+                .doesNotHaveDuplicates();
+        assertThat(List.of(outcomes.getLast(), repeated))
+                .allMatch(outcome -> outcome.changedRowCount() == 40 && outcome.skippedRowCount() == 20);
+    }
+}
