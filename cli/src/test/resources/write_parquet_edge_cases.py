@@ -21,6 +21,10 @@ write_row("nanoseconds", seen_at=pyarrow.array([1769953500123456789], pyarrow.ti
 write_row("nan", quantity=[float("nan")], amount=pyarrow.array([float("nan")], pyarrow.float32()), rate=[float("nan")])
 duckdb.sql("COPY (SELECT 1 AS order_id, INTERVAL 3 DAY AS note) TO 'interval.parquet'")
 
+row_ids = range(3000)
+names = {"customer": [{"order_id": -1}] * len(row_ids), "order_id": row_ids, "is.gift": [True] * len(row_ids)}
+parquet.write_table(pyarrow.table(names), "ambiguous-names.parquet", row_group_size=100)
+
 documents = pyarrow.DictionaryArray.from_arrays([0] * 120_000, ["x" * 20_000])
 parquet.write_table(pyarrow.table({"order_id": range(120_000), "document": documents}), "long-text.parquet")
 

@@ -361,6 +361,9 @@ class FileStagerTest {
                 .forEach((name, expectedMessage) -> assertThatThrownBy(
                                 () -> stageFile(directory.resolve(name + ".parquet")))
                         .hasMessageContaining(expectedMessage));
+        assertThat(stageFile(directory.resolve("ambiguous-names.parquet"), "--ignore-extra-columns"))
+                .map(row -> row.getFirst() + " " + row.get(5))
+                .isEqualTo(IntStream.range(0, 3000).mapToObj(id -> id + " true").toList());
         assertThat(stageFile(directory.resolve("nan.parquet")))
                 .containsExactly(Arrays.asList(1L, null, null, null, Double.NaN, null, null, null));
         assertThat(stageFile(directory.resolve("long-text.parquet"), "--ignore-extra-columns"))

@@ -2,9 +2,7 @@ package io.mergepool.format.parquet;
 
 import dev.hardwood.internal.conversion.LogicalTypeConverter;
 import dev.hardwood.metadata.LogicalType;
-import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.ColumnReader;
-import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.SchemaNode;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -17,22 +15,14 @@ import org.jspecify.annotations.Nullable;
  * holds the text of up to 524,288 rows in one array.
  */
 final class ForeignColumnReader implements AutoCloseable {
-    /** A batch of values at the limit of 1 MiB takes 128 MiB. */
-    private static final int BINARY_BATCH_ROW_COUNT = 128;
-
-    private static final int FIXED_WIDTH_BATCH_ROW_COUNT = 4096;
-
     private final SchemaNode.PrimitiveNode field;
     private final ColumnReader reader;
     private long batchStartIndex;
     private long batchEndIndex;
 
-    ForeignColumnReader(ParquetFileReader file, SchemaNode.PrimitiveNode field) {
+    ForeignColumnReader(ColumnReader reader, SchemaNode.PrimitiveNode field) {
+        this.reader = reader;
         this.field = field;
-        this.reader = file.buildColumnReader(field.columnIndex())
-                .batchSize(
-                        field.type() == PhysicalType.BYTE_ARRAY ? BINARY_BATCH_ROW_COUNT : FIXED_WIDTH_BATCH_ROW_COUNT)
-                .build();
     }
 
     /** @param rowIndex at least that of the previous call */

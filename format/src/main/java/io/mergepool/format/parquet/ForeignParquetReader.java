@@ -1,8 +1,12 @@
 package io.mergepool.format.parquet;
 
 import dev.hardwood.InputFile;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.reader.ColumnReader;
+import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.SchemaNode;
 import java.io.Closeable;
@@ -21,9 +25,15 @@ public final class ForeignParquetReader implements Closeable {
     // Hardwood announces its SIMD support on standard error. The field keeps the logger from being collected.
     private static final Logger LIBRARY_LOGGER = Logger.getLogger("dev.hardwood");
 
+    /** A batch of values at the limit of 1 MiB takes 128 MiB. */
+    private static final int BINARY_BATCH_ROW_COUNT = 128;
+
+    private static final int FIXED_WIDTH_BATCH_ROW_COUNT = 4096;
+
     private final ParquetFileReader file;
     private final List<SchemaNode> fields;
     private final @Nullable ForeignColumnReader[] columns;
+    private @Nullable ColumnReaders allColumns;
     private long rowIndex = -1;
 
     public ForeignParquetReader(Path path) throws IOException {
@@ -88,16 +98,44 @@ public final class ForeignParquetReader implements Closeable {
     public @Nullable Object readValue(int columnIndex) {
         ForeignColumnReader column = columns[columnIndex];
         if (column == null) {
-            column = new ForeignColumnReader(file, (SchemaNode.PrimitiveNode) fields.get(columnIndex));
+            SchemaNode.PrimitiveNode field = (SchemaNode.PrimitiveNode) fields.get(columnIndex);
+            column = new ForeignColumnReader(openColumn(field), field);
             columns[columnIndex] = column;
         }
         return column.readValue(rowIndex);
+    }
+
+    /**
+     * Hardwood selects a single column by its name, even when given its index. It takes a dot for a path, and otherwise the
+     * first leaf of that name, which may be in a struct. Only its reader of all columns reaches the others.
+     */
+    private ColumnReader openColumn(SchemaNode.PrimitiveNode field) {
+        boolean isFoundByName = !field.name().contains(".")
+                && file.getFileSchema().getColumns().subList(0, field.columnIndex()).stream()
+                        .noneMatch(leaf -> leaf.name().equals(field.name()));
+        if (isFoundByName) {
+            return file.buildColumnReader(field.columnIndex())
+                    .batchSize(
+                            field.type() == PhysicalType.BYTE_ARRAY
+                                    ? BINARY_BATCH_ROW_COUNT
+                                    : FIXED_WIDTH_BATCH_ROW_COUNT)
+                    .build();
+        }
+        if (allColumns == null) {
+            allColumns = file.buildColumnReaders(ColumnProjection.all())
+                    .batchSize(BINARY_BATCH_ROW_COUNT)
+                    .build();
+        }
+        return allColumns.getColumnReader(field.columnIndex());
     }
 
     @Override
     public void close() throws IOException {
         try (file) {
             Arrays.stream(columns).filter(Objects::nonNull).forEach(ForeignColumnReader::close);
+            if (allColumns != null) {
+                allColumns.close();
+            }
         }
     }
 }
