@@ -85,12 +85,17 @@ final class MemoryPool {
     boolean tryAddBytes(TenantMemory tenant, MemoryUse use, long sizeBytes) {
         while (true) {
             long currentBytes = reservedBytes.get();
-            long freeBytes = Math.min(capacityBytes - currentBytes, measureFreeBytes.getAsLong()) - sizeBytes;
             long shareBytes = tenant.getShareBytes() + sizeBytes;
+            long minFreeBytes = Math.ceilDiv(shareBytes, SHARE_TO_FREE_RATIO);
+            // What an idle pool has allocated is cached buffers, which no wait frees.
+            long minMeasuredFreeBytes =
+                    currentBytes <= stepBytes ? Math.min(minFreeBytes, capacityBytes / MIN_FREE_DIVISOR) : minFreeBytes;
+            boolean isWithinShare = capacityBytes - currentBytes - sizeBytes >= minFreeBytes
+                    && measureFreeBytes.getAsLong() - sizeBytes >= minMeasuredFreeBytes;
             // Bytes that cannot be refused may fill the pool. Small requests then use the memory outside it.
             boolean isSmall = shareBytes <= stepBytes / 4
                     && currentBytes + sizeBytes <= capacityBytes + capacityBytes / OVERCOMMIT_DIVISOR;
-            if (!isSmall && freeBytes < Math.ceilDiv(shareBytes, SHARE_TO_FREE_RATIO)) {
+            if (!isSmall && !isWithinShare) {
                 return false;
             }
             if (reservedBytes.compareAndSet(currentBytes, currentBytes + sizeBytes)) {

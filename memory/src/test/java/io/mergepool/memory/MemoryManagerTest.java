@@ -80,6 +80,17 @@ class MemoryManagerTest {
     }
 
     @Test
+    void admitsLargestShareBesideCachedBuffersOfIdleNode() {
+        MemoryManager idleManager = new MemoryManager(MIB, 96 * MIB, () -> 24 * MIB, () -> 0, Runnable::run);
+        try (MemoryReservation reservation = idleManager.createReservation("a", MemoryUse.NETWORK)) {
+            assertThat(reservation.tryReserveBytes(64 * MIB)).isTrue();
+        }
+        idleManager.createReservation("b", MemoryUse.NETWORK).reserveBytes(4 * MIB);
+        assertThat(idleManager.createReservation("a", MemoryUse.NETWORK).tryReserveBytes(56 * MIB))
+                .isFalse();
+    }
+
+    @Test
     void admitsSmallTenantWhenAcknowledgedRowsFillPool() {
         manager.createReservation("large", MemoryUse.MEMTABLE).setBytes(CAPACITY_BYTES);
         MemoryReservation reservation = manager.createReservation("small", MemoryUse.STATEMENT);
