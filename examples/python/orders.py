@@ -44,8 +44,10 @@ def create_descriptor(command_name: str, command: bytes) -> flight.FlightDescrip
 
 
 def is_retriable(error: Exception) -> bool:
-    # pyarrow raises ArrowInvalid for gRPC's RESOURCE_EXHAUSTED, which is backpressure.
-    is_backpressure = "resource exhausted" in str(error).lower()
+    # pyarrow raises ArrowInvalid for gRPC's RESOURCE_EXHAUSTED. That is backpressure, except for a message above the
+    # size limit, which no repeat can send.
+    message = str(error).lower()
+    is_backpressure = "resource exhausted" in message and "exceeds maximum size" not in message
     return is_backpressure or isinstance(error, flight.FlightUnavailableError | flight.FlightTimedOutError)
 
 

@@ -42,7 +42,10 @@ record Retries(NodeConnections connections, Duration timeout, RetryListener list
             try {
                 return attempt.apply(connection);
             } catch (MergepoolException error) {
-                if (!error.getCode().isRetriable() && hasAbandonedAttempt && mayWrite.getAsBoolean()) {
+                if (!error.getCode().isRetriable()
+                        && error.getCode() != ErrorCode.PARTLY_APPLIED
+                        && hasAbandonedAttempt
+                        && mayWrite.getAsBoolean()) {
                     throw new MergepoolException(
                             ErrorCode.UNAVAILABLE,
                             "The outcome of an earlier attempt is unknown, and the latest failed with %s: %s"
