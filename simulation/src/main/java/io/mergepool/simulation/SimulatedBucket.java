@@ -48,7 +48,9 @@ final class SimulatedBucket {
         /** The request waits for {@link #releaseHeldRequests}. */
         HOLD,
         /** The client sees an error, and the request waits for {@link #releaseHeldRequests}. */
-        FAIL_AND_HOLD
+        FAIL_AND_HOLD,
+        /** The request is not applied, with an error that only an operator can end, as in a full store. */
+        REFUSE
     }
 
     record Request(String processName, Operation operation, String key) {}
@@ -172,13 +174,14 @@ final class SimulatedBucket {
             Runnable applyAndRespond =
                     () -> sendResponse(effect.get(), result, fault == Fault.SLOW_RESPONSE ? 4000 : 10);
             Runnable fail = () -> sendResponse(
-                    CompletableFuture.failedFuture(
-                            new MergepoolException(ErrorCode.UNAVAILABLE, "Injected fault " + fault)),
+                    CompletableFuture.failedFuture(new MergepoolException(
+                            fault == Fault.REFUSE ? ErrorCode.PERMISSION_DENIED : ErrorCode.UNAVAILABLE,
+                            "Injected fault " + fault)),
                     result,
                     300);
             List<Runnable> steps = switch (fault) {
                 case NONE, SLOW_RESPONSE -> List.of(applyAndRespond);
-                case FAIL -> List.of(fail);
+                case FAIL, REFUSE -> List.of(fail);
                 case LOSE_RESPONSE -> List.of(apply, fail);
                 case LAND_LATE -> List.of(applyLate, fail);
                 case DUPLICATE -> List.of(applyAndRespond, applyLate);

@@ -3,8 +3,10 @@ package io.mergepool.simulation;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergepool.protocol.PartitionRange;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.SimulatedBucket.Fault;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class FullStoreTest {
@@ -18,5 +20,47 @@ class FullStoreTest {
         script.simulator.waitForResult(script.owner.host.dropShard(SHARD));
 
         assertThat(script.getManifest().getIsDropped()).isTrue();
+    }
+
+    @Test
+    void refusesTruncationAndKeepsServing() {
+        script.upsertRows(1, 1);
+        script.compactFully();
+        script.upsertRows(2, 2);
+        refuseDeltaFiles();
+
+        assertThat(tryTruncate()).hasMessageContaining("does not serve");
+        script.simulator.advanceTime(Duration.ofSeconds(1));
+        long epoch = script.getManifest().getEpoch();
+        assertThat(tryTruncate()).hasMessageContaining("the object store refuses writes");
+
+        assertThat(script.getManifest().getEpoch()).isEqualTo(epoch);
+        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
+        script.simulator.waitForResult(script.owner.host.dropShard(SHARD));
+    }
+
+    @Test
+    void movesShardWithItsUnflushedRowsInTheLog() {
+        script.upsertRows(1, 1, 2);
+        refuseDeltaFiles();
+
+        script.simulator.waitForResult(script.owner.host.releaseShard(SHARD));
+        script.simulator.advanceTime(ScriptedCluster.COLLECTION_DURATION);
+        script.acquireOnNewNode("second");
+
+        assertThat(script.getManifest().getFlushedSequence()).isZero();
+        script.cluster.bucket.releaseHeldRequests();
+        script.verifyRows();
+    }
+
+    private void refuseDeltaFiles() {
+        script.cluster.bucket.setFaultScript(request -> request.key().endsWith(".delta") ? Fault.REFUSE : Fault.NONE);
+    }
+
+    private Throwable tryTruncate() {
+        return script.simulator.waitForResult(script.owner
+                .host
+                .dropPartitions(SHARD, PartitionRange.getDefaultInstance(), ScriptedCluster.createRequestId("p", 1))
+                .handle((_, error) -> error));
     }
 }

@@ -26,6 +26,8 @@ import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.ShardTable;
 import io.mergepool.storage.memtable.Memtable;
 import io.mergepool.storage.memtable.MemtableSize;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.UnaryOperator;
@@ -37,6 +39,9 @@ import org.slf4j.LoggerFactory;
 public final class OwnedShard {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(OwnedShard.class);
+
+    /** How long a release waits for its flush while the store refuses writes. The rows then stay in the log. */
+    private static final Duration REFUSED_FLUSH_TIMEOUT = Duration.ofSeconds(1);
 
     private final HostContext context;
     private final ShardSet shardSet;
@@ -65,6 +70,7 @@ public final class OwnedShard {
     private volatile boolean hasStoppedServing;
     private volatile int streamIndex;
     private boolean isReleasing;
+    private long releaseStartNanos;
     private UnaryOperator<Manifest> finalEdit = UnaryOperator.identity();
 
     OwnedShard(HostContext context, ShardSet shardSet, StoredManifest claimed, ShardTable table, ShardBacklog backlog) {
@@ -242,9 +248,14 @@ public final class OwnedShard {
         ledgerCheckpoints.handleTick();
         checkpointer.handleTick();
 
-        if ((isServing() && backlog.isReadyToLoad()) || (!hasReplayedLog && shardSet.log.isIsolated())) {
-            // Placement opens the shard again.
+        if ((isServing() && backlog.isReadyToLoad()) || (!isServing() && shardSet.log.isIsolated())) {
+            // An isolated node cannot end a wait for the log. Placement opens the shard again.
             var _ = releaseShard();
+        }
+        if (isReleasing
+                && context.hasElapsed(releaseStartNanos, REFUSED_FLUSH_TIMEOUT)
+                && findFlushRefusal().isPresent()) {
+            cancelFlushes();
         }
         Memtable memtable = table.getMemtable();
         if (!memtable.equals(measuredMemtable)) {
@@ -318,6 +329,7 @@ public final class OwnedShard {
     public CompletableFuture<Void> releaseShard() {
         if (!isReleasing) {
             isReleasing = true;
+            releaseStartNanos = context.loop.getNanoTime();
             hasStoppedServing = true;
             jobs.removeAllJobs();
             detachFromLog();
@@ -330,7 +342,7 @@ public final class OwnedShard {
 
     /**
      * Releases the shard once its admitted writes have come back from the log, and applies {@code edit} in the last swap. The edit
-     * is omitted if another release starts first.
+     * is omitted if another release starts first, or if the flush is cancelled.
      */
     CompletableFuture<Void> releaseWithEdit(UnaryOperator<Manifest> edit) {
         hasStoppedServing = true;
@@ -351,10 +363,21 @@ public final class OwnedShard {
     /** Starts a release that flushes nothing. */
     void prepareDrop() {
         var _ = releaseShard();
-        flusher.cancelFlushes();
+        cancelFlushes();
         context.environment
                 .fileCache()
                 .discardFiles(KeyRanges.getNames(getManifest().getFilesList()));
+    }
+
+    /** Returns the cause if the store refuses writes while this shard waits for a flush. */
+    Optional<String> findFlushRefusal() {
+        return flusher.isFlushing() ? context.store.findRefusal() : Optional.empty();
+    }
+
+    private void cancelFlushes() {
+        // The edit assumes that every row is in a file.
+        finalEdit = UnaryOperator.identity();
+        flusher.cancelFlushes();
     }
 
     private void closeTable() {

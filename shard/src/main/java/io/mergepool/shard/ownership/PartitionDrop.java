@@ -1,5 +1,7 @@
 package io.mergepool.shard.ownership;
 
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.format.key.PartitionRanges;
 import io.mergepool.format.key.PartitionRanges.Overlap;
 import io.mergepool.protocol.FileMetadata;
@@ -45,6 +47,11 @@ final class PartitionDrop {
 
     /** Completes when the shard is released. Only the next owner's ledger tells whether the drop is applied. */
     CompletableFuture<Void> dropAndRelease() {
+        shard.findFlushRefusal().ifPresent(cause -> {
+            throw new MergepoolException(
+                    ErrorCode.UNAVAILABLE,
+                    "The shard's rows must be flushed first, but the object store refuses writes: " + cause);
+        });
         return context.continueOnLoop(context.computeInBackground(this::computeOverlaps))
                 .thenCompose(overlaps -> shard.releaseWithEdit(manifest -> removeRows(manifest, overlaps)));
     }

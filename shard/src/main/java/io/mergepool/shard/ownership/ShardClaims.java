@@ -107,10 +107,12 @@ final class ShardClaims {
         });
     }
 
+    /** If this node cannot close the shard in the log, it gives up its claim, so that another node can. */
     private CompletableFuture<Optional<StoredManifest>> dropClaimedShard(StoredManifest claimed) {
-        return log.closeForDrop(claimed.manifest())
-                .thenCompose(
-                        _ -> claimed.swapManifest(context.store, StoredManifest.removeOwner(claimed.manifest(), true)));
+        CompletableFuture<Void> closing = log.closeForDrop(claimed.manifest());
+        return closing.handle((_, error) -> StoredManifest.removeOwner(claimed.manifest(), error == null))
+                .thenCompose(released -> claimed.swapManifest(context.store, released))
+                .thenCompose(result -> closing.thenApply(_ -> result));
     }
 
     /** Keeps a paused owner of format version 1 from acknowledging writes to a dropped shard. A damaged log does not prevent the drop. */

@@ -272,6 +272,9 @@ public final class ShardSet {
                                         .thenCompose(_ -> drop.get().checkApplied()))
                         .thenAccept(isApplied -> {
                             if (!isApplied) {
+                                // If the store refuses this flush too, the repeat fails without a release.
+                                OwnedShard shard = getServingShard(id);
+                                shard.getApplier().runAfterDeliveries(shard.getFlusher()::startFlush);
                                 throw context.createNotOwnerError(id);
                             }
                         }));

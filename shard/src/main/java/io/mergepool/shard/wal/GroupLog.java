@@ -9,6 +9,7 @@ import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.LogVolume;
 import io.mergepool.protocol.Manifest;
+import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
 import java.util.List;
@@ -111,13 +112,24 @@ public final class GroupLog {
 
     /**
      * Completes once the log accepts no more writes to a shard that this node has claimed in order to drop it. A damaged log
-     * does not prevent the drop.
+     * does not prevent the drop. Fails with NOT_OWNER once this node is isolated.
      */
     public CompletableFuture<Void> closeForDrop(Manifest claimed) {
         CompletableFuture<Void> closing = new CompletableFuture<>();
         ShardLog log = createShardLog(claimed, DISCARDING_SUBSCRIBER, _ -> closing.complete(null));
         HostContext.forwardOutcome(log.attachShard(claimed), closing);
-        return closing.thenRun(() -> log.detachShard(context.createNotOwnerError(claimed.getShard())));
+        failWhenIsolated(closing, claimed.getShard());
+        return closing.whenComplete((_, _) -> log.detachShard(context.createNotOwnerError(claimed.getShard())));
+    }
+
+    private void failWhenIsolated(CompletableFuture<Void> closing, ShardId shard) {
+        context.scheduleTask(context.configuration.tickInterval(), () -> {
+            if (isIsolated) {
+                closing.completeExceptionally(context.createNotOwnerError(shard));
+            } else if (!closing.isDone()) {
+                failWhenIsolated(closing, shard);
+            }
+        });
     }
 
     /** Thread-safe. */

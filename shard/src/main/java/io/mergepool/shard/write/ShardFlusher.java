@@ -112,7 +112,7 @@ public final class ShardFlusher {
     }
 
     private void updateWaitingFraction() {
-        double fraction = shard.getBacklog().computeFraction(waitingRowCount, waitingBytes);
+        double fraction = isCancelled ? 0 : shard.getBacklog().computeFraction(waitingRowCount, waitingBytes);
         policy.addWaitingFraction(fraction - waitingFraction);
         waitingFraction = fraction;
     }
@@ -158,11 +158,12 @@ public final class ShardFlusher {
     }
 
     /**
-     * Ends all flushing for a drop, which must not wait for a store that is full. The manifest then stays as after a crash,
+     * Ends all flushing for a release, which must not wait for a store that is full. The manifest then stays as after a crash,
      * with the unflushed commits in the log.
      */
     public void cancelFlushes() {
         isCancelled = true;
+        updateWaitingFraction();
         continueFlushing();
     }
 
