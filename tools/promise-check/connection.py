@@ -34,7 +34,7 @@ def classify_error(error: Exception) -> str:
     # pyarrow raises ArrowInvalid for gRPC's RESOURCE_EXHAUSTED.
     if "resource exhausted" in str(error).lower():
         return "refused"
-    if isinstance(error, flight.FlightUnavailableError | flight.FlightTimedOutError | flight.FlightCancelledError):
+    if isinstance(error, flight.FlightUnavailableError | flight.FlightTimedOutError):
         return "unavailable"
     if isinstance(error, pyarrow.ArrowKeyError):
         return "not_found"

@@ -78,9 +78,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One incarnation of a storage node: it connects the shards, the catalog, the pool and the listener. */
-final class StorageNode implements AutoCloseable {
+final class StorageNode implements Incarnation {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageNode.class);
-    private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(2);
+    static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration SHUTDOWN_POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration SHUTDOWN_STEP_TIMEOUT = Duration.ofSeconds(15);
 
@@ -234,15 +234,15 @@ final class StorageNode implements AutoCloseable {
                 .build();
     }
 
-    /** Returns once the node has joined its group; its shards may still be opening. */
-    void start() throws IOException {
+    @Override
+    public void start(boolean isDrained) throws IOException {
         CompletableFuture<Void> warmUp = CompletableFuture.runAsync(sql::warmUp, backgroundThreads);
         server.start();
         rowClusterer.start();
         Futures.awaitResult(host.start(), STARTUP_TIMEOUT, "create the node lease in the object store");
         Futures.awaitResult(warmUp, STARTUP_TIMEOUT, "load the SQL planner");
         catalog.enableLookups(host::isLeaseValid);
-        membership.joinGroup();
+        membership.joinGroup(isDrained);
         LOGGER.info("Joined the group: node_id={} address={}", host.getNodeId(), address);
     }
 
@@ -254,28 +254,25 @@ final class StorageNode implements AutoCloseable {
         return address;
     }
 
-    /** Completes with true if another node has revoked this incarnation's lease. */
-    CompletableFuture<Boolean> getTermination() {
+    @Override
+    public boolean isDrained() {
+        return membership.hasLeftGroup();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> getTermination() {
         return host.getTermination();
     }
 
-    /** Hands the shards to other nodes and lets requests in flight finish. After a timeout, takeover does the rest. */
-    void stopGracefully(Duration gracePeriod) throws InterruptedException {
+    @Override
+    public void stopGracefully(Duration gracePeriod) throws InterruptedException {
         isStopping = true;
         long deadlineNanos = System.nanoTime() + gracePeriod.toNanos();
         try {
             Futures.awaitResult(membership.leaveGroup(), SHUTDOWN_STEP_TIMEOUT, "hand over the shards");
             Futures.awaitResult(host.resignStreams(), SHUTDOWN_STEP_TIMEOUT, "hand over the log streams");
             server.shutdown();
-            peerService.endStreams();
-            while (queryEngine.hasRunningQueries() && System.nanoTime() - deadlineNanos < 0) {
-                Thread.sleep(SHUTDOWN_POLL_INTERVAL);
-            }
-            if (!queryEngine.hasRunningQueries()) {
-                queryService.endStreams();
-            }
-            if (!server.awaitTermination(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
-                // Clients see a closed socket as UNAVAILABLE, which they retry, and shutdownNow as CANCELLED.
+            if (!awaitOpenCalls(deadlineNanos)) {
                 networkThreads.closeSockets(SHUTDOWN_STEP_TIMEOUT);
             }
             Futures.awaitResult(host.stop(), SHUTDOWN_STEP_TIMEOUT, "end the node lease");
@@ -284,13 +281,32 @@ final class StorageNode implements AutoCloseable {
         }
     }
 
-    /** Stops at once, as a crash would. */
+    /** Returns whether all calls have ended. A peer may open a stream until it has seen the shutdown, so each poll ends them. */
+    private boolean awaitOpenCalls(long deadlineNanos) throws InterruptedException {
+        do {
+            peerService.endStreams();
+            if (!queryEngine.hasRunningQueries()) {
+                queryService.endStreams();
+            }
+            if (server.awaitTermination(SHUTDOWN_POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {
+                return true;
+            }
+        } while (System.nanoTime() - deadlineNanos < 0);
+        return false;
+    }
+
     @Override
     public void close() {
         membership.close();
         rowClusterer.close();
-        server.shutdownNow();
+        // Otherwise the store requests of a failed start would count against the health of the next incarnation.
+        var _ = host.abandonLease()
+                .completeOnTimeout(true, SHUTDOWN_STEP_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+                .join();
         peers.close();
+        server.shutdown();
+        // Clients see a closed socket as UNAVAILABLE, which they retry, and shutdownNow as CANCELLED.
+        networkThreads.closeSockets(SHUTDOWN_STEP_TIMEOUT);
         catalog.close();
         jobQueue.close();
         schedulerChannels.forEach(ManagedChannel::shutdownNow);
@@ -299,8 +315,6 @@ final class StorageNode implements AutoCloseable {
         shardLoop.close();
         leaderLoop.close();
         controlLoop.close();
-        // The next incarnation binds the same port.
-        networkThreads.closeSockets(SHUTDOWN_STEP_TIMEOUT);
         requestPool.close();
         backgroundPool.close();
         workerThreads.shutdown();

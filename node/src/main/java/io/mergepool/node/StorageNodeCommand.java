@@ -12,8 +12,6 @@ import io.mergepool.shard.ShardHostConfiguration;
 import io.mergepool.shard.wal.LogConfiguration;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.storage.cache.BlockCache;
-import io.mergepool.storage.cache.FileCache;
-import io.mergepool.store.ObjectStore;
 import io.mergepool.store.S3ObjectStore;
 import io.mergepool.store.StoreOptions;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -23,7 +21,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -141,48 +138,30 @@ public final class StorageNodeCommand implements Callable<Integer> {
                 Duration.ofSeconds(sweepIntervalSeconds),
                 walPutsPerSecond,
                 sqlOptions.getLimits());
-        MemoryManager memory = MemoryManager.createForProcess();
         try (ShutdownSignal signal = ShutdownSignal.install();
                 StatusServer status = StatusServer.start(listener, settings.tls());
                 S3ObjectStore store = new S3ObjectStore(
                         settings.storeLocation(), settings.secrets(), settings.tls(), status.getRegistry());
                 BlockCache fileCache =
                         new BlockCache(store, dataDirectory.resolve("cache"), cacheBytes, downloadBytesPerSecond)) {
-            MemoryMetrics.registerMeters(memory, status.getRegistry());
             fileCache.registerMetrics(status.getRegistry());
-            fileCache.registerMemory(memory);
+            MeterRegistry registry = new CompositeMeterRegistry().add(status.getRegistry());
             store.checkAndMonitor(status, signal);
-            CompletableFuture<Void> shutdownRequest = signal.getRequest();
-            while (!shutdownRequest.isDone()) {
-                runIncarnation(settings, store, fileCache, memory, status, shutdownRequest);
-            }
+            IncarnationLoop.Factory factory = () -> {
+                // An incarnation ends as in a crash, so neither its meters nor its reservations may reach the next.
+                registry.clear();
+                MemoryManager memory = MemoryManager.createForProcess();
+                MemoryMetrics.registerMeters(memory, registry);
+                fileCache.registerMemory(memory);
+                StorageNode node =
+                        new StorageNode(settings, store, fileCache, memory, registry, StorageNodeCommand::haltProcess);
+                status.setReadinessCheck(node::isReady);
+                return node;
+            };
+            new IncarnationLoop(factory, signal.getRequest(), Duration.ofSeconds(shutdownGraceSeconds))
+                    .runUntilShutdown(StorageNode.STARTUP_TIMEOUT);
         }
         return 0;
-    }
-
-    private void runIncarnation(
-            NodeSettings settings,
-            ObjectStore store,
-            FileCache fileCache,
-            MemoryManager memory,
-            StatusServer status,
-            CompletableFuture<Void> shutdownRequest)
-            throws IOException, InterruptedException {
-        // The gauges of one incarnation are removed with it, so that the next can register the same names.
-        MeterRegistry registry = new CompositeMeterRegistry().add(status.getRegistry());
-        try (StorageNode node =
-                new StorageNode(settings, store, fileCache, memory, registry, StorageNodeCommand::haltProcess)) {
-            node.start();
-            status.setReadinessCheck(node::isReady);
-            CompletableFuture.anyOf(shutdownRequest, node.getTermination()).join();
-            if (node.getTermination().isDone()) {
-                LOGGER.warn("The node lease was revoked; joining again: node={}", settings.nodeName());
-            } else {
-                node.stopGracefully(Duration.ofSeconds(shutdownGraceSeconds));
-            }
-        } finally {
-            registry.clear();
-        }
     }
 
     private static void haltProcess(Throwable error) {

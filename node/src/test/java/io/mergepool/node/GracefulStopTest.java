@@ -58,7 +58,7 @@ class GracefulStopTest {
         }
     }
 
-    private static boolean acceptsConnections(StorageNode node) throws IOException {
+    static boolean acceptsConnections(StorageNode node) throws IOException {
         try (Socket socket = new Socket(
                 InetAddress.getLoopbackAddress(),
                 HostAndPort.fromString(node.getAddress()).getPort())) {

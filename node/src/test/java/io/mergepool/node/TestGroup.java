@@ -73,6 +73,15 @@ final class TestGroup implements AutoCloseable {
     }
 
     StorageNode startNode(String name, ListenerOptions listener, long maxBacklogRowCount) throws IOException {
+        StorageNode node = createNode(name, listener, maxBacklogRowCount);
+        node.start(false);
+        if (admin == null) {
+            admin = connect(node, secrets.adminToken());
+        }
+        return node;
+    }
+
+    StorageNode createNode(String name, ListenerOptions listener, long maxBacklogRowCount) throws IOException {
         NodeSettings settings = new NodeSettings(
                 "default",
                 name,
@@ -95,10 +104,6 @@ final class TestGroup implements AutoCloseable {
                 new SimpleMeterRegistry(),
                 fatalErrors::add);
         resources.add(node);
-        node.start();
-        if (admin == null) {
-            admin = connect(node, secrets.adminToken());
-        }
         return node;
     }
 

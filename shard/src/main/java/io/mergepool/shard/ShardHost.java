@@ -64,8 +64,8 @@ public interface ShardHost {
     /** Reads the files of another node's shard, which shortens an acquisition in the next seconds. Writes nothing. */
     CompletableFuture<Void> prefetchShard(ShardId shard);
 
-    /** Marks this node as draining in its lease. It is advice to placement and moves no shard. */
-    CompletableFuture<Void> markDraining();
+    /** Stores in this node's lease whether it is draining. It is advice to placement and moves no shard. */
+    CompletableFuture<Void> setDraining(boolean isDraining);
 
     /** Returns the shards that are being served. */
     Set<ShardId> getOwnedShards();

@@ -152,7 +152,7 @@ public final class StorageShardHost implements ShardHost {
         context.executeOnLoop(() -> {
             if (!isStopping) {
                 isStopping = true;
-                var _ = shards.lease.markDraining();
+                var _ = shards.lease.setDraining(true);
                 context.handleResult(shards.releaseAllShards(), released -> releaseLease(context.loop.getNanoTime()));
             }
         });
@@ -169,6 +169,12 @@ public final class StorageShardHost implements ShardHost {
                         .resignStreams()
                         .thenCompose(_ -> shards.lease.getLease().release()),
                 _ -> context.termination.complete(false));
+    }
+
+    /** Ends the host without any write, as a revocation would, and returns {@link #getTermination}. */
+    public CompletableFuture<Boolean> abandonLease() {
+        context.executeOnLoop(() -> context.termination.complete(true));
+        return getTermination();
     }
 
     @Override
@@ -209,8 +215,8 @@ public final class StorageShardHost implements ShardHost {
     }
 
     @Override
-    public CompletableFuture<Void> markDraining() {
-        return callAsync(shards.lease::markDraining);
+    public CompletableFuture<Void> setDraining(boolean isDraining) {
+        return callAsync(() -> shards.lease.setDraining(isDraining || isStopping));
     }
 
     /** Returns the tables of the shards that are open. Thread-safe. */

@@ -47,9 +47,12 @@ public final class Membership implements AutoCloseable {
     private final IsolationDebouncer isolationDebouncer = new IsolationDebouncer();
     private final Semaphore wakeUps = new Semaphore(0);
     private final CompletableFuture<Void> drain = new CompletableFuture<>();
+    /** Orders the changes of this node's entry in the member list. */
+    private final Object entryLock = new Object();
+
     private final Thread thread =
             Thread.ofPlatform().name("membership").daemon().unstarted(this::runLoop);
-    private volatile boolean isDraining;
+    private volatile boolean hasLeft;
     private volatile boolean isReady;
     private GroupCatalog evaluatedCatalog = GroupCatalog.getDefaultInstance();
     private CompletableFuture<?> removal = CompletableFuture.completedFuture(null);
@@ -72,8 +75,12 @@ public final class Membership implements AutoCloseable {
         this.failureMonitor = new FailureMonitor(catalog, peers, host, linkMonitor);
     }
 
-    /** Joins the group in place of any earlier incarnation with the same name, whose shards stay assigned here. */
-    public void joinGroup() {
+    /**
+     * Joins the group in place of any earlier incarnation with the same name, whose shards stay assigned here.
+     *
+     * @param isDrained whether an earlier incarnation has left the group, so that this one is no member either
+     */
+    public void joinGroup(boolean isDrained) {
         catalog.addChangeListener(snapshot -> {
             snapshot.findMember(self.getNodeName()).filter(this::isSelf).ifPresent(member -> {
                 host.setPreferredStream(member.getStreamIndex());
@@ -83,8 +90,17 @@ public final class Membership implements AutoCloseable {
             wakeUps.release();
         });
         lastStepNanos = System.nanoTime();
-        peers.publishUpdate((_, builder) -> addSelf(builder));
+        if (isDrained) {
+            hasLeft = true;
+            markDraining();
+        } else {
+            peers.publishUpdate((_, builder) -> addSelf(builder));
+        }
         thread.start();
+    }
+
+    public boolean hasLeftGroup() {
+        return hasLeft;
     }
 
     /** Returns whether the node has served its whole share of the shards since it joined. */
@@ -97,22 +113,45 @@ public final class Membership implements AutoCloseable {
      * node owns no shard. The node still forwards requests.
      */
     public CompletableFuture<Void> leaveGroup() {
-        Futures.awaitResult(host.markDraining(), MARK_TIMEOUT, "mark the node as draining");
+        markDraining();
         Handover.awaitCapacity(host, peers);
-        isDraining = true;
+        hasLeft = true;
         wakeUps.release();
         return drain;
     }
 
     /** Like {@link #leaveGroup}, but refuses to leave the group without a member. */
     public CompletableFuture<Void> drainNode() {
-        if (listNodeIds(catalog.readSnapshot()).equals(List.of(self.getNodeId()))) {
+        checkHasOtherMember(catalog.readSnapshot());
+        try {
+            markDraining();
+            Handover.awaitCapacity(host, peers);
+            synchronized (entryLock) {
+                peers.publishUpdate((current, builder) -> {
+                    // Another node may have left since the first check.
+                    checkHasOtherMember(current);
+                    removeMembers(builder, this::isSelf);
+                });
+                hasLeft = true;
+            }
+        } finally {
+            var _ = host.setDraining(hasLeft);
+        }
+        wakeUps.release();
+        return drain;
+    }
+
+    private void markDraining() {
+        Futures.awaitResult(host.setDraining(true), MARK_TIMEOUT, "mark the node as draining");
+    }
+
+    private void checkHasOtherMember(CatalogSnapshot snapshot) {
+        if (listNodeIds(snapshot).equals(List.of(self.getNodeId()))) {
             throw new MergepoolException(
                     ErrorCode.INVALID_ARGUMENT,
                     "Node %s is the only member of its group, so no node can take its shards"
                             .formatted(self.getNodeName()));
         }
-        return leaveGroup();
     }
 
     private void runLoop() {
@@ -126,7 +165,7 @@ public final class Membership implements AutoCloseable {
                     nextPollNanos = System.nanoTime() + CATALOG_POLL_INTERVAL.toNanos();
                     poll = catalog.pollSnapshot();
                 }
-                boolean hasLeft = updateOwnEntry();
+                boolean isRemoved = updateOwnEntry();
                 hasSuspect = failureMonitor.checkNodes();
                 removeDeadMembers();
                 reportBrokenLinks();
@@ -135,7 +174,7 @@ public final class Membership implements AutoCloseable {
                 if (isReconciled && !requestShards()) {
                     isReady = true;
                 }
-                if (hasLeft && isReconciled) {
+                if (isRemoved && isReconciled) {
                     drain.complete(null);
                 }
             } catch (RuntimeException error) {
@@ -156,7 +195,7 @@ public final class Membership implements AutoCloseable {
 
     /** Returns whether the node has left the group. */
     private boolean updateOwnEntry() {
-        if (isDraining) {
+        if (hasLeft) {
             if (listNodeIds(catalog.getSnapshot()).contains(self.getNodeId())) {
                 peers.publishUpdate((_, builder) -> removeMembers(builder, this::isSelf));
             }
@@ -164,11 +203,13 @@ public final class Membership implements AutoCloseable {
         }
         // A newer process with this name keeps its entry. The name is free again once that process has ended.
         if (catalog.getSnapshot().findMember(self.getNodeName()).isEmpty()) {
-            peers.publishUpdate((current, builder) -> {
-                if (current.findMember(self.getNodeName()).isEmpty()) {
-                    addSelf(builder);
-                }
-            });
+            synchronized (entryLock) {
+                peers.publishUpdate((current, builder) -> {
+                    if (!hasLeft && current.findMember(self.getNodeName()).isEmpty()) {
+                        addSelf(builder);
+                    }
+                });
+            }
         }
         return false;
     }

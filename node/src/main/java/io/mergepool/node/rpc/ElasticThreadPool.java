@@ -1,8 +1,8 @@
 package io.mergepool.node.rpc;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
@@ -17,18 +17,11 @@ public final class ElasticThreadPool implements AutoCloseable {
     private static final int STARTER_THREAD_COUNT = 3;
 
     private final SynchronousQueue<Runnable> idleThreads = new SynchronousQueue<>();
-    private final ExecutorService threads;
+    private final ThreadPoolExecutor threads;
     private final ThreadPoolExecutor starterThreads;
 
     public ElasticThreadPool(ThreadFactory factory) {
-        threads = new ThreadPoolExecutor(
-                0,
-                Integer.MAX_VALUE,
-                1,
-                TimeUnit.MINUTES,
-                idleThreads,
-                factory,
-                new ThreadPoolExecutor.DiscardPolicy());
+        threads = new ThreadPoolExecutor(0, Integer.MAX_VALUE, 1, TimeUnit.MINUTES, idleThreads, factory);
         starterThreads = new ThreadPoolExecutor(
                 STARTER_THREAD_COUNT, STARTER_THREAD_COUNT, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory);
         // A thread inherits the priority of the one that starts it, and a submitter may have a low one.
@@ -45,10 +38,12 @@ public final class ElasticThreadPool implements AutoCloseable {
         };
     }
 
-    /** Discards the tasks that wait for a thread, and does not wait for the running ones. */
+    /** Lets idle threads end. Waiting and later tasks still run, because those of cancelled calls free their buffers. */
     @Override
     public void close() {
-        starterThreads.shutdown();
-        threads.shutdown();
+        for (ThreadPoolExecutor pool : List.of(starterThreads, threads)) {
+            pool.setKeepAliveTime(1, TimeUnit.MILLISECONDS);
+            pool.allowCoreThreadTimeOut(true);
+        }
     }
 }

@@ -31,4 +31,23 @@ class ElasticThreadPoolTest {
 
         assertThat(parents).filteredOn(Thread.currentThread()::equals).hasSizeLessThanOrEqualTo(3);
     }
+
+    @Test
+    @Timeout(60)
+    void runsTaskAfterCloseAndThenEndsItsThreads() throws Exception {
+        List<Thread> threads = new CopyOnWriteArrayList<>();
+        ElasticThreadPool pool = new ElasticThreadPool(task -> {
+            Thread thread = new Thread(task);
+            threads.add(thread);
+            return thread;
+        });
+        Executor executor = pool.createExecutor();
+
+        pool.close();
+
+        assertThat(CompletableFuture.supplyAsync(() -> "freed", executor).get()).isEqualTo("freed");
+        for (Thread thread : threads) {
+            thread.join();
+        }
+    }
 }

@@ -54,8 +54,8 @@ public final class NodeLease {
         return state.getIsDraining();
     }
 
-    public CompletableFuture<Void> markDraining() {
-        return lease.storeNodeState(state.setIsDraining(true).build(), true);
+    public CompletableFuture<Void> setDraining(boolean isDraining) {
+        return lease.storeNodeState(state.setIsDraining(isDraining).build(), true);
     }
 
     /** A shard that this node released several times may be listed once for each release. */

@@ -1,6 +1,7 @@
 package io.mergepool.storage.cache;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.HashCode;
 import io.mergepool.memory.MemoryManager;
@@ -28,6 +29,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -66,6 +68,8 @@ public final class BlockCache implements FileCache, AutoCloseable {
     private final BlockFetcher fetcher;
     private final CacheWarmUp warmUp;
     private final LongSupplier pageCacheBytes;
+    /** In the manager that was registered last. */
+    private final AtomicReference<MemoryReservation> reservation = new AtomicReference<>();
 
     /** Direct I/O has no readahead, so only threads overlap its reads. They end when they are idle. */
     private final LifoExecutor readThreads = new LifoExecutor(
@@ -178,8 +182,11 @@ public final class BlockCache implements FileCache, AutoCloseable {
 
     /** Charges the download buffers and the block tables to {@code memory}, once a second. */
     public void registerMemory(MemoryManager memory) {
-        MemoryReservation reservation = memory.createReservation(MemoryManager.NO_TENANT, MemoryUse.METADATA);
-        writer.scheduleTask(TICK_INTERVAL, () -> reservation.setBytes(fetcher.getBufferBytes() + estimateTableBytes()));
+        if (reservation.getAndSet(memory.createReservation(MemoryManager.NO_TENANT, MemoryUse.METADATA)) == null) {
+            writer.scheduleTask(
+                    TICK_INTERVAL,
+                    () -> requireNonNull(reservation.get()).setBytes(fetcher.getBufferBytes() + estimateTableBytes()));
+        }
     }
 
     private synchronized long estimateTableBytes() {
