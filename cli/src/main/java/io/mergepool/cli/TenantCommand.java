@@ -1,5 +1,7 @@
 package io.mergepool.cli;
 
+import io.mergepool.client.MergepoolClient;
+import io.mergepool.client.TenantChanges;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.TenantBacklogSummary;
@@ -8,11 +10,10 @@ import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.TenantDeletion;
 import io.mergepool.protocol.TenantPolicy;
-import io.mergepool.protocol.TenantReference;
-import io.mergepool.protocol.TenantToken;
 import io.mergepool.protocol.TenantUpdate;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,6 +33,12 @@ final class TenantCommand {
 
         @Mixin
         private ConnectionOptions connection;
+
+        <T> T changeTenant(Function<TenantChanges, T> change) throws IOException {
+            try (MergepoolClient admin = connection.connectAsAdmin()) {
+                return change.apply(new TenantChanges(admin));
+            }
+        }
 
         TenantUpdate.Builder createUpdate() {
             return TenantUpdate.newBuilder().setTenantName(tenantName);
@@ -68,16 +75,12 @@ final class TenantCommand {
     @Command(name = "create", description = "Creates a tenant and prints its bearer token.")
     void createTenant(@Mixin TenantArguments tenant, @Mixin PolicyOptions policy) throws IOException {
         publishToken(
-                tenant,
-                tenant.connection.callNodes(
-                        AdminServiceGrpc.getCreateTenantMethod(), policy.applyTo(tenant.createUpdate())));
+                tenant, tenant.changeTenant(changes -> changes.createTenant(policy.applyTo(tenant.createUpdate()))));
     }
 
     @Command(name = "rotate-token", description = "Replaces a tenant's token and prints the new one.")
     void rotateToken(@Mixin TenantArguments tenant) throws IOException {
-        TenantReference reference =
-                TenantReference.newBuilder().setTenantName(tenant.tenantName).build();
-        publishToken(tenant, tenant.connection.callNodes(AdminServiceGrpc.getRotateTokenMethod(), reference));
+        publishToken(tenant, tenant.changeTenant(changes -> changes.rotateToken(tenant.tenantName)));
     }
 
     @Command(name = "update", description = "Changes a tenant's weight or limits, without a restart.")
@@ -156,14 +159,14 @@ final class TenantCommand {
                         backlog.describeCause()));
     }
 
-    private void publishToken(TenantArguments tenant, TenantToken token) throws IOException {
-        spec.commandLine().getOut().println(token.getToken());
-        tenant.connection.saveTenantToken(tenant.tenantName, token.getToken());
+    private void publishToken(TenantArguments tenant, String token) throws IOException {
+        spec.commandLine().getOut().println(token);
+        tenant.connection.saveTenantToken(tenant.tenantName, token);
     }
 
     private static void applyUpdate(TenantArguments tenant, TenantUpdate update, FormatOption format)
             throws IOException {
-        printPolicies(format, List.of(tenant.connection.callNodes(AdminServiceGrpc.getUpdateTenantMethod(), update)));
+        printPolicies(format, List.of(tenant.<TenantPolicy>changeTenant(changes -> changes.updateTenant(update))));
     }
 
     private static void printPolicies(FormatOption format, List<TenantPolicy> policies) throws IOException {

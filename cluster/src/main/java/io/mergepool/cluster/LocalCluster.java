@@ -1,6 +1,7 @@
 package io.mergepool.cluster;
 
 import io.mergepool.client.MergepoolClient;
+import io.mergepool.client.TenantChanges;
 import io.mergepool.cluster.ClusterLayout.Server;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.LoopbackPorts;
@@ -8,7 +9,6 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.common.PidFile;
 import io.mergepool.common.PrivateFiles;
 import io.mergepool.common.Secrets;
-import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.TenantUpdate;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -297,8 +297,7 @@ public final class LocalCluster {
         try (MergepoolClient client = connect(secrets.adminToken())) {
             TenantUpdate update =
                     TenantUpdate.newBuilder().setTenantName(tenantName).build();
-            String token = client.callAdmin(AdminServiceGrpc.getCreateTenantMethod(), update)
-                    .getToken();
+            String token = new TenantChanges(client).createTenant(update);
             saveTenantToken(tenantName, token);
             return token;
         }

@@ -1,5 +1,6 @@
 package io.mergepool.common;
 
+import com.google.common.io.BaseEncoding;
 import io.grpc.ClientInterceptor;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
@@ -17,6 +18,7 @@ public final class BearerTokens {
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
     private static final String PREFIX = "Bearer ";
+    private static final String BASIC_PREFIX = "Basic ";
 
     private BearerTokens() {}
 
@@ -25,6 +27,19 @@ public final class BearerTokens {
         return headerValue != null && headerValue.regionMatches(true, 0, PREFIX, 0, PREFIX.length())
                 ? headerValue.substring(PREFIX.length()).strip()
                 : null;
+    }
+
+    /** Like {@link #parseToken}, but also returns the password of Basic authentication. */
+    public static @Nullable String parseTokenOrPassword(@Nullable String headerValue) {
+        if (headerValue == null || !headerValue.startsWith(BASIC_PREFIX)) {
+            return parseToken(headerValue);
+        }
+        String encoded = headerValue.substring(BASIC_PREFIX.length()).strip();
+        if (!BaseEncoding.base64().canDecode(encoded)) {
+            return null;
+        }
+        String credentials = new String(BaseEncoding.base64().decode(encoded), StandardCharsets.UTF_8);
+        return credentials.substring(credentials.indexOf(':') + 1);
     }
 
     /** Compares in a time that does not depend on the content of {@code expectedToken}. */

@@ -5,8 +5,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
@@ -77,6 +80,12 @@ public record Secrets(
         byte[] bytes = new byte[24];
         RANDOM.nextBytes(bytes);
         return HexFormat.of().formatHex(bytes);
+    }
+
+    /** Returns the form in which the catalog stores a tenant's token. */
+    public static ByteString hashToken(String token) {
+        return ByteString.copyFrom(
+                Hashing.sha256().hashString(token, StandardCharsets.UTF_8).asBytes());
     }
 
     /** Reads a JSON file that grants other users no access. Error messages never quote its values. */

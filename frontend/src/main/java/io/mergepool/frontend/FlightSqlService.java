@@ -7,6 +7,7 @@ import io.mergepool.frontend.flight.CallAuthenticator;
 import io.mergepool.frontend.flight.CallMemory;
 import io.mergepool.frontend.flight.FlightRequestHandler;
 import io.mergepool.frontend.flight.IdleStreamMonitor;
+import io.mergepool.frontend.flight.RequestParser;
 import io.mergepool.frontend.flight.StatementCache;
 import io.mergepool.frontend.statement.ProducerPool;
 import io.mergepool.frontend.statement.StatementStore;
@@ -51,10 +52,10 @@ public final class FlightSqlService implements BindableService, AutoCloseable {
 
     @Override
     public ServerServiceDefinition bindService() {
-        return ServerInterceptors.intercept(
+        return RequestParser.wrapService(ServerInterceptors.intercept(
                 new FlightRequestHandler(this::createCallSession, statements, updateServices, idleMonitor),
                 CallMemory.createInterceptor(memory),
-                new CallAuthenticator(warehouse));
+                new CallAuthenticator(warehouse)));
     }
 
     /** Loads and runs the planner and the Arrow codecs, so that the first statement is not slow. Reads no table. */
@@ -69,7 +70,7 @@ public final class FlightSqlService implements BindableService, AutoCloseable {
 
     private Session createCallSession(String tenantName, BooleanSupplier cancellationCheck) {
         return new Session(
-                warehouse,
+                CallAuthenticator.getAccess().getWarehouse(),
                 queries,
                 limits,
                 memory.withCancellationHandler(CallMemory.getCancellation()::complete),

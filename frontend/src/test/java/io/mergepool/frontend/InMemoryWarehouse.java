@@ -16,6 +16,7 @@ import io.mergepool.protocol.ScanRequest;
 import io.mergepool.protocol.TableAlteration;
 import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.TableDefinition;
+import io.mergepool.query.TenantAccess;
 import io.mergepool.query.Warehouse;
 import io.mergepool.query.value.Batches;
 import io.mergepool.query.value.SqlErrors;
@@ -38,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -60,11 +62,34 @@ final class InMemoryWarehouse implements Warehouse {
     final Set<RequestId> appliedRequestIds = new HashSet<>();
 
     @Override
-    public String authenticateTenant(String token) {
+    public TenantAccess authenticateTenant(String token) {
         if (!token.endsWith("-token")) {
             throw new MergepoolException(ErrorCode.UNAUTHENTICATED, "Unknown token");
         }
-        return token.substring(0, token.length() - "-token".length());
+        return new TenantAccess() {
+            @Override
+            public String getTenantName() {
+                return token.substring(0, token.length() - "-token".length());
+            }
+
+            @Override
+            public long getTenantId() {
+                return 0;
+            }
+
+            @Override
+            public Warehouse getWarehouse() {
+                return InMemoryWarehouse.this;
+            }
+
+            @Override
+            public void checkToken() {}
+
+            @Override
+            public long runStatement(LongSupplier statement) {
+                return statement.getAsLong();
+            }
+        };
     }
 
     @Override
@@ -76,7 +101,12 @@ final class InMemoryWarehouse implements Warehouse {
 
     @Override
     public synchronized void createTable(
-            String tenantName, String tableName, long tableId, TableSchema schema, OptionalInt shardCount) {
+            String tenantName,
+            String tableName,
+            long tableId,
+            TableSchema schema,
+            OptionalInt shardCount,
+            int retentionDays) {
         TableDefinition table = new TableDefinition(tenantName, tableName, tableId, schema, shardCount.orElse(1));
         if (tables.putIfAbsent(createKey(tenantName, tableName), table) != null) {
             throw new MergepoolException(ErrorCode.ALREADY_EXISTS, "Table " + tableName + " already exists");
@@ -85,12 +115,12 @@ final class InMemoryWarehouse implements Warehouse {
     }
 
     @Override
-    public void alterTable(long tableId, TableAlteration alteration) {
+    public void alterTable(long tableId, String tableName, TableAlteration alteration) {
         throw new UnsupportedOperationException();
     }
 
     @Override
-    public synchronized void dropTable(long tableId) {
+    public synchronized void dropTable(long tableId, String tableName) {
         tables.values().removeIf(table -> table.tableId() == tableId);
         rowsByTableId.remove(tableId);
     }
@@ -154,7 +184,7 @@ final class InMemoryWarehouse implements Warehouse {
     }
 
     @Override
-    public void setRetention(long tableId, int dayCount, long catalogVersion) {
+    public void setRetention(long tableId, String tableName, int dayCount, long catalogVersion) {
         throw new UnsupportedOperationException();
     }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.memory.MemoryManager;
+import io.mergepool.memory.MemoryUse;
+import io.mergepool.protocol.QuerySelection;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.TableDefinition;
 import java.time.Duration;
@@ -288,6 +290,24 @@ class LimitsTest {
             server.executeUpdate("INSERT INTO t VALUES (1), (-1)");
             server.executeUpdate("DELETE FROM t WHERE k < 0");
             assertThat(server.queryText(sql)).as(description).isEqualTo("1");
+        }
+    }
+
+    @Test
+    void reservesBatchOfUnreadResultApartFromItsQuery() throws Exception {
+        try (SqlServerFixture server = startServer(1 << 28, LONG_TIMEOUT, LONG_TIMEOUT)) {
+            try (FlightStream stream = server.flightClient.getStream(
+                    SqlServerFixture.createTicket("SELECT * FROM t"), SqlServerFixture.createHeaders("acme"))) {
+                assertThat(stream.next()).isTrue();
+                SqlServerFixture.waitUntil(() -> server.memory.getReservedBytes(MemoryUse.STATEMENT)
+                                - server.queries
+                                        .engine
+                                        .selectQueries(QuerySelection.getDefaultInstance())
+                                        .getQueries(0)
+                                        .getMemoryBytes()
+                        > 1 << 19);
+            }
+            server.waitUntilReleased();
         }
     }
 }

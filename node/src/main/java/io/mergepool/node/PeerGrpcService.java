@@ -4,6 +4,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.mergepool.node.admin.ShardVerifier;
 import io.mergepool.node.catalog.Catalog;
+import io.mergepool.node.catalog.CatalogBarrier;
 import io.mergepool.node.membership.Membership;
 import io.mergepool.node.routing.ShardOwner;
 import io.mergepool.node.rpc.Futures;
@@ -12,6 +13,7 @@ import io.mergepool.node.rpc.ShardErrors;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.JobControl;
 import io.mergepool.protocol.NodeStatus;
+import io.mergepool.protocol.OperationScope;
 import io.mergepool.protocol.PeerServiceGrpc;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.ShardOperations;
@@ -30,15 +32,23 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
     private final ShardHost host;
     private final ShardVerifier shardVerifier;
     private final Catalog catalog;
+    private final CatalogBarrier barrier;
     private final Membership membership;
     private final Executor executor;
     private final Set<ResponseStream> openStreams = ConcurrentHashMap.newKeySet();
 
-    PeerGrpcService(ShardOwner localOwner, ShardHost host, Catalog catalog, Membership membership, Executor executor) {
+    PeerGrpcService(
+            ShardOwner localOwner,
+            ShardHost host,
+            Catalog catalog,
+            CatalogBarrier barrier,
+            Membership membership,
+            Executor executor) {
         this.localOwner = localOwner;
         this.host = host;
         this.shardVerifier = new ShardVerifier(host, executor);
         this.catalog = catalog;
+        this.barrier = barrier;
         this.membership = membership;
         this.executor = executor;
     }
@@ -69,6 +79,11 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
     @Override
     public void refreshCatalog(Empty request, StreamObserver<Empty> observer) {
         Futures.respondLater(observer, () -> catalog.refreshSnapshot().thenApply(_ -> request));
+    }
+
+    @Override
+    public void confirmCatalog(OperationScope scope, StreamObserver<Empty> observer) {
+        Futures.respondLater(observer, () -> barrier.confirmCatalog(scope).thenApply(_ -> Empty.getDefaultInstance()));
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.mergepool.format.vector.Values;
 import io.mergepool.frontend.statement.ProducerPool;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogSnapshot;
+import io.mergepool.node.catalog.RunningOperations;
 import io.mergepool.node.routing.Peers;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.NodeStatus;
@@ -21,6 +22,7 @@ import io.mergepool.query.value.Casts;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.ShardHost;
 import io.mergepool.storage.scan.PartitionScan;
+import io.mergepool.store.StoreHealth;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -32,15 +34,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Drops the expired partitions of this node's shards, one shard at a time. A shard is checked when its cutoff changes, and
+ * Drops the expired partitions of this node's shards, one shard at a time. A shard is checked when its cutoff or setting changes, and
  * then at growing intervals for rows that arrive late.
  */
 final class RetentionEnforcer {
-    private record Check(LocalDate cutoff, int repeatCount, long nextNanos) {}
+    private record Check(LocalDate cutoff, long retentionVersion, int repeatCount, long nextNanos) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(RetentionEnforcer.class);
     private static final Duration PASS_INTERVAL = Duration.ofSeconds(1);
@@ -49,12 +52,25 @@ final class RetentionEnforcer {
     private final Catalog catalog;
     private final Peers peers;
     private final ShardHost host;
+    private final RunningOperations operations;
+    private final StoreHealth storeHealth;
+    private final RetentionClock clock;
     private final EventLoop loop;
     private final Executor background;
     private final ProducerPool producers = new ProducerPool();
     private final Map<ShardId, Check> lastChecks = new HashMap<>();
 
-    RetentionEnforcer(Catalog catalog, Peers peers, ShardHost host, EventLoop loop, Executor background) {
+    RetentionEnforcer(
+            Catalog catalog,
+            Peers peers,
+            ShardHost host,
+            RunningOperations operations,
+            StoreHealth storeHealth,
+            EventLoop loop,
+            Executor background) {
+        this.storeHealth = storeHealth;
+        this.clock = new RetentionClock(loop.getEpochMillis(), loop.getNanoTime());
+        this.operations = operations;
         this.catalog = catalog;
         this.peers = peers;
         this.host = host;
@@ -68,7 +84,16 @@ final class RetentionEnforcer {
         });
     }
 
+    /** Returns the earlier of this node's time and the store's. */
+    private long readClock() {
+        long ownMillis = clock.advanceClock(loop.getEpochMillis(), loop.getNanoTime());
+        return Math.min(
+                ownMillis,
+                storeHealth.findStoreTime().map(Instant::toEpochMilli).orElse(ownMillis));
+    }
+
     private void checkDueShards() {
+        long nowMillis = readClock();
         List<CatalogSnapshot.Table> tables = catalog.getSnapshot().listTables().stream()
                 .filter(table ->
                         table.entry().getRetentionDays() > 0 && !table.entry().getIsDropping())
@@ -76,14 +101,20 @@ final class RetentionEnforcer {
         Set<ShardId> ownedShards = tables.isEmpty() ? Set.of() : host.getOwnedShards();
         lastChecks.keySet().retainAll(ownedShards);
         for (CatalogSnapshot.Table table : tables) {
-            table.listShards().stream().filter(ownedShards::contains).forEach(shard -> checkIfDue(table, shard));
+            table.listShards().stream()
+                    .filter(ownedShards::contains)
+                    .forEach(shard -> checkIfDue(table, shard, nowMillis));
         }
     }
 
-    private void checkIfDue(CatalogSnapshot.Table table, ShardId shard) {
-        LocalDate cutoff = computeCutoff(table, loop.getEpochMillis());
+    private void checkIfDue(CatalogSnapshot.Table table, ShardId shard, long nowMillis) {
+        LocalDate cutoff = computeCutoff(table, nowMillis);
         Check last = lastChecks.get(shard);
-        int repeatCount = last != null && last.cutoff.equals(cutoff) ? last.repeatCount + 1 : 0;
+        int repeatCount = last != null
+                        && last.cutoff.equals(cutoff)
+                        && last.retentionVersion == table.entry().getRetentionVersion()
+                ? last.repeatCount + 1
+                : 0;
         if (last != null && repeatCount > 0 && loop.getNanoTime() - last.nextNanos < 0) {
             return;
         }
@@ -99,6 +130,7 @@ final class RetentionEnforcer {
                 shard,
                 new Check(
                         cutoff,
+                        table.entry().getRetentionVersion(),
                         repeatCount,
                         loop.getNanoTime()
                                 + CHECK_INTERVALS.computeLimit(repeatCount).toNanos()));
@@ -109,17 +141,33 @@ final class RetentionEnforcer {
         long nowMillis = selectEarliestClock(
                 Futures.awaitResult(peers.readStatuses(), "read the clocks of the group"),
                 catalog.getSnapshot().getMessage().getMembersCount(),
-                loop.getEpochMillis());
+                readClock());
         Futures.awaitResult(catalog.refreshSnapshot(), "read the catalog")
                 .findTable(shard.getTableId())
                 .filter(table -> table.entry().getRetentionDays() > 0)
-                .map(table -> selectExpired(table, computeCutoff(table, nowMillis)))
-                .filter(range -> PartitionScan.hasRow(host.acquireSnapshot(shard), range))
-                .ifPresent(range -> {
-                    RequestId requestId = producers.acquireRequestId();
-                    Futures.awaitResult(host.dropPartitions(shard, range, requestId), "drop expired partitions");
-                    producers.releaseRequestId(requestId);
+                .ifPresent(table -> {
+                    PartitionRange range = selectExpired(table, computeCutoff(table, nowMillis));
+                    if (PartitionScan.hasRow(host.acquireSnapshot(shard), range)) {
+                        RequestId requestId = producers.acquireRequestId();
+                        Futures.awaitResult(startDrop(table, shard, range, requestId), "drop expired partitions");
+                        producers.releaseRequestId(requestId);
+                    }
                 });
+    }
+
+    /** Does nothing if the setting of {@code table} has changed. A later change waits for the drop. */
+    private CompletableFuture<Void> startDrop(
+            CatalogSnapshot.Table table, ShardId shard, PartitionRange range, RequestId requestId) {
+        Predicate<CatalogSnapshot> hasSetting = snapshot -> snapshot.findTable(shard.getTableId())
+                .filter(current ->
+                        current.entry().getRetentionDays() == table.entry().getRetentionDays())
+                .isPresent();
+        return operations.runOperation(RunningOperations.selectTable(shard.getTableId()), hasSetting, () -> {
+            catalog.checkLease();
+            return hasSetting.test(catalog.getSnapshot())
+                    ? host.dropPartitions(shard, range, requestId)
+                    : CompletableFuture.completedFuture(null);
+        });
     }
 
     /** Throws UNAVAILABLE unless {@code statuses} come from a majority of the members. */

@@ -19,6 +19,8 @@ import io.mergepool.node.admin.AdminAuthorization;
 import io.mergepool.node.admin.AdminGrpcService;
 import io.mergepool.node.admin.TableMaintenance;
 import io.mergepool.node.catalog.Catalog;
+import io.mergepool.node.catalog.CatalogBarrier;
+import io.mergepool.node.catalog.RunningOperations;
 import io.mergepool.node.catalog.Tables;
 import io.mergepool.node.catalog.Tenants;
 import io.mergepool.node.membership.Membership;
@@ -46,6 +48,7 @@ import io.mergepool.protocol.JobServiceGrpc;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.PeerServiceGrpc;
+import io.mergepool.protocol.QuerySelection;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.execution.QueryEngine;
 import io.mergepool.shard.BucketLayout;
@@ -178,10 +181,13 @@ final class StorageNode implements Incarnation {
                 .build();
         membership = new Membership(self, catalog, peers, host);
 
-        Tenants tenants = new Tenants(catalog, peers);
-        Tables tables = new Tables(catalog, peers, host);
+        RunningOperations operations = new RunningOperations();
+        CatalogBarrier barrier = new CatalogBarrier(catalog, peers, host, operations, this::selectQueries);
+        Tenants tenants = new Tenants(catalog, peers, barrier);
+        Tables tables = new Tables(catalog, peers, host, barrier);
         tables.reserveSchemas(memory);
-        ShardOwner localOwner = new LocalShardOwner(host, catalog, this::decodeMutation, memory, requestThreads);
+        ShardOwner localOwner =
+                operations.trackOwner(new LocalShardOwner(host, catalog, this::decodeMutation, memory, requestThreads));
         ShardRouter router = new ShardRouter(catalog, peers, host.getNodeId(), localOwner, requestThreads);
         queryEngine = new GroupQueryCluster(
                         address,
@@ -198,11 +204,17 @@ final class StorageNode implements Incarnation {
         queryService = new QueryGrpcService(queryEngine);
         StatementStore statements = new StatementStore(store, BucketLayout.getStatementPrefix(settings.groupName()));
         new StatementSweeper(statements, host, controlLoop, backgroundThreads).scheduleSweep();
-        new RetentionEnforcer(catalog, peers, host, controlLoop, backgroundThreads).schedulePass();
+        new RetentionEnforcer(catalog, peers, host, operations, store.getHealth(), controlLoop, backgroundThreads)
+                .schedulePass();
         catalog.addChangeListener(new CacheEraser(fileCache, controlLoop)::handleCatalogChange);
         sql = new FlightSqlService(
                 new GroupWarehouse(
-                        catalog, tenants, tables, router, new BatchRouter(catalog, host, router, requestThreads)),
+                        catalog,
+                        tenants,
+                        tables,
+                        router,
+                        new BatchRouter(catalog, host, router, requestThreads),
+                        operations),
                 new GroupQueryRunner(queryEngine, catalog),
                 statements,
                 settings.sqlLimits(),
@@ -215,7 +227,7 @@ final class StorageNode implements Incarnation {
                 peers,
                 host,
                 settings.listener().isFaultInjectionEnabled());
-        peerService = new PeerGrpcService(localOwner, host, catalog, membership, requestThreads);
+        peerService = new PeerGrpcService(localOwner, host, catalog, barrier, membership, requestThreads);
         // The last interceptor of a service runs first.
         ServerInterceptor secretCheck = BearerTokens.createServerInterceptor(settings.secrets()::acceptsClusterSecret);
         server = new CallExecutors(tenantThreads, catalog::getSnapshot, catalog::getWaiterCount)
@@ -226,7 +238,7 @@ final class StorageNode implements Incarnation {
                         registry, Set.of(JobServiceGrpc.SERVICE_NAME, PeerServiceGrpc.SERVICE_NAME)))
                 .intercept(new RowCountTickets())
                 .addService(sql)
-                .addService(ServerInterceptors.intercept(admin, new AdminAuthorization(settings.secrets(), tenants)))
+                .addService(new AdminAuthorization(settings.secrets(), tenants).protectService(admin, memory))
                 .addService(
                         GrpcServers.requireToken(new JobGrpcService(host), settings.secrets()::acceptsClusterSecret))
                 .addService(ServerInterceptors.intercept(queryService, identity, secretCheck))
@@ -318,6 +330,10 @@ final class StorageNode implements Incarnation {
         requestPool.close();
         backgroundPool.close();
         workerThreads.shutdown();
+    }
+
+    private void selectQueries(QuerySelection selection) {
+        queryEngine.selectQueries(selection);
     }
 
     private RowMutation decodeMutation(TableDefinition table, byte[] encodedMutation) {

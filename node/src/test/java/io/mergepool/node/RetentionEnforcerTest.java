@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.protocol.NodeStatus;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -22,5 +23,21 @@ class RetentionEnforcerTest {
     void refusesClocksOfMinority() {
         assertThatThrownBy(() -> RetentionEnforcer.selectEarliestClock(List.of(createStatus(9000)), 2, 9000))
                 .hasMessageContaining("Only 1 of 2 members");
+    }
+
+    @Test
+    void ignoresForwardStepOfClockForOneDay() {
+        long hourMillis = Duration.ofHours(1).toMillis();
+        long hourNanos = Duration.ofHours(1).toNanos();
+        long stepMillis = Duration.ofDays(365).toMillis();
+        RetentionClock clock = new RetentionClock(0, 0);
+
+        assertThat(clock.advanceClock(hourMillis + stepMillis, hourNanos)).isEqualTo(hourMillis);
+        // The operator corrects the clock, and it steps again.
+        assertThat(clock.advanceClock(2 * hourMillis + 500, 2 * hourNanos)).isEqualTo(2 * hourMillis + 500);
+        assertThat(clock.advanceClock(25 * hourMillis + stepMillis, 25 * hourNanos))
+                .isEqualTo(25 * hourMillis + 500);
+        assertThat(clock.advanceClock(26 * hourMillis + stepMillis, 26 * hourNanos))
+                .isEqualTo(26 * hourMillis + stepMillis);
     }
 }

@@ -35,6 +35,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /** Storage nodes on real sockets and one in-memory bucket, without a pool. Clients do not retry. */
@@ -46,11 +47,14 @@ final class TestGroup implements AutoCloseable {
     /** The nodes whose requests the store denies, as with a 403. */
     final Set<String> deniedNodeNames = ConcurrentHashMap.newKeySet();
 
+    Supplier<MemoryManager> memoryFactory = MemoryManager::createUnlimited;
+
     final Secrets secrets;
     private final List<AutoCloseable> resources = new ArrayList<>();
     private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
 
     private final AtomicReference<Runnable> statementRecordAction = new AtomicReference<>();
+    private volatile StoreGate gate = new StoreGate("", "");
     private final Path directory;
     private MergepoolClient admin;
 
@@ -100,7 +104,7 @@ final class TestGroup implements AutoCloseable {
                 settings,
                 interceptStore(name),
                 fileCache,
-                MemoryManager.createUnlimited(),
+                memoryFactory.get(),
                 new SimpleMeterRegistry(),
                 fatalErrors::add);
         resources.add(node);
@@ -142,6 +146,12 @@ final class TestGroup implements AutoCloseable {
         statementRecordAction.set(action);
     }
 
+    /** Replaces the previous gate. */
+    StoreGate holdRequests(String methodName, String keyPart) {
+        gate = new StoreGate(methodName, keyPart);
+        return gate;
+    }
+
     private ObjectStore interceptStore(String nodeName) {
         StoreHealth health = new StoreHealth();
         return Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
@@ -158,6 +168,10 @@ final class TestGroup implements AutoCloseable {
             if (method.getName().equals("putIfAbsent")
                     && arguments[0].toString().contains("/statements/")) {
                 Optional.ofNullable(statementRecordAction.getAndSet(null)).ifPresent(Runnable::run);
+            }
+            StoreGate currentGate = gate;
+            if (arguments != null && currentGate.isHolding(method.getName(), arguments[0])) {
+                return currentGate.delayRequest(() -> (CompletableFuture<?>) method.invoke(store, arguments));
             }
             return method.invoke(store, arguments);
         });

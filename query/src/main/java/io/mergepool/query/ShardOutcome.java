@@ -44,6 +44,12 @@ public record ShardOutcome(
 
     /** Returns the error for a request that failed with {@code error} after some of it may have been applied. */
     public static MergepoolException requireRepeat(MergepoolException error) {
+        if (error.getCause() instanceof StaleNameException) {
+            return new MergepoolException(
+                    ErrorCode.PARTLY_APPLIED,
+                    error.getMessage() + " before the request was complete. The rows that it had changed stay changed",
+                    error);
+        }
         return error.getCode().isRetriable()
                         || error.getCode() == ErrorCode.NOT_FOUND
                         || error.getCode() == ErrorCode.PARTLY_APPLIED

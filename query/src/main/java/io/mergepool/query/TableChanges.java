@@ -12,7 +12,10 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The operations of a {@link Warehouse} that change tables. Each is idempotent, given the same ids. */
+/**
+ * The operations of a {@link Warehouse} that change tables. Each is idempotent, given the same ids. If the table no longer has
+ * the given name, it changes nothing and fails with NOT_FOUND, whose cause is a {@link StaleNameException}.
+ */
 public interface TableChanges {
     /** Returns the id of a table, even of one that is being dropped, from the current catalog. */
     OptionalLong readTableId(String tenantName, String tableName);
@@ -22,19 +25,25 @@ public interface TableChanges {
      *
      * @param tableId random and positive
      */
-    void createTable(String tenantName, String tableName, long tableId, TableSchema schema, OptionalInt shardCount);
+    void createTable(
+            String tenantName,
+            String tableName,
+            long tableId,
+            TableSchema schema,
+            OptionalInt shardCount,
+            int retentionDays);
 
     /** Returns once every node uses the altered table. Throws NOT_FOUND if it is dropped, and ALREADY_EXISTS for a name in use. */
-    void alterTable(long tableId, TableAlteration alteration);
+    void alterTable(long tableId, String tableName, TableAlteration alteration);
 
     /** Does nothing if there is no such table. */
-    void dropTable(long tableId);
+    void dropTable(long tableId, String tableName);
 
     /** Returns the version of the current catalog. Throws NOT_FOUND if {@code table} is dropped. */
     long readCatalogVersion(TableDefinition table);
 
     /** Does nothing if there is no such table, or if its retention was set after {@code catalogVersion}. */
-    void setRetention(long tableId, int dayCount, long catalogVersion);
+    void setRetention(long tableId, String tableName, int dayCount, long catalogVersion);
 
     /** Deletes the rows in {@code range}, atomically per shard and without reading them. */
     CompletableFuture<Void> dropPartitions(TableDefinition table, PartitionRange range, @Nullable RequestId requestId);

@@ -11,8 +11,8 @@ import java.util.Optional;
  * and refreshes the catalog, so the caller plans the statement once more.
  */
 public interface Warehouse extends TableChanges {
-    /** Returns the name of the tenant that owns {@code token}, or throws UNAUTHENTICATED. */
-    String authenticateTenant(String token);
+    /** Throws UNAUTHENTICATED unless a tenant owns {@code token}. */
+    TenantAccess authenticateTenant(String token);
 
     Optional<TableDefinition> findTable(String tenantName, String tableName);
 

@@ -18,6 +18,7 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.TableAlteration;
 import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.TableDefinition;
+import io.mergepool.query.TenantAccess;
 import io.mergepool.query.Warehouse;
 import io.mergepool.shard.ShardHost;
 import io.mergepool.shard.ledger.RequestOutcome;
@@ -202,23 +203,28 @@ record SimulatedWarehouse(SimulatedCluster cluster, Coroutine coroutine, Supplie
     }
 
     @Override
-    public String authenticateTenant(String token) {
+    public TenantAccess authenticateTenant(String token) {
         throw createUnsupportedError();
     }
 
     @Override
     public void createTable(
-            String tenantName, String tableName, long tableId, TableSchema schema, OptionalInt shardCount) {
+            String tenantName,
+            String tableName,
+            long tableId,
+            TableSchema schema,
+            OptionalInt shardCount,
+            int retentionDays) {
         throw createUnsupportedError();
     }
 
     @Override
-    public void alterTable(long tableId, TableAlteration alteration) {
+    public void alterTable(long tableId, String tableName, TableAlteration alteration) {
         throw createUnsupportedError();
     }
 
     @Override
-    public void dropTable(long tableId) {
+    public void dropTable(long tableId, String tableName) {
         throw createUnsupportedError();
     }
 
@@ -228,7 +234,7 @@ record SimulatedWarehouse(SimulatedCluster cluster, Coroutine coroutine, Supplie
     }
 
     @Override
-    public void setRetention(long tableId, int dayCount, long catalogVersion) {
+    public void setRetention(long tableId, String tableName, int dayCount, long catalogVersion) {
         throw createUnsupportedError();
     }
 

@@ -59,7 +59,7 @@ final class S3Bucket implements ObjectStore, AutoCloseable {
     S3Bucket(StoreLocation location, Secrets secrets, TlsSettings tls, MeterRegistry registry) {
         this.bucket = location.getBucket();
         this.endpoints = new S3Endpoints(
-                location, secrets, tls, WRITE_THREAD_COUNT + RANGE_THREAD_COUNT + 2 * THREAD_COUNT_PER_POOL);
+                location, secrets, tls, WRITE_THREAD_COUNT + RANGE_THREAD_COUNT + 2 * THREAD_COUNT_PER_POOL, health);
         this.failover = new S3Failover(endpoints);
         this.registry = registry;
         this.writtenBytes = registry.counter("mergepool.store.bytes", "direction", "write");

@@ -45,7 +45,7 @@ final class S3Endpoints implements AutoCloseable {
     private final ScheduledExecutorService healthChecker = Executors.newSingleThreadScheduledExecutor(PROBE_THREADS);
 
     /** @param maxRequestCount the most requests that the caller runs at once */
-    S3Endpoints(StoreLocation location, Secrets secrets, TlsSettings tls, int maxRequestCount) {
+    S3Endpoints(StoreLocation location, Secrets secrets, TlsSettings tls, int maxRequestCount, StoreHealth health) {
         // Sorted, so that every client sends a key to the same server.
         List<URI> uris = location.getEndpointsList().stream()
                 .map(S3Endpoints::parseEndpoint)
@@ -55,7 +55,8 @@ final class S3Endpoints implements AutoCloseable {
         httpClient = new S3HttpClient(
                 tls,
                 (maxRequestCount + 1) * Math.max(1, uris.size()),
-                uris.isEmpty() ? AMAZON_IDLE_TIMEOUT : IDLE_TIMEOUT);
+                uris.isEmpty() ? AMAZON_IDLE_TIMEOUT : IDLE_TIMEOUT,
+                health);
         if (uris.isEmpty()) {
             endpoints.add(
                     new S3Endpoint("Amazon S3", location.getBucket(), createBuilder(location, secrets), httpClient));

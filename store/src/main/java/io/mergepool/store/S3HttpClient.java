@@ -60,9 +60,11 @@ final class S3HttpClient implements SdkHttpClient {
 
     private final CloseableHttpClient requestClient;
     private final CloseableHttpClient transferClient;
+    private final StoreHealth health;
 
     /** @param tls names certificates to trust besides the JDK's */
-    S3HttpClient(TlsSettings tls, int maxConnectionCount, Duration idleTimeout) {
+    S3HttpClient(TlsSettings tls, int maxConnectionCount, Duration idleTimeout, StoreHealth health) {
+        this.health = health;
         requestClient = createClient(tls, maxConnectionCount, idleTimeout, SocketConfig.DEFAULT);
         transferClient = createClient(
                 tls,
@@ -150,7 +152,12 @@ final class S3HttpClient implements SdkHttpClient {
         return new ExecutableHttpRequest() {
             @Override
             public HttpExecuteResponse call() throws IOException {
-                return convertResponse(client.executeOpen(null, request, null), this::abort);
+                ClassicHttpResponse response = client.executeOpen(null, request, null);
+                Header date = response.getFirstHeader(HttpHeaders.DATE);
+                if (date != null) {
+                    health.recordDateHeader(date.getValue());
+                }
+                return convertResponse(response, this::abort);
             }
 
             @Override

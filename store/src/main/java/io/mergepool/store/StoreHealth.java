@@ -5,12 +5,14 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import org.apache.hc.client5.http.utils.DateUtils;
 import org.jspecify.annotations.Nullable;
 
 /** What the requests of one process have seen of its store. Times are those of the callers' event loops. Thread-safe. */
@@ -27,6 +29,16 @@ public final class StoreHealth {
 
     private final AtomicLong repeatedAttemptCount = new AtomicLong();
     private volatile @Nullable Long lastThrottlingNanos;
+    private volatile @Nullable String lastDateHeader;
+
+    /** Returns the store's clock as of its latest response, if it sends one. */
+    public Optional<Instant> findStoreTime() {
+        return Optional.ofNullable(lastDateHeader).map(DateUtils::parseStandardDate);
+    }
+
+    void recordDateHeader(String value) {
+        lastDateHeader = value;
+    }
 
     /** Returns whether the store has recently asked for fewer requests. */
     public boolean isThrottled(long nowNanos) {

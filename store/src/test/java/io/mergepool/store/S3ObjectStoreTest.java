@@ -21,6 +21,8 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -151,6 +153,17 @@ final class S3ObjectStoreTest {
     }
 
     @Test
+    void reportsTimeOfLatestResponse() {
+        assertThat(store.getHealth().findStoreTime()).isEmpty();
+        Instant start = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+        addResponse(200, "");
+
+        store.putIfAbsent("key", BODY).join();
+
+        assertThat(store.getHealth().findStoreTime().orElseThrow()).isBetween(start, Instant.now());
+    }
+
+    @Test
     void failsOverFromServerWithWrongClock() throws IOException {
         String skewedEndpoint = startServer(
                 exchange -> sendResponse(exchange, 403, "<Error><Code>RequestTimeTooSkewed</Code></Error>"));
@@ -277,7 +290,8 @@ final class S3ObjectStoreTest {
                 .setBucket(bucket)
                 .build();
         // No request is sent.
-        try (S3Endpoints endpoints = new S3Endpoints(location, Secrets.generate(), TlsSettings.DISABLED, 1)) {
+        try (S3Endpoints endpoints =
+                new S3Endpoints(location, Secrets.generate(), TlsSettings.DISABLED, 1, new StoreHealth())) {
             assertThat(endpoints
                             .rankEndpoints("key", 0, false)
                             .getFirst()

@@ -1,10 +1,8 @@
 package io.mergepool.frontend.flight;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.io.BaseEncoding;
 import com.google.common.primitives.Longs;
 import io.grpc.Context;
 import io.grpc.Contexts;
@@ -18,6 +16,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.RequestId;
+import io.mergepool.query.TenantAccess;
 import io.mergepool.query.Warehouse;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +27,6 @@ public final class CallAuthenticator implements ServerInterceptor {
     static final String BATCH_NUMBER = "batch_number";
 
     private static final int MAX_PRODUCER_ID_LENGTH = 128;
-    private static final String BASIC_PREFIX = "Basic ";
     private static final Context.Key<Caller> CALLER_KEY = Context.key("mergepool.sql.caller");
     private static final Metadata.Key<String> PRODUCER_ID_KEY =
             Metadata.Key.of(PRODUCER_ID, Metadata.ASCII_STRING_MARSHALLER);
@@ -37,7 +35,11 @@ public final class CallAuthenticator implements ServerInterceptor {
 
     private final Warehouse warehouse;
 
-    record Caller(String tenantName, Metadata headers) {
+    record Caller(TenantAccess access, Metadata headers) {
+        String tenantName() {
+            return access.getTenantName();
+        }
+
         /** Returns the request id in {@code options} or else in the headers, or null if there is none. */
         @Nullable
         RequestId findRequestId(Map<String, String> options) {
@@ -72,12 +74,17 @@ public final class CallAuthenticator implements ServerInterceptor {
         return requireNonNull(CALLER_KEY.get());
     }
 
+    /** Returns the access of the gRPC call that this thread is handling. */
+    public static TenantAccess getAccess() {
+        return getCaller().access();
+    }
+
     @Override
     public <Q, R> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
         String header = headers.get(BearerTokens.AUTHORIZATION_KEY);
         String bearerToken = BearerTokens.parseToken(header);
-        String token = bearerToken == null ? parsePassword(header) : bearerToken;
+        String token = BearerTokens.parseTokenOrPassword(header);
         Caller caller;
         try {
             if (token == null) {
@@ -94,18 +101,6 @@ public final class CallAuthenticator implements ServerInterceptor {
                 bearerToken == null ? returnToken(call, token) : call,
                 headers,
                 next);
-    }
-
-    private static @Nullable String parsePassword(@Nullable String header) {
-        if (header == null || !header.startsWith(BASIC_PREFIX)) {
-            return null;
-        }
-        String encoded = header.substring(BASIC_PREFIX.length()).strip();
-        if (!BaseEncoding.base64().canDecode(encoded)) {
-            return null;
-        }
-        String credentials = new String(BaseEncoding.base64().decode(encoded), UTF_8);
-        return credentials.substring(credentials.indexOf(':') + 1);
     }
 
     /** Flight clients expect a Basic handshake to return the bearer token for later calls. */

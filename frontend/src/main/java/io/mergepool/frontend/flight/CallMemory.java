@@ -10,6 +10,7 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
+import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.memory.MemoryManager;
@@ -17,6 +18,7 @@ import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.query.SqlLimits;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +65,7 @@ public final class CallMemory extends ServerStreamTracer {
     private long partialMessageBytes;
     private long receivedBytes;
     private long parsedBytes;
+    private long objectBytes;
     private long unsentBytes;
     private boolean hasCompressedMessage;
     private boolean isClosed;
@@ -73,20 +76,56 @@ public final class CallMemory extends ServerStreamTracer {
         return KEY.get().cancellation;
     }
 
+    /** Reserves heap until the end of the call that this thread is handling, or ends the call and throws. */
+    static void reserveObjects(long sizeBytes) {
+        CallMemory memory = KEY.get();
+        synchronized (memory) {
+            memory.objectBytes += sizeBytes;
+            memory.updateReservations();
+        }
+        checkOpen();
+    }
+
+    /** Throws if the call that this thread is handling has ended, after which nothing is reserved for it. */
+    static void checkOpen() {
+        CallMemory memory = KEY.get();
+        synchronized (memory) {
+            if (memory.isClosed) {
+                throw Objects.requireNonNullElseGet(
+                        memory.refusal, () -> new MergepoolException(ErrorCode.UNAVAILABLE, "The call has ended"));
+            }
+        }
+    }
+
+    /** Ends the call that this thread is handling. Its handler gets no further message. */
+    static void refuseCall(MergepoolException error) {
+        KEY.get().closeWithError(error);
+    }
+
     /** Returns the interceptor that starts reserving. It must run after {@link CallAuthenticator}. */
     public static ServerInterceptor createInterceptor(MemoryManager memory) {
         return new ServerInterceptor() {
             @Override
             public <Q, R> ServerCall.Listener<Q> interceptCall(
                     ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-                String tenantName = CallAuthenticator.getCaller().tenantName();
-                Reservations reservations = new Reservations(
-                        call,
-                        memory.createReservation(tenantName, MemoryUse.INGEST),
-                        memory.createReservation(tenantName, MemoryUse.NETWORK));
-                return KEY.get().startCall(reservations, call, headers, next);
+                return CallMemory.interceptCall(
+                        memory, CallAuthenticator.getCaller().tenantName(), call, headers, next);
             }
         };
+    }
+
+    /** Starts reserving for an authenticated call. */
+    public static <Q, R> ServerCall.Listener<Q> interceptCall(
+            MemoryManager memory,
+            String tenantName,
+            ServerCall<Q, R> call,
+            Metadata headers,
+            ServerCallHandler<Q, R> next) {
+        Reservations reservations = new Reservations(
+                call,
+                memory.createReservation(tenantName, MemoryUse.INGEST),
+                memory.createReservation(tenantName, MemoryUse.NETWORK));
+        return KEY.get().startCall(reservations, call, headers, next);
     }
 
     private <Q, R> ServerCall.Listener<Q> startCall(
@@ -139,9 +178,15 @@ public final class CallMemory extends ServerStreamTracer {
             resizeReservation(
                     reservations.direct,
                     Math.max(0, expectedBytes + receivedBytes + unsentBytes - UNRESERVED_MESSAGE_BYTES));
-            resizeReservation(reservations.heap, Math.max(CALL_BYTES, PARSED_COPY_COUNT * parsedBytes));
+            resizeReservation(reservations.heap, Math.max(CALL_BYTES, PARSED_COPY_COUNT * parsedBytes + objectBytes));
         } catch (MergepoolException error) {
-            refusal = error;
+            closeWithError(error);
+        }
+    }
+
+    private synchronized void closeWithError(MergepoolException error) {
+        refusal = error;
+        if (reservations != null && !isClosed) {
             isClosed = true;
             GrpcErrors.refuseCall(reservations.call, error);
         }

@@ -5,7 +5,7 @@ import static io.mergepool.query.value.SqlErrors.createUnsupported;
 
 import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -17,12 +17,8 @@ import org.apache.arrow.flight.impl.Flight;
 final class FlightMessages {
     private FlightMessages() {}
 
-    static <T> T parseMessage(Parser<T> parser, ByteString bytes) {
-        try {
-            return parser.parseFrom(bytes);
-        } catch (InvalidProtocolBufferException error) {
-            throw createInvalidArgument("The request is not a valid Flight SQL message: " + error.getMessage());
-        }
+    static <T extends Message> T parseMessage(Parser<T> parser, ByteString bytes) {
+        return RequestParser.parseMessage(parser, bytes);
     }
 
     static Any parseCommand(Flight.FlightDescriptor descriptor) {

@@ -72,6 +72,14 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
         this.idleMonitor = idleMonitor;
     }
 
+    private UpdateServices getUpdateServices() {
+        return new UpdateServices(
+                updateServices
+                        .store()
+                        .withTenantId(CallAuthenticator.getAccess().getTenantId()),
+                updateServices.producers());
+    }
+
     private Session createSession() {
         return sessionFactory.apply(CallAuthenticator.getCaller().tenantName(), Context.current()::isCancelled);
     }
@@ -129,7 +137,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
     private long executeUpdate(Session session, StatementHandle handle) {
         return statements.executeUpdate(
                 session,
-                updateServices,
+                getUpdateServices(),
                 handle.getSql(),
                 listParameterRows(handle),
                 CallAuthenticator.getCaller().findRequestId(Map.of()));
@@ -218,7 +226,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
                 List<Column> columns = listResultColumns(session, handle);
                 BatchIterator batches =
                         statements.runQueries(session, handle.getSql(), listParameterRows(handle), columns);
-                QueryResult.openResult(batches, statements.getEncoder(columns), stream, idleMonitor)
+                QueryResult.openResult(session, batches, statements.getEncoder(columns), stream, idleMonitor)
                         .startStreaming();
                 return;
             }
@@ -226,7 +234,11 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
                     .runQuery(session, handle.getSql(), SqlValues.fromMessages(handle.getParametersList()), plan -> {
                         ArrowResultEncoder encoder = statements.getEncoder(plan.columns());
                         return QueryResult.openResult(
-                                session.executeQuery(plan.plan(), handle.getSql()), encoder, stream, idleMonitor);
+                                session,
+                                session.executeQuery(plan.plan(), handle.getSql()),
+                                encoder,
+                                stream,
+                                idleMonitor);
                     })
                     .startStreaming();
         } catch (RuntimeException error) {
@@ -237,7 +249,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
     @Override
     public StreamObserver<Flight.FlightData> doPut(StreamObserver<Flight.PutResult> responses) {
         return new PutStream(
-                new PutCommands(createSession(), CallAuthenticator.getCaller(), statements, updateServices),
+                new PutCommands(createSession(), CallAuthenticator.getCaller(), statements, getUpdateServices()),
                 (ServerCallStreamObserver<Flight.PutResult>) responses,
                 idleMonitor);
     }
@@ -283,7 +295,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
                         .findTable(session.tenantName(), tableName)
                         .orElseThrow(() -> SqlErrors.createTableNotFound(tableName)));
         ProducerNumbers statementNumbers =
-                updateServices.store().readProducerNumbers(session.tenantName(), producer.getProducerId());
+                getUpdateServices().store().readProducerNumbers(session.tenantName(), producer.getProducerId());
         return LongStream.concat(
                         statementNumbers.findLastBatchNumber(tableName).stream(),
                         tables.stream()

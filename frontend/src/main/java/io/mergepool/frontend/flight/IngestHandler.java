@@ -3,6 +3,7 @@ package io.mergepool.frontend.flight;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 import static io.mergepool.query.value.SqlErrors.createUnsupported;
 
+import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.Identifiers;
@@ -11,11 +12,14 @@ import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.frontend.arrow.ArrowStreamDecoder;
 import io.mergepool.frontend.statement.IngestWriter;
 import io.mergepool.frontend.statement.ProducerPool;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.Session;
@@ -29,6 +33,7 @@ import io.mergepool.sql.parse.TableNames;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementIngest;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementIngest.TableDefinitionOptions.TableExistsOption;
@@ -37,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A bulk ingest: matches Arrow columns to the table's by name and converts them without loss. */
 final class IngestHandler implements PutHandler {
+    /** A source column can be any number of times larger than its converted form. */
+    private static final long MAX_RETAINED_SOURCE_BYTES = 16 << 20;
+
     private final Session session;
     private final TableDefinition table;
     private final ProducerPool producers;
@@ -44,8 +52,13 @@ final class IngestHandler implements PutHandler {
     private final CommandStatementIngest command;
     private final @Nullable RequestId requestId;
 
-    /** The batches as received, for another attempt if the table turns out to have been dropped and created again. */
+    /** The batches as received, for another attempt if a name changes its meaning meanwhile. */
     private final List<ArrowStreamDecoder.DecodedBatch> receivedBatches = new ArrayList<>();
+
+    /** Holds the received columns that were converted. The writer has reserved the others. */
+    private final MemoryReservation sourceMemory;
+
+    private boolean hasAllBatches = true;
 
     IngestHandler(
             Session session, ProducerPool producers, CommandStatementIngest command, @Nullable RequestId requestId) {
@@ -69,6 +82,7 @@ final class IngestHandler implements PutHandler {
             throw createUnsupported("Ingest in replace mode");
         }
         this.writer = new IngestWriter(session, producers, table, requestId);
+        this.sourceMemory = session.createReservation(MemoryUse.INGEST);
     }
 
     private static void checkCommand(CommandStatementIngest command) {
@@ -123,10 +137,25 @@ final class IngestHandler implements PutHandler {
             }
         }
         writer.addBatch(new RowBatch(rowCount, List.of(vectors), tombstones));
-        if (writer.hasWrittenRows()) {
-            receivedBatches.clear();
-        } else if (rowCount > 0) {
+        if (hasAllBatches && rowCount > 0) {
+            retainBatch(batch, vectors);
+        }
+    }
+
+    private void retainBatch(ArrowStreamDecoder.DecodedBatch batch, ColumnVector[] writtenVectors) {
+        Set<ColumnVector> sources = Sets.newIdentityHashSet();
+        sources.addAll(batch.rows().columns());
+        Arrays.stream(writtenVectors).forEach(sources::remove);
+        long sizeBytes =
+                RowBatches.estimateSizeBytes(new RowBatch(batch.rows().rowCount(), List.copyOf(sources), null));
+        hasAllBatches =
+                !writer.hasWrittenRows() && sourceMemory.getUsedBytes() + sizeBytes <= MAX_RETAINED_SOURCE_BYTES;
+        if (hasAllBatches) {
+            sourceMemory.reserveBytes(sizeBytes);
             receivedBatches.add(batch);
+        } else {
+            receivedBatches.clear();
+            sourceMemory.setBytes(0);
         }
     }
 
@@ -201,8 +230,7 @@ final class IngestHandler implements PutHandler {
                 .build();
         return writer.writePendingBatches()
                 .thenApply(_ -> result)
-                .exceptionallyCompose(error -> MergepoolException.hasCode(error, ErrorCode.NOT_FOUND)
-                                && !writer.hasWrittenRows()
+                .exceptionallyCompose(error -> MergepoolException.hasCode(error, ErrorCode.NOT_FOUND) && hasAllBatches
                         // Asynchronous, because the catalog may block and this may be the thread of an event loop.
                         ? CompletableFuture.completedFuture(error).thenComposeAsync(this::retryOnNewTable)
                         : CompletableFuture.failedFuture(error));
@@ -210,7 +238,7 @@ final class IngestHandler implements PutHandler {
 
     private CompletableFuture<DoPutUpdateResult> retryOnNewTable(Throwable error) {
         try (IngestHandler retry = new IngestHandler(session, producers, command, requestId)) {
-            if (retry.table.tableId() == table.tableId()) {
+            if (retry.table.equals(table)) {
                 return CompletableFuture.failedFuture(error);
             }
             receivedBatches.forEach(retry::addBatch);
@@ -226,5 +254,6 @@ final class IngestHandler implements PutHandler {
     @Override
     public void close() {
         writer.close();
+        sourceMemory.close();
     }
 }

@@ -5,6 +5,8 @@ import com.google.protobuf.ByteString;
 import io.mergepool.common.Identifiers;
 import io.mergepool.format.Column;
 import io.mergepool.frontend.arrow.ArrowSchemas;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
 import io.mergepool.query.Session;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.expression.LikePattern;
@@ -26,6 +28,9 @@ final class MetadataQueries {
     private static final String TABLE_TYPE = "TABLE";
     private static final String CATALOG = TableNames.CATALOG_NAME;
     private static final String SCHEMA = TableNames.SCHEMA_NAME;
+
+    /** In a row, and twice while the result's message is built. */
+    private static final int SCHEMA_COPY_COUNT = 3;
 
     private MetadataQueries() {}
 
@@ -73,9 +78,13 @@ final class MetadataQueries {
                                 || matchesPattern(SCHEMA, request.getDbSchemaFilterPattern()));
                 collector.addRows(schema, isSelected ? List.of(List.of(CATALOG, SCHEMA)) : List.of());
             }
-            case "CommandGetTables" ->
-                collector.addRows(
-                        schema, listTables(FlightMessages.parseMessage(CommandGetTables.parser(), body), session));
+            case "CommandGetTables" -> {
+                try (MemoryReservation memory = session.createReservation(MemoryUse.INGEST)) {
+                    collector.addRows(
+                            schema,
+                            listTables(FlightMessages.parseMessage(CommandGetTables.parser(), body), session, memory));
+                }
+            }
             case "CommandGetPrimaryKeys" ->
                 collector.addRows(
                         schema,
@@ -86,7 +95,7 @@ final class MetadataQueries {
         return collector.getMessages();
     }
 
-    private static List<List<?>> listTables(CommandGetTables request, Session session) {
+    private static List<List<?>> listTables(CommandGetTables request, Session session, MemoryReservation memory) {
         if ((request.hasCatalog() && !Identifiers.isSameName(request.getCatalog(), CATALOG))
                 || (request.hasDbSchemaFilterPattern() && !matchesPattern(SCHEMA, request.getDbSchemaFilterPattern()))
                 || (request.getTableTypesCount() > 0
@@ -98,17 +107,18 @@ final class MetadataQueries {
                         || matchesPattern(table.name(), request.getTableNameFilterPattern()))
                 .sorted(Comparator.comparing(TableDefinition::name))
                 .<List<?>>map(table -> request.getIncludeSchema()
-                        ? List.of(
-                                CATALOG,
-                                SCHEMA,
-                                table.name(),
-                                TABLE_TYPE,
-                                ArrowSchemas.createSchema(table.schema().columns().stream()
-                                                .filter(Column::isVisible)
-                                                .toList())
-                                        .serializeAsMessage())
+                        ? List.of(CATALOG, SCHEMA, table.name(), TABLE_TYPE, serializeSchema(table, memory))
                         : List.of(CATALOG, SCHEMA, table.name(), TABLE_TYPE))
                 .toList();
+    }
+
+    private static byte[] serializeSchema(TableDefinition table, MemoryReservation memory) {
+        byte[] message = ArrowSchemas.createSchema(table.schema().columns().stream()
+                        .filter(Column::isVisible)
+                        .toList())
+                .serializeAsMessage();
+        memory.reserveBytes((long) SCHEMA_COPY_COUNT * message.length);
+        return message;
     }
 
     private static List<List<?>> listKeyColumns(CommandGetPrimaryKeys request, Session session) {

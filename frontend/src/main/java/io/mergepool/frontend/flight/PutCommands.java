@@ -1,5 +1,7 @@
 package io.mergepool.frontend.flight;
 
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+
 import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
@@ -10,6 +12,7 @@ import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.SqlRows;
 import io.mergepool.protocol.StatementHandle;
 import io.mergepool.query.Session;
+import io.mergepool.query.SqlLimits;
 import io.mergepool.query.value.Batches;
 import io.mergepool.query.value.SqlValues;
 import java.util.ArrayList;
@@ -29,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 /** Creates the handler for the command of one DoPut. */
 record PutCommands(
         Session session, CallAuthenticator.Caller caller, StatementCache statements, UpdateServices services) {
+    /** A value takes up to three fields of the handle, which the client sends back. */
+    private static final int MAX_BOUND_VALUE_COUNT = RequestParser.MAX_FIELD_COUNT / 4;
+
     PutHandler createHandler(Any command) {
         ByteString body = command.getValue();
         return switch (FlightMessages.getTypeName(command)) {
@@ -65,6 +71,15 @@ record PutCommands(
 
     private static DoPutPreparedStatementResult bindParameters(
             StatementHandle handle, List<@Nullable Object[]> parameterRows) {
+        long valueCount = parameterRows.stream().mapToLong(row -> row.length).sum();
+        if (valueCount > MAX_BOUND_VALUE_COUNT) {
+            throw createInvalidArgument("A query is bound to %d parameter values; the limit is %d"
+                    .formatted(valueCount, MAX_BOUND_VALUE_COUNT));
+        }
+        long rowBytes =
+                parameterRows.stream().mapToLong(SqlValues::estimateSizeBytes).sum();
+        // The messages, and two encodings of them.
+        CallMemory.reserveObjects(RequestParser.FIELD_BYTES * (parameterRows.size() + valueCount) + 2 * rowBytes);
         StatementHandle.Builder boundHandle = StatementHandle.newBuilder().setSql(handle.getSql());
         if (parameterRows.size() == 1) {
             boundHandle.addAllParameters(
@@ -73,8 +88,13 @@ record PutCommands(
             boundHandle.setParameterRows(SqlRows.newBuilder()
                     .addAllRows(parameterRows.stream().map(SqlValues::toMessage).toList()));
         }
+        StatementHandle result = boundHandle.build();
+        if (result.getSerializedSize() > SqlLimits.MAX_WRITE_BYTES) {
+            throw createInvalidArgument("A query with its parameters has %d bytes; the limit is %d"
+                    .formatted(result.getSerializedSize(), SqlLimits.MAX_WRITE_BYTES));
+        }
         return DoPutPreparedStatementResult.newBuilder()
-                .setPreparedStatementHandle(boundHandle.build().toByteString())
+                .setPreparedStatementHandle(result.toByteString())
                 .build();
     }
 

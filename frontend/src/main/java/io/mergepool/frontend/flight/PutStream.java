@@ -40,6 +40,7 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
     @Override
     public void onNext(Flight.FlightData message) {
         runStep(() -> {
+            commands.caller().access().checkToken();
             if (handler == null) {
                 handler = commands.createHandler(FlightMessages.parseCommand(message.getFlightDescriptor()));
             }

@@ -1,14 +1,22 @@
 package io.mergepool.frontend.flight;
 
+import static java.util.Objects.requireNonNull;
+
 import io.grpc.stub.ServerCallStreamObserver;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatches;
 import io.mergepool.frontend.arrow.ArrowResultEncoder;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
+import io.mergepool.query.Session;
+import io.mergepool.query.TenantAccess;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.arrow.flight.impl.Flight;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A running query and its way to the client. It computes the next batch only while the client's flow control window is
@@ -17,22 +25,30 @@ import org.apache.arrow.flight.impl.Flight;
 final class QueryResult implements IdleStreamMonitor.IdleStream {
     private final ReentrantLock lock = new ReentrantLock();
 
+    private final TenantAccess access = CallAuthenticator.getAccess();
+    private final Session session;
     private final BatchIterator batches;
     private final ArrowResultEncoder encoder;
     private final ServerCallStreamObserver<Flight.FlightData> responses;
     private final IdleStreamMonitor idleMonitor;
     private Iterator<Flight.FlightData> pendingMessages = Collections.emptyIterator();
+    private @Nullable RowBatch pendingBatch;
+
+    /** Holds the batch that waits for the client, which outlives a query that fails meanwhile. Null until the first wait. */
+    private @Nullable MemoryReservation memory;
+
     private long idleStartNanos = System.nanoTime();
     private boolean isSchemaSent;
     private boolean isAtEnd;
     private boolean isClosed;
 
     private QueryResult(
+            Session session,
             BatchIterator batches,
             ArrowResultEncoder encoder,
             ServerCallStreamObserver<Flight.FlightData> responses,
             IdleStreamMonitor idleMonitor) {
-
+        this.session = session;
         this.batches = batches;
         this.encoder = encoder;
         this.responses = responses;
@@ -41,12 +57,13 @@ final class QueryResult implements IdleStreamMonitor.IdleStream {
 
     /** Reads the first of {@code batches}. If that fails, it closes them and sends nothing. */
     static QueryResult openResult(
+            Session session,
             BatchIterator batches,
             ArrowResultEncoder encoder,
             ServerCallStreamObserver<Flight.FlightData> responses,
             IdleStreamMonitor idleMonitor) {
         try {
-            QueryResult result = new QueryResult(batches, encoder, responses, idleMonitor);
+            QueryResult result = new QueryResult(session, batches, encoder, responses, idleMonitor);
             result.isAtEnd = !result.readBatch();
             return result;
         } catch (RuntimeException | Error error) {
@@ -68,6 +85,7 @@ final class QueryResult implements IdleStreamMonitor.IdleStream {
         RowBatch batch = batches.readBatch();
         if (batch != null) {
             pendingMessages = encoder.encodeBatch(batch);
+            pendingBatch = batch;
         }
         return batch != null;
     }
@@ -84,11 +102,13 @@ final class QueryResult implements IdleStreamMonitor.IdleStream {
                 isSchemaSent = true;
             }
             while (!isAtEnd) {
+                access.checkToken();
                 if (!pendingMessages.hasNext()) {
                     isAtEnd = !readBatch();
                 } else if (responses.isReady()) {
                     responses.onNext(pendingMessages.next());
                 } else {
+                    reservePendingBatch();
                     idleStartNanos = System.nanoTime();
                     return;
                 }
@@ -101,6 +121,11 @@ final class QueryResult implements IdleStreamMonitor.IdleStream {
         } finally {
             lock.unlock();
         }
+    }
+
+    private void reservePendingBatch() {
+        memory = memory == null ? session.createReservation(MemoryUse.STATEMENT) : memory;
+        memory.setBytes(RowBatches.estimateSizeBytes(requireNonNull(pendingBatch)));
     }
 
     @Override
@@ -124,6 +149,12 @@ final class QueryResult implements IdleStreamMonitor.IdleStream {
                 isClosed = true;
                 idleMonitor.removeStream(this);
                 batches.close();
+                // gRPC keeps this object until the client has read the messages that precede the status.
+                pendingMessages = Collections.emptyIterator();
+                pendingBatch = null;
+                if (memory != null) {
+                    memory.close();
+                }
             }
         } finally {
             lock.unlock();

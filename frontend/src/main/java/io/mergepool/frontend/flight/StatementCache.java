@@ -16,6 +16,7 @@ import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.frontend.arrow.ArrowResultEncoder;
 import io.mergepool.frontend.statement.BoundMutation;
 import io.mergepool.frontend.statement.Fingerprints;
+import io.mergepool.frontend.statement.MutationCodec;
 import io.mergepool.frontend.statement.SessionCatalog;
 import io.mergepool.frontend.statement.UpdateEvaluator;
 import io.mergepool.frontend.statement.UpdateExecution;
@@ -211,25 +212,26 @@ public final class StatementCache {
         if (parameterRows.isEmpty()) {
             return 0;
         }
-        return startStatement(
-                session,
-                sql,
-                () -> new UpdateExecution(
-                                session,
-                                services,
-                                requestId == null
-                                        ? null
-                                        : Fingerprints.identifyStatement(requestId, sql, parameterRows),
-                                () -> new UpdateEvaluator(session, sql)
-                                        .toPlannedUpdate(planStatement(session, sql, parameterRows)))
-                        .executeUpdate());
+        return CallAuthenticator.getAccess()
+                .runStatement(() -> startStatement(
+                        session,
+                        sql,
+                        () -> new UpdateExecution(
+                                        session,
+                                        services,
+                                        requestId == null
+                                                ? null
+                                                : Fingerprints.identifyStatement(requestId, sql, parameterRows),
+                                        () -> new UpdateEvaluator(session, sql)
+                                                .toPlannedUpdate(planStatement(session, sql, parameterRows)))
+                                .executeUpdate()));
     }
 
     /** Rebuilds on a shard's owner the mutation that {@link UpdateEvaluator} encoded. */
     public static RowMutation decodeMutation(Session session, TableDefinition table, byte[] encodedMutation) {
         return new BoundMutation(
                 table.schema(),
-                FlightMessages.parseMessage(MutationMessage.parser(), UnsafeByteOperations.unsafeWrap(encodedMutation)),
+                MutationCodec.parseMessage(MutationMessage.parser(), UnsafeByteOperations.unsafeWrap(encodedMutation)),
                 session);
     }
 }

@@ -56,16 +56,23 @@ final class AlterationEvaluator {
                 if (table.schema().isVersionColumn(columnIndex)) {
                     throw createInvalidArgument("Version column " + drop.name() + " cannot be dropped");
                 }
-                alteration.setDroppedColumnIndex(columnIndex);
+                alteration
+                        .setDroppedColumnIndex(columnIndex)
+                        .setColumnName(drop.name())
+                        .setIgnoresMissingColumn(drop.ignoresMissing());
             }
             case AlterationSyntax.RenameColumn rename ->
                 alteration
                         .setRenamedColumnIndex(resolveColumn(table, rename.name()))
+                        .setColumnName(rename.name())
                         .setNewName(rename.newName());
             case AlterationSyntax.RenameTable rename ->
                 alteration.setRenamesTable(true).setNewName(rename.newName());
         }
-        return record.setTableName(table.name()).setTableId(table.tableId()).setAlteration(alteration);
+        return record.setTableName(table.name())
+                .setTableId(table.tableId())
+                .setIgnoresMissingTable(statement.ignoresMissing())
+                .setAlteration(alteration);
     }
 
     private static int resolveColumn(TableDefinition table, String name) {

@@ -35,7 +35,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the changes of an UPDATE or DELETE with their keys apart, so that a shard decodes only those for its rows. */
-final class MutationCodec {
+public final class MutationCodec {
     private MutationCodec() {}
 
     /** @param rows distinct keys, each followed by its arguments for {@code precondition} and {@code change} */
@@ -172,7 +172,7 @@ final class MutationCodec {
                 : BatchCodec.decode(entry.getArguments().toByteArray());
     }
 
-    static <T> T parseMessage(Parser<T> parser, ByteString bytes) {
+    public static <T> T parseMessage(Parser<T> parser, ByteString bytes) {
         try {
             return parser.parseFrom(bytes);
         } catch (InvalidProtocolBufferException error) {

@@ -3,6 +3,7 @@ package io.mergepool.frontend.statement;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
+import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
@@ -12,6 +13,7 @@ import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.StatementRecord;
 import io.mergepool.query.Session;
 import io.mergepool.query.ShardOutcome;
+import io.mergepool.query.StaleNameException;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.value.SqlErrors;
 import java.util.Optional;
@@ -30,15 +32,14 @@ record RecordApplier(
                 createTable(record);
                 yield 0;
             }
-            case ALTERATION -> {
-                session.warehouse().alterTable(record.getTableId(), record.getAlteration());
-
-                yield 0;
-            }
-            case DROPS_TABLE -> {
-                session.warehouse().dropTable(record.getTableId());
-                yield 0;
-            }
+            case ALTERATION ->
+                changeDefinition(
+                        record,
+                        () -> session.warehouse()
+                                .alterTable(record.getTableId(), record.getTableName(), record.getAlteration()));
+            case DROPS_TABLE ->
+                changeDefinition(
+                        record, () -> session.warehouse().dropTable(record.getTableId(), record.getTableName()));
             case DROPPED_PARTITIONS -> {
                 session.warehouse()
                         .dropPartitions(getTable(record), record.getDroppedPartitions(), requestId)
@@ -49,6 +50,7 @@ record RecordApplier(
                 session.warehouse()
                         .setRetention(
                                 record.getTableId(),
+                                record.getTableName(),
                                 record.getRetention().getDayCount(),
                                 record.getRetention().getCatalogVersion());
                 yield 0;
@@ -56,6 +58,17 @@ record RecordApplier(
             case COMPLETED_ROW_COUNT, FAILURE, ABORT, DECISION_NOT_SET ->
                 throw new IllegalStateException("The record has nothing to apply:  " + record.getDecisionCase());
         };
+    }
+
+    private static long changeDefinition(StatementRecord record, Runnable change) {
+        try {
+            change.run();
+        } catch (MergepoolException error) {
+            if (!record.getIgnoresMissingTable() || error.getCode() != ErrorCode.NOT_FOUND) {
+                throw error;
+            }
+        }
+        return 0;
     }
 
     private void createTable(StatementRecord record) {
@@ -69,10 +82,8 @@ record RecordApplier(
                             TableSchema.fromMessage(definition.getSchema()),
                             definition.hasShardCount()
                                     ? OptionalInt.of(definition.getShardCount())
-                                    : OptionalInt.empty());
-            if (definition.getRetentionDays() > 0) {
-                session.warehouse().setRetention(record.getTableId(), definition.getRetentionDays(), 0);
-            }
+                                    : OptionalInt.empty(),
+                            definition.getRetentionDays());
         } catch (MergepoolException error) {
             if (!definition.getIgnoresExisting() || error.getCode() != ErrorCode.ALREADY_EXISTS) {
                 throw error;
@@ -94,16 +105,22 @@ record RecordApplier(
         }
     }
 
-    /** This node's copy of the catalog may be older than the record, so only the current one proves a drop. */
+    /** This node's copy of the catalog may be older than the record, so only the current one proves a drop or a rename. */
     private TableDefinition getTable(StatementRecord record) {
         Predicate<TableDefinition> isTarget = table -> table.tableId() == record.getTableId();
-        return session.warehouse()
+        TableDefinition target = session.warehouse()
                 .findTable(session.tenantName(), record.getTableName())
                 .filter(isTarget)
                 .or(() -> session.warehouse().listTables(session.tenantName()).stream()
                         .filter(isTarget)
                         .findAny())
                 .orElseThrow(() -> SqlErrors.createTableNotFound(record.getTableName()));
+        if (!Identifiers.isSameName(target.name(), record.getTableName())) {
+            MergepoolException error = StaleNameException.createRenamedError(record.getTableName());
+            // Another attempt may have applied some of the record.
+            throw requestId == null ? error : ShardOutcome.requireRepeat(error);
+        }
+        return target;
     }
 
     private long applyParts(StatementRecord record, PartApplier applier) {

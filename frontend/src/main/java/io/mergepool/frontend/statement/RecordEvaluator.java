@@ -139,7 +139,9 @@ record RecordEvaluator(
     private StatementRecord.Builder evaluateDrop(PlannedUpdate.DropTable drop) {
         OptionalLong tableId = session.warehouse().readTableId(session.tenantName(), drop.tableName());
         if (tableId.isPresent()) {
-            return createRecord(drop.tableName(), tableId.getAsLong()).setDropsTable(true);
+            return createRecord(drop.tableName(), tableId.getAsLong())
+                    .setDropsTable(true)
+                    .setIgnoresMissingTable(drop.ignoresMissing());
         }
         if (!drop.ignoresMissing()) {
             throw SqlErrors.createTableNotFound(drop.tableName());

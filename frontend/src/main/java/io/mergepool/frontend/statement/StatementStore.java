@@ -28,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,7 +55,9 @@ public final class StatementStore {
     private final ObjectStore store;
     private final String prefix;
     private final InstantSource clock;
-    private volatile @Nullable StatementEpoch epoch;
+    private final AtomicReference<@Nullable StatementEpoch> epoch;
+    /** Empty for a tenant from before format version 3. */
+    private final String tenantIdDirectory;
 
     public StatementStore(ObjectStore store, String prefix) {
         this(store, prefix, InstantSource.system());
@@ -63,6 +67,21 @@ public final class StatementStore {
         this.store = store;
         this.prefix = prefix;
         this.clock = clock;
+        this.epoch = new AtomicReference<>();
+        this.tenantIdDirectory = "";
+    }
+
+    private StatementStore(StatementStore shared, long tenantId) {
+        this.store = shared.store;
+        this.prefix = shared.prefix;
+        this.clock = shared.clock;
+        this.epoch = shared.epoch;
+        this.tenantIdDirectory = tenantId == 0 ? "" : HexFormat.of().toHexDigits(tenantId) + "/";
+    }
+
+    /** Returns a view whose keys differ from those of other tenants that have had the same name. */
+    public StatementStore withTenantId(long tenantId) {
+        return new StatementStore(this, tenantId);
     }
 
     StatementRecord.Builder createRecord() {
@@ -83,7 +102,7 @@ public final class StatementStore {
 
     private long readEpochMillis() {
         String key = CharMatcher.is('/').trimTrailingFrom(prefix) + "-epoch";
-        StatementEpoch current = epoch;
+        StatementEpoch current = epoch.get();
         while (current == null) {
             StatementEpoch proposal =
                     StatementEpoch.newBuilder().setStartMillis(clock.millis()).build();
@@ -93,7 +112,7 @@ public final class StatementStore {
                                     store.putIfAbsent(key, ByteBuffer.wrap(StoredMessages.encodeMessage(proposal))))
                             .map(_ -> proposal))
                     .orElse(null);
-            epoch = current;
+            epoch.set(current);
         }
         return current.getStartMillis();
     }
@@ -126,8 +145,8 @@ public final class StatementStore {
                 + record.getExpiryMillis() + "-" + record.getAttemptId() + "-";
     }
 
-    private static String getTenantDirectory(String tenantName) {
-        return "tenant-" + tenantName + "/";
+    private String getTenantDirectory(String tenantName) {
+        return "tenant-" + tenantName + "/" + tenantIdDirectory;
     }
 
     private String getPartitionPrefix(long hash) {
@@ -186,7 +205,8 @@ public final class StatementStore {
         }
     }
 
-    public void deleteTenantObjects(String tenantName) {
+    /** @param isNameTaken whether the deleted tenant still has its name, so that no listed object is a successor's */
+    public void deleteTenantObjects(String tenantName, BooleanSupplier isNameTaken) {
         for (List<Integer> partitions :
                 Lists.partition(IntStream.range(0, PARTITION_COUNT).boxed().toList(), SWEEP_CONCURRENCY)) {
             List<String> keys = partitions.stream()
@@ -196,7 +216,7 @@ public final class StatementStore {
                     .flatMap(listing -> awaitResponse(listing).stream())
                     .map(ObjectStore.ObjectSummary::key)
                     .toList();
-            if (!keys.isEmpty()) {
+            if (!keys.isEmpty() && isNameTaken.getAsBoolean()) {
                 awaitResponse(store.delete(keys));
             }
         }

@@ -1,8 +1,10 @@
 package io.mergepool.node.admin;
 
+import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.Secrets;
 import io.mergepool.frontend.statement.StatementStore;
 import io.mergepool.node.catalog.Tables;
 import io.mergepool.node.catalog.Tenants;
@@ -38,6 +40,7 @@ import io.mergepool.shard.ShardHost;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The operator's calls, behind {@link AdminAuthorization}. Methods may block. */
@@ -72,7 +75,9 @@ public final class AdminGrpcService extends AdminServiceGrpc.AdminServiceImplBas
 
     @Override
     public void createTenant(TenantUpdate update, StreamObserver<TenantToken> observer) {
-        Futures.respondNow(observer, () -> wrapToken(tenants.createTenant(update)));
+        Futures.respondNow(
+                observer,
+                () -> issueToken(update.getTokenHash(), tokenHash -> tenants.createTenant(update, tokenHash)));
     }
 
     @Override
@@ -82,31 +87,33 @@ public final class AdminGrpcService extends AdminServiceGrpc.AdminServiceImplBas
 
     @Override
     public void rotateToken(TenantReference tenant, StreamObserver<TenantToken> observer) {
-        Futures.respondNow(observer, () -> wrapToken(tenants.rotateToken(tenant.getTenantName())));
+        Futures.respondNow(
+                observer, () -> issueToken(tenant.getTokenHash(), tokenHash -> tenants.rotateToken(tenant, tokenHash)));
     }
 
     @Override
     public void deleteTenant(TenantDeletion deletion, StreamObserver<Empty> observer) {
         Futures.respondNow(observer, () -> {
-            if (tenants.deleteTenant(deletion)) {
-                tables.awaitDrops(deletion.getTenantName());
-                statements.deleteTenantObjects(deletion.getTenantName());
-            }
+            String tenantName = deletion.getTenantName();
+            tenants.startDeletion(deletion).ifPresent(tenantId -> {
+                tables.awaitDrops(tenantName);
+                statements.deleteTenantObjects(tenantName, () -> tenants.isBeingDeleted(tenantName, tenantId));
+                tenants.finishDeletion(tenantName, tenantId);
+            });
             return EMPTY;
         });
     }
 
-    private static TenantToken wrapToken(String token) {
+    /** Generates a token unless the caller has. */
+    private static TenantToken issueToken(ByteString callerTokenHash, Consumer<ByteString> storeHash) {
+        String token = callerTokenHash.isEmpty() ? Secrets.generateToken() : "";
+        storeHash.accept(token.isEmpty() ? callerTokenHash : Secrets.hashToken(token));
         return TenantToken.newBuilder().setToken(token).build();
     }
 
     @Override
     public void listTenants(Empty request, StreamObserver<TenantList> observer) {
-        Futures.respondNow(
-                observer,
-                () -> TenantList.newBuilder()
-                        .addAllTenants(tenants.listTenants())
-                        .build());
+        Futures.respondNow(observer, tenants::listTenants);
     }
 
     @Override
@@ -116,7 +123,7 @@ public final class AdminGrpcService extends AdminServiceGrpc.AdminServiceImplBas
 
     @Override
     public void getManifests(TableReference table, StreamObserver<ManifestList> observer) {
-        Futures.respondLater(observer, () -> maintenance.listManifests(getTable(table)));
+        Futures.respondNow(observer, () -> maintenance.listManifests(getTable(table)));
     }
 
     @Override
@@ -134,7 +141,11 @@ public final class AdminGrpcService extends AdminServiceGrpc.AdminServiceImplBas
     }
 
     private TableDefinition getTable(TableReference table) {
-        return tables.getTable(AdminAuthorization.authorizeTenant(table.getTenantName()), table.getTableName());
+        TableDefinition definition =
+                tables.getTable(AdminAuthorization.authorizeTenant(table.getTenantName()), table.getTableName());
+        // The lookup may have read a catalog in which the name belongs to another tenant.
+        AdminAuthorization.checkToken();
+        return definition;
     }
 
     @Override

@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.node.catalog.CatalogSnapshot;
+import io.mergepool.node.catalog.ManifestWindows;
 import io.mergepool.node.routing.ShardRouter;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.CompactRequest;
@@ -25,7 +26,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
@@ -36,6 +36,7 @@ public final class TableMaintenance {
     private final ShardRouter router;
     private final ShardHost host;
     private final ObjectStore store;
+    private final ManifestWindows manifestWindows = new ManifestWindows();
 
     public TableMaintenance(ShardRouter router, ShardHost host, ObjectStore store) {
         this.router = router;
@@ -77,13 +78,16 @@ public final class TableMaintenance {
         });
     }
 
-    CompletableFuture<ManifestList> listManifests(TableDefinition table) {
-        return Futures.collectResults(IntStream.range(0, table.shardCount())
-                        .mapToObj(shardIndex -> readManifest(table, shardIndex))
-                        .toList())
-                .thenApply(manifests -> ManifestList.newBuilder()
+    ManifestList listManifests(TableDefinition table) {
+        return manifestWindows.runCall(
+                table.tenantName(),
+                table.shardCount(),
+                () -> ManifestList.newBuilder()
                         .setTableId(table.tableId())
-                        .addAllManifests(manifests)
+                        .addAllManifests(ManifestWindows.requestManifests(
+                                CatalogSnapshot.listShardIds(table.tableId(), table.shardCount()),
+                                shard -> readManifest(table, shard.getShardIndex()),
+                                "read the manifests of table " + table.name()))
                         .build());
     }
 

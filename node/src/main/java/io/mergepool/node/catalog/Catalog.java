@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class Catalog implements AutoCloseable {
     private static final int RETAINED_UPDATE_COUNT = 128;
 
+    private record Update(
+            BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change, CompletableFuture<CatalogSnapshot> result) {}
+
     private final String key;
     private final EventLoop loop;
     private final RetryingStore store;
@@ -44,7 +47,8 @@ public final class Catalog implements AutoCloseable {
     // Confined to the event loop.
     private boolean isReading;
     private @Nullable CompletableFuture<CatalogSnapshot> nextRead;
-    private CompletableFuture<?> lastUpdate = CompletableFuture.completedFuture(null);
+    private final UpdateQueue<Update> waitingUpdates = new UpdateQueue<>();
+    private boolean isUpdating;
 
     public Catalog(String groupName, ObjectStore store, EventLoop loop) {
         String prefix =
@@ -122,7 +126,8 @@ public final class Catalog implements AutoCloseable {
         }
     }
 
-    private void checkLease() {
+    /** Throws UNAVAILABLE without a valid lease, because a change of the catalog then does not wait for this node. */
+    public void checkLease() {
         if (!isLeaseValid.getAsBoolean()) {
             throw new MergepoolException(
                     ErrorCode.UNAVAILABLE,
@@ -141,25 +146,67 @@ public final class Catalog implements AutoCloseable {
     }
 
     /**
-     * Applies {@code change} exactly once to the current catalog, rebalances the shards and stores the result.
+     * Applies {@code change} exactly once to the current catalog, rebalances the shards and stores the result. Once the future
+     * is cancelled, no further attempt starts, and the one in flight cannot overwrite a later update.
      *
      * @param change runs on the event loop, once per attempt; an exception from it fails the update
      */
     public CompletableFuture<CatalogSnapshot> updateCatalog(BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change) {
-        return runOnLoop(_ -> {
-            CompletableFuture<CatalogSnapshot> update = lastUpdate
-                    .handle((_, _) -> null)
-                    .thenCompose(_ -> refreshSnapshot())
-                    .thenCompose(_ -> attemptUpdate(change));
-            lastUpdate = update;
-            return update;
-        });
+        return updateCatalog(null, change);
     }
 
-    private CompletableFuture<CatalogSnapshot> attemptUpdate(BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change) {
+    /** @param tenantName the tenant whose statement the update is, which then waits for the updates without one */
+    CompletableFuture<CatalogSnapshot> updateCatalog(
+            @Nullable String tenantName, BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change) {
+        Update update = new Update(change, new CompletableFuture<>());
+        loop.execute(() -> {
+            waitingUpdates.addUpdate(tenantName, update);
+            startNextUpdate();
+        });
+        return update.result;
+    }
+
+    /** Blocks for {@link #updateCatalog}, and cancels it at the timeout. */
+    public CatalogSnapshot applyUpdate(
+            @Nullable String tenantName, BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change) {
+        CompletableFuture<CatalogSnapshot> update = updateCatalog(tenantName, change);
+        try {
+            return Futures.awaitResult(update, "update the catalog");
+        } finally {
+            update.cancel(false);
+        }
+    }
+
+    private void startNextUpdate() {
+        while (!isUpdating) {
+            Update update = waitingUpdates.pollUpdate();
+            if (update == null) {
+                return;
+            }
+            if (!update.result.isDone()) {
+                isUpdating = true;
+                var _ = refreshSnapshot()
+                        .thenCompose(_ -> attemptUpdate(update))
+                        .whenComplete((updated, error) -> {
+                            isUpdating = false;
+                            if (error == null) {
+                                update.result.complete(updated);
+                            } else {
+                                update.result.completeExceptionally(error);
+                            }
+                            startNextUpdate();
+                        });
+            }
+        }
+    }
+
+    private CompletableFuture<CatalogSnapshot> attemptUpdate(Update update) {
+        if (update.result.isCancelled()) {
+            return update.result;
+        }
         CatalogSnapshot base = snapshot;
         GroupCatalog.Builder builder = base.getMessage().toBuilder();
-        change.accept(base, builder);
+        update.change.accept(base, builder);
         Placement.rebalanceOneStep(builder);
         if (builder.build().equals(base.getMessage())) {
             return CompletableFuture.completedFuture(base);
@@ -185,7 +232,7 @@ public final class Catalog implements AutoCloseable {
                                 "The outcome of the catalog update to version %d is unknown"
                                         .formatted(updated.getVersion()));
                     }
-                    return attemptUpdate(change);
+                    return attemptUpdate(update);
                 });
     }
 

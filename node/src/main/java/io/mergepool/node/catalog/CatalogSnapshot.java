@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.Secrets;
+import io.mergepool.format.Column;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.node.membership.BrokenLinks;
@@ -12,7 +14,9 @@ import io.mergepool.protocol.CatalogTenant;
 import io.mergepool.protocol.GroupCatalog;
 import io.mergepool.protocol.GroupMember;
 import io.mergepool.protocol.ShardId;
+import io.mergepool.query.StaleNameException;
 import io.mergepool.query.TableDefinition;
+import io.mergepool.query.value.ColumnNames;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,10 +34,31 @@ public final class CatalogSnapshot {
                     : definition.matchColumns(TableSchema.fromMessage(entry.getSchema()));
         }
 
+        /** Returns an error if a name of {@code resolved}, an earlier definition of this table, has changed its meaning. */
+        public Optional<MergepoolException> findStaleName(TableDefinition resolved) {
+            if (resolved.equals(definition)) {
+                return Optional.empty();
+            }
+            if (!Identifiers.isSameName(resolved.name(), definition.name())) {
+                return Optional.of(StaleNameException.createRenamedError(resolved.name()));
+            }
+            List<Column> columns = definition.schema().columns();
+            List<Column> resolvedColumns = resolved.schema().columns();
+            for (int index = 0; index < resolvedColumns.size(); index++) {
+                String name = resolvedColumns.get(index).name();
+                boolean hasName = index < columns.size()
+                        && Identifiers.isSameName(columns.get(index).name(), name);
+                if (!hasName && ColumnNames.findColumn(columns, name) >= 0) {
+                    return Optional.of(
+                            StaleNameException.createError("Column %s of table %s was replaced by another of that name"
+                                    .formatted(name, resolved.name())));
+                }
+            }
+            return Optional.empty();
+        }
+
         public List<ShardId> listShards() {
-            return IntStream.range(0, definition.shardCount())
-                    .mapToObj(shardIndex -> createShardId(definition.tableId(), shardIndex))
-                    .toList();
+            return listShardIds(definition.tableId(), definition.shardCount());
         }
     }
 
@@ -44,8 +69,8 @@ public final class CatalogSnapshot {
     private final GroupCatalog message;
     private final @Nullable String etag;
     private final BrokenLinks brokenLinks;
-    private final Map<ByteString, String> tenantNamesByTokenHash = new HashMap<>();
-    private final Map<String, Double> weightsByTenantName = new HashMap<>();
+    private final Map<ByteString, TenantCredential> credentialsByTokenHash = new HashMap<>();
+    private final Map<String, CatalogTenant> tenantsByName = new HashMap<>();
     private final Map<Long, Table> tablesById = new HashMap<>();
     private final Map<TableName, Table> tablesByName = new HashMap<>();
     private final Map<String, GroupMember> membersByName = new HashMap<>();
@@ -56,9 +81,13 @@ public final class CatalogSnapshot {
         this.etag = etag;
         this.brokenLinks = new BrokenLinks(message);
         for (CatalogTenant tenant : message.getTenantsList()) {
-            weightsByTenantName.put(
-                    tenant.getPolicy().getTenantName(), tenant.getPolicy().getWeight());
-            tenantNamesByTokenHash.put(tenant.getTokenHash(), tenant.getPolicy().getTenantName());
+            String tenantName = tenant.getPolicy().getTenantName();
+            tenantsByName.put(tenantName, tenant);
+            if (!tenant.getIsDeleting()) {
+                credentialsByTokenHash.put(
+                        tenant.getTokenHash(),
+                        new TenantCredential(tenantName, tenant.getTenantId(), tenant.getTokenHash()));
+            }
         }
         for (CatalogTable entry : message.getTablesList()) {
             TableSchema schema = TableAlterations.getVisibleSchema(entry);
@@ -76,6 +105,12 @@ public final class CatalogSnapshot {
                 .setTableId(tableId)
                 .setShardIndex(shardIndex)
                 .build();
+    }
+
+    public static List<ShardId> listShardIds(long tableId, int shardCount) {
+        return IntStream.range(0, shardCount)
+                .mapToObj(shardIndex -> createShardId(tableId, shardIndex))
+                .toList();
     }
 
     private static TableName createTableName(String tenantName, String tableName) {
@@ -97,15 +132,32 @@ public final class CatalogSnapshot {
 
     /** Returns 1 for a tenant that this snapshot lacks. */
     public double getTenantWeight(String tenantName) {
-        return weightsByTenantName.getOrDefault(tenantName, 1.0);
+        return findTenant(tenantName)
+                .map(tenant -> tenant.getPolicy().getWeight())
+                .orElse(1.0);
     }
 
-    public boolean hasTenant(String tenantName) {
-        return weightsByTenantName.containsKey(tenantName);
+    /** Includes a tenant that is being deleted. */
+    public Optional<CatalogTenant> findTenant(String tenantName) {
+        return Optional.ofNullable(tenantsByName.get(tenantName));
     }
 
-    public Optional<String> findTenantName(ByteString tokenHash) {
-        return Optional.ofNullable(tenantNamesByTokenHash.get(tokenHash));
+    /** Returns false for a tenant that is being deleted. */
+    public boolean hasTenant(String tenantName, long tenantId) {
+        return findTenant(tenantName)
+                .filter(tenant -> tenant.getTenantId() == tenantId && !tenant.getIsDeleting())
+                .isPresent();
+    }
+
+    public Optional<String> findTenantName(@Nullable String token) {
+        return Optional.ofNullable(token)
+                .map(Secrets::hashToken)
+                .flatMap(this::findCredential)
+                .map(TenantCredential::tenantName);
+    }
+
+    public Optional<TenantCredential> findCredential(ByteString tokenHash) {
+        return Optional.ofNullable(credentialsByTokenHash.get(tokenHash));
     }
 
     /** Includes a table that is being dropped. */
@@ -125,6 +177,12 @@ public final class CatalogSnapshot {
             throw new MergepoolException(ErrorCode.NOT_FOUND, "Table " + definition.name() + " was dropped");
         }
         return table;
+    }
+
+    public boolean hasPendingRename(long tableId) {
+        return findTable(tableId)
+                .filter(table -> table.entry().hasPendingRenameId())
+                .isPresent();
     }
 
     public List<Table> listTables() {

@@ -45,7 +45,7 @@ final class TableAlterations {
 
     /** The first step of ADD COLUMN, which fixes the column's index. It stays hidden until every shard has it. */
     static void reserveColumn(CatalogTable.Builder entry, TableAlteration alteration) {
-        if (isApplied(entry, alteration) || entry.containsReservedColumnIndexes(alteration.getAlterationId())) {
+        if (entry.containsReservedColumnIndexes(alteration.getAlterationId())) {
             return;
         }
         if (!checkNewName(entry, alteration)) {
@@ -69,11 +69,8 @@ final class TableAlterations {
         TableSchema.fromMessage(entry.getSchema());
     }
 
-    /** Applies {@code alteration} unless the entry has it. For ADD COLUMN, every shard must have the reserved column. */
+    /** Applies {@code alteration}, which the entry must not have yet. For ADD COLUMN, every shard must have the reserved column. */
     static void applyAlteration(CatalogSnapshot catalog, CatalogTable.Builder entry, TableAlteration alteration) {
-        if (isApplied(entry, alteration)) {
-            return;
-        }
         String newName = alteration.getNewName();
         switch (alteration.getChangeCase()) {
             case ADDED_COLUMN -> {
@@ -82,10 +79,13 @@ final class TableAlterations {
                 }
                 entry.removeReservedColumnIndexes(alteration.getAlterationId());
             }
-            case DROPPED_COLUMN_INDEX -> setColumnName(entry, alteration.getDroppedColumnIndex(), "");
+            case DROPPED_COLUMN_INDEX -> {
+                if (checkColumnName(entry, alteration.getDroppedColumnIndex(), alteration)) {
+                    setColumnName(entry, alteration.getDroppedColumnIndex(), "");
+                }
+            }
             case RENAMED_COLUMN_INDEX -> {
-                // A column that was dropped meanwhile stays dropped, as if it had been renamed first.
-                if (!listNames(entry).get(alteration.getRenamedColumnIndex()).isEmpty()) {
+                if (checkColumnName(entry, alteration.getRenamedColumnIndex(), alteration)) {
                     setColumnName(entry, alteration.getRenamedColumnIndex(), "");
                     checkNewName(entry, alteration);
                     setColumnName(entry, alteration.getRenamedColumnIndex(), newName);
@@ -97,6 +97,9 @@ final class TableAlterations {
                         .isPresent()) {
                     throw new MergepoolException(ErrorCode.ALREADY_EXISTS, "Table " + newName + " already exists");
                 }
+                if (!Identifiers.isSameName(entry.getName(), newName)) {
+                    entry.setPendingRenameId(alteration.getAlterationId());
+                }
                 entry.setName(newName);
             }
             case CHANGE_NOT_SET -> throw new IllegalArgumentException("The alteration has no change");
@@ -106,7 +109,7 @@ final class TableAlterations {
         markApplied(entry, alteration);
     }
 
-    private static boolean isApplied(CatalogTable.Builder entry, TableAlteration alteration) {
+    static boolean isApplied(CatalogTable.Builder entry, TableAlteration alteration) {
         return entry.getAlterationIdsList().contains(alteration.getAlterationId());
     }
 
@@ -115,6 +118,21 @@ final class TableAlterations {
         entry.clearAlterationIds()
                 .addAllAlterationIds(ids.subList(Math.max(0, ids.size() + 1 - RETAINED_ALTERATION_COUNT), ids.size()))
                 .addAlterationIds(alteration.getAlterationId());
+    }
+
+    /** Returns whether the column still has the name that the statement resolved. If not, that is an error without IF EXISTS. */
+    private static boolean checkColumnName(CatalogTable.Builder entry, int columnIndex, TableAlteration alteration) {
+        String name = listNames(entry).get(columnIndex);
+        if (alteration.getColumnName().isEmpty()) {
+            // A record of format version 2 has no name.
+            return !name.isEmpty();
+        }
+        boolean hasName = Identifiers.isSameName(name, alteration.getColumnName());
+        if (!hasName && !alteration.getIgnoresMissingColumn()) {
+            throw createInvalidArgument("Column %s of table %s was dropped or renamed"
+                    .formatted(alteration.getColumnName(), entry.getName()));
+        }
+        return hasName;
     }
 
     /** Returns whether no column has the new name. If one has, that is an error without IF NOT EXISTS. */

@@ -2,6 +2,7 @@ package io.mergepool.node.catalog;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
 import io.mergepool.memory.MemoryManager;
@@ -10,9 +11,11 @@ import io.mergepool.memory.MemoryUse;
 import io.mergepool.node.routing.Peers;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.CatalogTable;
+import io.mergepool.protocol.GroupCatalog;
 import io.mergepool.protocol.Manifest;
-import io.mergepool.protocol.ShardId;
+import io.mergepool.protocol.OperationScope;
 import io.mergepool.protocol.TableAlteration;
+import io.mergepool.query.StaleNameException;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.shard.ShardHost;
 import java.time.Duration;
@@ -24,7 +27,8 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Creates, finds and drops a group's tables. Methods may block. */
 public final class Tables {
@@ -46,8 +50,13 @@ public final class Tables {
     private final Catalog catalog;
     private final Peers peers;
     private final ShardHost host;
+    private final CatalogBarrier barrier;
+    private final TableRenames renames;
+    private final ManifestWindows manifestWindows = new ManifestWindows();
 
-    public Tables(Catalog catalog, Peers peers, ShardHost host) {
+    public Tables(Catalog catalog, Peers peers, ShardHost host, CatalogBarrier barrier) {
+        this.barrier = barrier;
+        this.renames = new TableRenames(catalog, peers, barrier);
         this.catalog = catalog;
         this.peers = peers;
         this.host = host;
@@ -68,7 +77,13 @@ public final class Tables {
      * every shard that the catalog names has a manifest.
      */
     public void createTable(
-            String tenantName, String tableName, long tableId, TableSchema schema, OptionalInt requestedCount) {
+            TenantCredential caller,
+            String tableName,
+            long tableId,
+            TableSchema schema,
+            OptionalInt requestedCount,
+            int retentionDays) {
+        String tenantName = caller.tenantName();
         CatalogSnapshot snapshot = catalog.readSnapshot();
         if (snapshot.findTable(tableId).isPresent() || isDropped(tableId)) {
             return;
@@ -83,31 +98,34 @@ public final class Tables {
         snapshot.findTable(tenantName, tableName)
                 .filter(table -> table.entry().getIsDropping())
                 .ifPresent(table -> awaitRemoval(table.definition()));
-        if (!checkTableCreation(catalog.getSnapshot(), tenantName, tableName, schema, shardCount, tableId)) {
-            return;
-        }
-        List<ShardId> shards = IntStream.range(0, shardCount)
-                .mapToObj(shardIndex -> CatalogSnapshot.createShardId(tableId, shardIndex))
-                .toList();
-        Futures.awaitResult(
-                Futures.collectResults(shards.stream()
-                        .map(shard -> host.createShard(shard, tenantName, tableName, schema))
-                        .toList()),
-                "create the shards of table " + tableName);
-        peers.publishUpdate((current, builder) -> {
-            if (!checkTableCreation(current, tenantName, tableName, schema, shardCount, tableId)) {
-                return;
+        Predicate<CatalogSnapshot> isMissing =
+                current -> checkTableCreation(current, caller, tableName, schema, shardCount, tableId);
+        CatalogTable entry = CatalogTable.newBuilder()
+                .setTableId(tableId)
+                .setTenantName(tenantName)
+                .setName(tableName)
+                .setSchema(schema.toMessage())
+                .setRetentionDays(retentionDays)
+                .addAllNodeNames(Collections.nCopies(shardCount, ""))
+                .build();
+        boolean isAdded = manifestWindows.runCall(tenantName, shardCount, () -> {
+            if (!isMissing.test(catalog.getSnapshot())) {
+                return false;
             }
-            builder.addTables(CatalogTable.newBuilder()
-                    .setTableId(tableId)
-                    .setTenantName(tenantName)
-                    .setName(tableName)
-                    .setSchema(schema.toMessage())
-                    .addAllNodeNames(Collections.nCopies(shardCount, "")));
+            ManifestWindows.requestManifests(
+                    CatalogSnapshot.listShardIds(tableId, shardCount),
+                    shard -> host.createShard(shard, tenantName, tableName, schema),
+                    "create the shards of table " + tableName);
+            peers.publishUpdate(tenantName, (current, builder) -> {
+                if (isMissing.test(current)) {
+                    builder.addTables(entry);
+                }
+            });
+            return true;
         });
-        if (isDropped(tableId)) {
+        if (isAdded && isDropped(tableId)) {
             // Another attempt created the table meanwhile, and it was dropped before this attempt added it again.
-            dropTable(tableId);
+            dropTable(tenantName, tableId, (_, _) -> {});
         }
     }
 
@@ -120,7 +138,7 @@ public final class Tables {
     /** Returns false if another attempt has created the table. */
     private static boolean checkTableCreation(
             CatalogSnapshot snapshot,
-            String tenantName,
+            TenantCredential caller,
             String tableName,
             TableSchema schema,
             int shardCount,
@@ -128,9 +146,8 @@ public final class Tables {
         if (snapshot.findTable(tableId).isPresent()) {
             return false;
         }
-        if (!snapshot.hasTenant(tenantName)) {
-            throw new MergepoolException(ErrorCode.UNAUTHENTICATED, "Tenant " + tenantName + " was deleted");
-        }
+        caller.checkToken(snapshot);
+        String tenantName = caller.tenantName();
         if (snapshot.findTable(tenantName, tableName).isPresent()) {
             throw new MergepoolException(ErrorCode.ALREADY_EXISTS, "Table " + tableName + " already exists");
         }
@@ -166,11 +183,31 @@ public final class Tables {
         return snapshot.getMessage().getVersion();
     }
 
-    public void setRetention(long tableId, int dayCount, long catalogVersion) {
-        peers.publishUpdate((current, builder) -> builder.getTablesBuilderList().stream()
-                .filter(entry -> entry.getTableId() == tableId && entry.getRetentionVersion() <= catalogVersion)
-                .forEach(entry -> entry.setRetentionDays(dayCount)
-                        .setRetentionVersion(current.getMessage().getVersion() + 1)));
+    /** Returns once no node drops rows under an earlier, shorter setting. */
+    public void setRetention(
+            TenantCredential caller, long tableId, String tableName, int dayCount, long catalogVersion) {
+        catalog.applyUpdate(
+                caller.tenantName(),
+                (current, builder) -> findEntry(builder, tableId)
+                        .filter(entry -> entry.getRetentionVersion() <= catalogVersion)
+                        .ifPresent(entry -> {
+                            caller.checkToken(current);
+                            checkName(entry, tableName);
+                            entry.setRetentionDays(dayCount).setRetentionVersion(builder.getVersion() + 1);
+                        }));
+        barrier.awaitConfirmations(RunningOperations.selectTable(tableId));
+    }
+
+    private static Optional<CatalogTable.Builder> findEntry(GroupCatalog.Builder catalog, long tableId) {
+        return catalog.getTablesBuilderList().stream()
+                .filter(entry -> entry.getTableId() == tableId && !entry.getIsDropping())
+                .findAny();
+    }
+
+    private static void checkName(CatalogTable.Builder entry, String tableName) {
+        if (!Identifiers.isSameName(entry.getName(), tableName)) {
+            throw StaleNameException.createRenamedError(tableName);
+        }
     }
 
     /** Blocks until the tables of {@code tenantName} that are being dropped have left the catalog. */
@@ -192,9 +229,17 @@ public final class Tables {
      *
      * @param shardExtender gives all shards of a table the schema of its entry
      */
-    public void alterTable(long tableId, TableAlteration alteration, Consumer<CatalogSnapshot.Table> shardExtender) {
+    public void alterTable(
+            TenantCredential caller,
+            long tableId,
+            String tableName,
+            TableAlteration alteration,
+            Consumer<CatalogSnapshot.Table> shardExtender) {
+        Function<BiConsumer<CatalogSnapshot, CatalogTable.Builder>, CatalogSnapshot.Table> updateEntry =
+                change -> alterEntry(caller, tableId, tableName, alteration, change);
+        OperationScope scope = RunningOperations.selectTable(tableId);
         if (alteration.hasAddedColumn()) {
-            CatalogSnapshot.Table table = updateEntry(tableId, (current, entry) -> {
+            CatalogSnapshot.Table table = updateEntry.apply((current, entry) -> {
                 int otherColumnCount = countColumns(current, entry.getTenantName())
                         - entry.getSchema().getColumnsCount();
                 TableAlterations.reserveColumn(entry, alteration);
@@ -204,22 +249,41 @@ public final class Tables {
                         otherColumnCount + entry.getSchema().getColumnsCount(),
                         MAX_COLUMNS_PER_TENANT);
             });
+            barrier.awaitConfirmations(scope);
             if (table.entry().containsReservedColumnIndexes(alteration.getAlterationId())) {
                 shardExtender.accept(table);
             }
+        } else if (alteration.getRenamesTable()) {
+            // A rename that cannot finish blocks the table, so it does not start while a node is unreachable.
+            barrier.awaitConfirmations(scope);
         }
-        updateEntry(tableId, (current, entry) -> TableAlterations.applyAlteration(current, entry, alteration));
+        CatalogTable altered = updateEntry
+                .apply((current, entry) -> TableAlterations.applyAlteration(current, entry, alteration))
+                .entry();
+        if (altered.hasPendingRenameId()) {
+            renames.finishRename(altered);
+        } else {
+            barrier.awaitConfirmations(scope);
+        }
     }
 
-    private CatalogSnapshot.Table updateEntry(long tableId, BiConsumer<CatalogSnapshot, CatalogTable.Builder> change) {
-        return peers.publishToAllMembers((current, builder) -> change.accept(
-                        current,
-                        builder.getTablesBuilderList().stream()
-                                .filter(entry -> entry.getTableId() == tableId && !entry.getIsDropping())
-                                .findAny()
-                                .orElseThrow(() -> createNotFoundError("with id " + tableId))))
+    private CatalogSnapshot.Table alterEntry(
+            TenantCredential caller,
+            long tableId,
+            String tableName,
+            TableAlteration alteration,
+            BiConsumer<CatalogSnapshot, CatalogTable.Builder> change) {
+        return catalog.applyUpdate(caller.tenantName(), (current, builder) -> {
+                    CatalogTable.Builder entry =
+                            findEntry(builder, tableId).orElseThrow(() -> createNotFoundError(tableName));
+                    if (!TableAlterations.isApplied(entry, alteration)) {
+                        caller.checkToken(current);
+                        checkName(entry, tableName);
+                        change.accept(current, entry);
+                    }
+                })
                 .findTable(tableId)
-                .orElseThrow();
+                .orElseThrow(() -> createNotFoundError(tableName));
     }
 
     private static int countColumns(CatalogSnapshot snapshot, String tenantName) {
@@ -230,13 +294,23 @@ public final class Tables {
     }
 
     /** Returns once the owners have marked every manifest dropped; see {@link ShardReconciler}. */
-    public void dropTable(long tableId) {
-        catalog.readSnapshot().findTable(tableId).ifPresent(table -> {
-            peers.publishUpdate((_, builder) -> builder.getTablesBuilderList().stream()
-                    .filter(entry -> entry.getTableId() == tableId)
-                    .forEach(entry -> entry.setIsDropping(true)));
-            awaitRemoval(table.definition());
+    public void dropTable(TenantCredential caller, long tableId, String tableName) {
+        dropTable(caller.tenantName(), tableId, (current, entry) -> {
+            caller.checkToken(current);
+            checkName(entry, tableName);
         });
+    }
+
+    private void dropTable(
+            String tenantName, long tableId, BiConsumer<CatalogSnapshot, CatalogTable.Builder> precondition) {
+        peers.publishUpdate(
+                        tenantName,
+                        (current, builder) -> findEntry(builder, tableId).ifPresent(entry -> {
+                            precondition.accept(current, entry);
+                            entry.setIsDropping(true);
+                        }))
+                .findTable(tableId)
+                .ifPresent(table -> awaitRemoval(table.definition()));
     }
 
     private void awaitRemoval(TableDefinition table) {
@@ -252,15 +326,27 @@ public final class Tables {
         }
     }
 
+    /** Waits for a pending rename of the table. */
     public Optional<TableDefinition> findTable(String tenantName, String tableName) {
-        return catalog.findEntry(snapshot -> findActiveTable(snapshot, tenantName, tableName));
+        Optional<CatalogSnapshot.Table> table =
+                catalog.findEntry(snapshot -> findActiveTable(snapshot, tenantName, tableName));
+        table.map(CatalogSnapshot.Table::entry)
+                .filter(CatalogTable::hasPendingRenameId)
+                .ifPresent(renames::awaitRename);
+        return table.map(CatalogSnapshot.Table::definition);
     }
 
-    public static Optional<TableDefinition> findActiveTable(
+    /** Returns whether {@link #findTable} would return without blocking. */
+    public static boolean isTableCached(CatalogSnapshot snapshot, String tenantName, String tableName) {
+        return findActiveTable(snapshot, tenantName, tableName)
+                .filter(table -> !table.entry().hasPendingRenameId())
+                .isPresent();
+    }
+
+    private static Optional<CatalogSnapshot.Table> findActiveTable(
             CatalogSnapshot snapshot, String tenantName, String tableName) {
         return snapshot.findTable(tenantName, tableName)
-                .filter(table -> !table.entry().getIsDropping())
-                .map(CatalogSnapshot.Table::definition);
+                .filter(table -> !table.entry().getIsDropping());
     }
 
     public TableDefinition getTable(String tenantName, String tableName) {

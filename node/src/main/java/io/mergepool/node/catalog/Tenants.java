@@ -1,6 +1,6 @@
 package io.mergepool.node.catalog;
 
-import com.google.common.hash.Hashing;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -10,12 +10,14 @@ import io.mergepool.node.routing.Peers;
 import io.mergepool.protocol.CatalogTenant;
 import io.mergepool.protocol.GroupCatalog;
 import io.mergepool.protocol.TenantDeletion;
+import io.mergepool.protocol.TenantList;
 import io.mergepool.protocol.TenantPolicy;
+import io.mergepool.protocol.TenantReference;
 import io.mergepool.protocol.TenantUpdate;
-import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** Creates and authenticates a group's tenants. The catalog stores only token hashes. Methods may block. */
@@ -23,25 +25,33 @@ public final class Tenants {
     private static final double MIN_WEIGHT = 0.001;
     private static final double MAX_WEIGHT = 1_000_000;
 
+    private static final int TOKEN_HASH_BYTES = 32;
+
     private final Catalog catalog;
     private final Peers peers;
+    private final CatalogBarrier barrier;
 
-    public Tenants(Catalog catalog, Peers peers) {
+    public Tenants(Catalog catalog, Peers peers, CatalogBarrier barrier) {
         this.catalog = catalog;
         this.peers = peers;
+        this.barrier = barrier;
     }
 
-    public String authenticateTenant(String token) {
-        ByteString tokenHash = hashToken(token);
-        return catalog.findEntry(snapshot -> snapshot.findTenantName(tokenHash))
+    public TenantCredential authenticateTenant(String token) {
+        ByteString tokenHash = Secrets.hashToken(token);
+        return catalog.findEntry(snapshot -> snapshot.findCredential(tokenHash))
                 .orElseThrow(() -> new MergepoolException(ErrorCode.UNAUTHENTICATED, "The bearer token is not valid"));
     }
 
-    /** Returns the new tenant's token. */
-    public String createTenant(TenantUpdate update) {
+    /** Throws UNAUTHENTICATED if this node has seen the revocation of {@code credential}. Does not block. */
+    public void checkToken(TenantCredential credential) {
+        credential.checkToken(catalog.getSnapshot());
+    }
+
+    /** Does nothing if the tenant exists with {@code tokenHash}. */
+    public void createTenant(TenantUpdate update, ByteString tokenHash) {
         String tenantName = Names.checkName("tenant", update.getTenantName());
-        String token = Secrets.generateToken();
-        peers.publishUpdate((_, builder) -> {
+        peers.publishUpdate((current, builder) -> {
             TenantPolicy policy = applyUpdate(
                     TenantPolicy.newBuilder()
                             .setTenantName(tenantName)
@@ -49,53 +59,110 @@ public final class Tenants {
                             .setVersion(builder.getMaxDeletedPolicyVersion())
                             .build(),
                     update);
-            if (findTenant(builder, tenantName).isPresent()) {
-                throw new MergepoolException(ErrorCode.ALREADY_EXISTS, "Tenant " + tenantName + " already exists");
+            if (hasToken(current, tenantName, tokenHash)) {
+                return;
             }
+            current.findTenant(tenantName).ifPresent(tenant -> {
+                throw new MergepoolException(
+                        ErrorCode.ALREADY_EXISTS,
+                        tenant.getIsDeleting()
+                                ? describeDeletion(tenantName)
+                                : "Tenant " + tenantName + " already exists");
+            });
             builder.addTenants(CatalogTenant.newBuilder()
                     .setPolicy(policy)
                     .setFirstPolicyVersion(policy.getVersion())
-                    .setTokenHash(hashToken(token)));
+                    .setTenantId(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE))
+                    .setChangeVersion(builder.getVersion() + 1)
+                    .setTokenHash(tokenHash));
         });
-        return token;
     }
 
     public TenantPolicy updateTenant(TenantUpdate update) {
         AtomicReference<TenantPolicy> policy = new AtomicReference<>(TenantPolicy.getDefaultInstance());
         peers.publishUpdate((_, builder) -> {
-            CatalogTenant.Builder tenant = getTenant(builder, update.getTenantName());
+            CatalogTenant.Builder tenant = startChange(
+                    builder,
+                    update.getTenantName(),
+                    update.hasCatalogVersion() ? update.getCatalogVersion() : Long.MAX_VALUE);
             policy.set(tenant.setPolicy(applyUpdate(tenant.getPolicy(), update)).getPolicy());
         });
         return Objects.requireNonNull(policy.get());
     }
 
-    /** Returns the new token. A node that cannot be reached refuses the old one after its next catalog poll. */
-    public String rotateToken(String tenantName) {
-        String token = Secrets.generateToken();
-        peers.publishUpdate((_, builder) -> getTenant(builder, tenantName).setTokenHash(hashToken(token)));
-        return token;
+    /** A node that cannot be reached refuses the old token after its next catalog poll. */
+    public void rotateToken(TenantReference tenant, ByteString tokenHash) {
+        peers.publishUpdate((current, builder) -> {
+            if (!hasToken(current, tenant.getTenantName(), tokenHash)) {
+                startChange(
+                                builder,
+                                tenant.getTenantName(),
+                                tenant.hasCatalogVersion() ? tenant.getCatalogVersion() : Long.MAX_VALUE)
+                        .setTokenHash(tokenHash);
+            }
+        });
     }
 
-    /** Removes a tenant and starts to drop its tables. Returns false if the name belongs to a tenant that was created later. */
-    public boolean deleteTenant(TenantDeletion deletion) {
+    /** Throws INVALID_ARGUMENT if {@code tokenHash} is malformed or another tenant's. */
+    private static boolean hasToken(CatalogSnapshot snapshot, String tenantName, ByteString tokenHash) {
+        Optional<String> ownerName = snapshot.findCredential(tokenHash).map(TenantCredential::tenantName);
+        if (tokenHash.size() != TOKEN_HASH_BYTES
+                || !ownerName.orElse(tenantName).equals(tenantName)) {
+            throw new MergepoolException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "Expected a token_hash of %d bytes that no other tenant has: size=%d"
+                            .formatted(TOKEN_HASH_BYTES, tokenHash.size()));
+        }
+        return ownerName.isPresent();
+    }
+
+    /**
+     * Revokes a tenant's token, starts to drop its tables and waits for its statements. Returns the tenant's id for
+     * {@link #finishDeletion}, or nothing if the name is free or belongs to a tenant that was created later.
+     */
+    public OptionalLong startDeletion(TenantDeletion deletion) {
         String tenantName = deletion.getTenantName();
-        return !peers.publishToAllMembers((_, builder) -> findTenant(builder, tenantName)
-                        .filter(tenant -> tenant.getFirstPolicyVersion() <= deletion.getPolicyVersion())
-                        .ifPresent(tenant -> {
-                            builder.setMaxDeletedPolicyVersion(
-                                    Math.max(builder.getMaxDeletedPolicyVersion(), deletion.getPolicyVersion()));
-                            builder.removeTenants(builder.getTenantsList().indexOf(tenant.build()));
-                            builder.getTablesBuilderList().stream()
-                                    .filter(table -> table.getTenantName().equals(tenantName))
-                                    .forEach(table -> table.setIsDropping(true));
-                        }))
-                .hasTenant(tenantName);
+        Optional<CatalogTenant> deletedTenant = catalog.applyUpdate(
+                        null,
+                        (_, builder) -> findTenant(builder, tenantName)
+                                .filter(tenant -> tenant.getFirstPolicyVersion() <= deletion.getPolicyVersion())
+                                .ifPresent(tenant -> {
+                                    builder.setMaxDeletedPolicyVersion(Math.max(
+                                            builder.getMaxDeletedPolicyVersion(), deletion.getPolicyVersion()));
+                                    tenant.setIsDeleting(true).clearTokenHash();
+                                    builder.getTablesBuilderList().stream()
+                                            .filter(table ->
+                                                    table.getTenantName().equals(tenantName))
+                                            .forEach(table -> table.setIsDropping(true));
+                                }))
+                .findTenant(tenantName)
+                .filter(CatalogTenant::getIsDeleting);
+        deletedTenant.ifPresent(_ -> barrier.awaitConfirmations(RunningOperations.selectTenant(tenantName)));
+        return deletedTenant.stream().mapToLong(CatalogTenant::getTenantId).findAny();
     }
 
-    public List<TenantPolicy> listTenants() {
-        return catalog.readSnapshot().getMessage().getTenantsList().stream()
-                .map(CatalogTenant::getPolicy)
-                .toList();
+    /** Returns whether the current catalog still has the tenant, so that no successor can exist yet. */
+    public boolean isBeingDeleted(String tenantName, long tenantId) {
+        return catalog.readSnapshot()
+                .findTenant(tenantName)
+                .filter(tenant -> tenant.getTenantId() == tenantId)
+                .isPresent();
+    }
+
+    /** Frees the tenant's name. */
+    public void finishDeletion(String tenantName, long tenantId) {
+        peers.publishUpdate((_, builder) -> findTenant(builder, tenantName)
+                .filter(tenant -> tenant.getTenantId() == tenantId)
+                .ifPresent(
+                        tenant -> builder.removeTenants(builder.getTenantsList().indexOf(tenant.build()))));
+    }
+
+    public TenantList listTenants() {
+        GroupCatalog current = catalog.readSnapshot().getMessage();
+        return TenantList.newBuilder()
+                .addAllTenants(Lists.transform(current.getTenantsList(), CatalogTenant::getPolicy))
+                .setCatalogVersion(current.getVersion())
+                .build();
     }
 
     private static TenantPolicy applyUpdate(TenantPolicy policy, TenantUpdate update) {
@@ -137,14 +204,25 @@ public final class Tenants {
                 .findFirst();
     }
 
-    private static CatalogTenant.Builder getTenant(GroupCatalog.Builder catalog, String tenantName) {
-        return findTenant(catalog, tenantName)
+    /** Returns the entry to change. Throws FENCED if it was changed after {@code catalogVersion}. */
+    private static CatalogTenant.Builder startChange(
+            GroupCatalog.Builder catalog, String tenantName, long catalogVersion) {
+        CatalogTenant.Builder tenant = findTenant(catalog, tenantName)
                 .orElseThrow(
                         () -> new MergepoolException(ErrorCode.NOT_FOUND, "Tenant " + tenantName + " does not exist"));
+        if (tenant.getIsDeleting()) {
+            throw new MergepoolException(ErrorCode.NOT_FOUND, describeDeletion(tenantName));
+        }
+        if (tenant.getChangeVersion() > catalogVersion) {
+            throw new MergepoolException(
+                    ErrorCode.FENCED,
+                    "Tenant %s was changed after catalog_version=%d".formatted(tenantName, catalogVersion));
+        }
+        return tenant.setChangeVersion(catalog.getVersion() + 1);
     }
 
-    public static ByteString hashToken(String token) {
-        return ByteString.copyFrom(
-                Hashing.sha256().hashString(token, StandardCharsets.UTF_8).asBytes());
+    private static String describeDeletion(String tenantName) {
+        return "The deletion of tenant %s is unfinished; `mergepool tenant delete %s` completes it"
+                .formatted(tenantName, tenantName);
     }
 }

@@ -9,9 +9,12 @@ import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.frontend.statement.ProducerPool;
 import io.mergepool.node.catalog.Catalog;
+import io.mergepool.node.catalog.CatalogSnapshot;
+import io.mergepool.node.catalog.GroupTenantAccess;
+import io.mergepool.node.catalog.RunningOperations;
 import io.mergepool.node.catalog.Tables;
+import io.mergepool.node.catalog.TenantCredential;
 import io.mergepool.node.catalog.Tenants;
-import io.mergepool.node.rpc.Futures;
 import io.mergepool.node.rpc.ShardErrors;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
@@ -19,7 +22,9 @@ import io.mergepool.protocol.ShardOperation;
 import io.mergepool.protocol.ShardResult;
 import io.mergepool.protocol.TableAlteration;
 import io.mergepool.query.ShardOutcome;
+import io.mergepool.query.StaleNameException;
 import io.mergepool.query.TableDefinition;
+import io.mergepool.query.TenantAccess;
 import io.mergepool.query.Warehouse;
 import java.util.List;
 import java.util.Map;
@@ -30,10 +35,11 @@ import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Splits the SQL service's requests by shard and combines the owners' results. */
+/** Splits the requests of one caller of the SQL service by shard and combines the owners' results. */
 public final class GroupWarehouse implements Warehouse {
     private final Catalog catalog;
     private final Tenants tenants;
@@ -41,37 +47,95 @@ public final class GroupWarehouse implements Warehouse {
     private final ShardRouter router;
     private final BatchRouter batchRouter;
 
-    private final ProducerPool producers = new ProducerPool();
+    private final RunningOperations operations;
+    private final ProducerPool producers;
+    private final TenantCredential caller;
 
+    /** Creates a warehouse without a caller, which only authenticates. */
     public GroupWarehouse(
-            Catalog catalog, Tenants tenants, Tables tables, ShardRouter router, BatchRouter batchRouter) {
+            Catalog catalog,
+            Tenants tenants,
+            Tables tables,
+            ShardRouter router,
+            BatchRouter batchRouter,
+            RunningOperations operations) {
         this.catalog = catalog;
         this.tenants = tenants;
         this.tables = tables;
         this.router = router;
         this.batchRouter = batchRouter;
+        this.operations = operations;
+        this.producers = new ProducerPool();
+        this.caller = TenantCredential.NONE;
+    }
+
+    private GroupWarehouse(GroupWarehouse shared, TenantCredential caller) {
+        this.catalog = shared.catalog;
+        this.tenants = shared.tenants;
+        this.tables = shared.tables;
+        this.router = shared.router;
+        this.batchRouter = shared.batchRouter;
+        this.operations = shared.operations;
+        this.producers = shared.producers;
+        this.caller = caller;
     }
 
     @Override
-    public String authenticateTenant(String token) {
-        return tenants.authenticateTenant(token);
+    public TenantAccess authenticateTenant(String token) {
+        TenantCredential credential = tenants.authenticateTenant(token);
+        return new GroupTenantAccess(credential, new GroupWarehouse(this, credential), catalog, operations);
+    }
+
+    /** A token that is still valid after a lookup by the tenant's name proves that the result is its tenant's. */
+    private <T> T checkLookup(T result) {
+        tenants.checkToken(caller);
+        return result;
+    }
+
+    /** Starts {@code change} if the token and the names of {@code table} are current. A change of those names waits for it. */
+    private <T> CompletableFuture<T> changeRows(TableDefinition table, Supplier<CompletableFuture<T>> change) {
+        return operations.runOperation(
+                RunningOperations.selectTable(table.tableId()),
+                snapshot -> snapshot.findTable(table.tableId())
+                        .flatMap(current -> current.findStaleName(table))
+                        .isEmpty(),
+                () -> {
+                    catalog.checkLease();
+                    CatalogSnapshot snapshot = catalog.getSnapshot();
+                    caller.checkToken(snapshot);
+                    snapshot.getActiveTable(table).findStaleName(table).ifPresent(error -> {
+                        throw error;
+                    });
+                    if (snapshot.hasPendingRename(table.tableId())) {
+                        // The name is back after two renames, or a lookup has overtaken one.
+                        throw StaleNameException.createRenamedError(table.name());
+                    }
+                    return change.get();
+                });
     }
 
     @Override
     public OptionalLong readTableId(String tenantName, String tableName) {
-        return tables.readTableId(tenantName, tableName);
+        return checkLookup(tables.readTableId(tenantName, tableName));
     }
 
     @Override
     public void createTable(
-            String tenantName, String tableName, long tableId, TableSchema schema, OptionalInt shardCount) {
-        tables.createTable(tenantName, tableName, tableId, schema, shardCount);
+            String tenantName,
+            String tableName,
+            long tableId,
+            TableSchema schema,
+            OptionalInt shardCount,
+            int retentionDays) {
+        tables.createTable(caller, tableName, tableId, schema, shardCount, retentionDays);
     }
 
     @Override
-    public void alterTable(long tableId, TableAlteration alteration) {
+    public void alterTable(long tableId, String tableName, TableAlteration alteration) {
         tables.alterTable(
+                caller,
                 tableId,
+                tableName,
                 alteration,
                 table -> router.executeOperations(
                                 table.definition(),
@@ -86,23 +150,23 @@ public final class GroupWarehouse implements Warehouse {
     }
 
     @Override
-    public void dropTable(long tableId) {
-        tables.dropTable(tableId);
+    public void dropTable(long tableId, String tableName) {
+        tables.dropTable(caller, tableId, tableName);
     }
 
     @Override
     public Optional<TableDefinition> findTable(String tenantName, String tableName) {
-        return tables.findTable(tenantName, tableName);
+        return checkLookup(tables.findTable(tenantName, tableName));
     }
 
     @Override
     public List<TableDefinition> listTables(String tenantName) {
-        return tables.listTables(tenantName);
+        return checkLookup(tables.listTables(tenantName));
     }
 
     @Override
     public CompletableFuture<Void> write(TableDefinition table, RowBatch rows, @Nullable RequestId clientRequestId) {
-        return Futures.startOperation(() -> {
+        return changeRows(table, () -> {
             KeyCodec keyCodec = catalog.getSnapshot().getActiveTable(table).keyCodec();
             SortedMap<Integer, byte[]> rowsByShard = BatchCodec.encodeByShard(rows, keyCodec, table.shardCount());
             if (clientRequestId != null) {
@@ -121,8 +185,8 @@ public final class GroupWarehouse implements Warehouse {
     }
 
     @Override
-    public void setRetention(long tableId, int dayCount, long catalogVersion) {
-        tables.setRetention(tableId, dayCount, catalogVersion);
+    public void setRetention(long tableId, String tableName, int dayCount, long catalogVersion) {
+        tables.setRetention(caller, tableId, tableName, dayCount, catalogVersion);
     }
 
     @Override
@@ -130,18 +194,22 @@ public final class GroupWarehouse implements Warehouse {
             TableDefinition table, PartitionRange range, @Nullable RequestId requestId) {
         List<Integer> shardIndexes =
                 IntStream.range(0, table.shardCount()).boxed().toList();
-        return router.executeOperations(
+        return changeRows(
                         table,
-                        copyOperation(ShardOperation.newBuilder().setDroppedPartitions(range), shardIndexes),
-                        Objects.requireNonNullElseGet(requestId, producers::acquireRequestId))
+                        () -> router.executeOperations(
+                                table,
+                                copyOperation(ShardOperation.newBuilder().setDroppedPartitions(range), shardIndexes),
+                                Objects.requireNonNullElseGet(requestId, producers::acquireRequestId)))
                 .thenRun(() -> {});
     }
 
     @Override
     public CompletableFuture<Void> checkShards(
             TableDefinition table, Map<Integer, ByteString> mutationsByShard, @Nullable RequestId requestId) {
-        return router.collectResults(
-                        table, listOperations(mutationsByShard, ShardOperation.Builder::setCheck), requestId)
+        return changeRows(
+                        table,
+                        () -> router.collectResults(
+                                table, listOperations(mutationsByShard, ShardOperation.Builder::setCheck), requestId))
                 .thenAccept(results -> ShardOutcome.checkOutcomes(
                         Collections2.transform(results.values(), ShardErrors::getOutcome), false));
     }
@@ -149,14 +217,16 @@ public final class GroupWarehouse implements Warehouse {
     @Override
     public CompletableFuture<Map<Integer, ShardOutcome>> mutateShards(
             TableDefinition table, Map<Integer, ByteString> mutationsByShard, boolean isChecked, RequestId requestId) {
-        return router.collectResults(
+        return changeRows(
                         table,
-                        listOperations(
-                                mutationsByShard,
-                                isChecked
-                                        ? ShardOperation.Builder::setCheckedMutation
-                                        : ShardOperation.Builder::setMutation),
-                        requestId)
+                        () -> router.collectResults(
+                                table,
+                                listOperations(
+                                        mutationsByShard,
+                                        isChecked
+                                                ? ShardOperation.Builder::setCheckedMutation
+                                                : ShardOperation.Builder::setMutation),
+                                requestId))
                 .thenApply(results -> Maps.transformValues(results, ShardErrors::getOutcome));
     }
 

@@ -1,8 +1,5 @@
 package io.mergepool.node.routing;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import io.mergepool.common.ErrorCode;
-import io.mergepool.common.MergepoolException;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogSnapshot;
 import io.mergepool.node.membership.BrokenLinks;
@@ -13,7 +10,6 @@ import io.mergepool.protocol.GroupCatalog;
 import io.mergepool.protocol.GroupMember;
 import io.mergepool.protocol.NodeStatus;
 import io.mergepool.shard.ShardHost;
-import io.mergepool.shard.ownership.NodeMember;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
@@ -27,13 +23,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The connections to the other nodes of the group, one per node incarnation. Thread-safe. */
 public final class Peers implements AutoCloseable {
     public static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration NOTIFICATION_TIMEOUT = Duration.ofSeconds(1);
-    private static final Duration NOTIFICATION_RETRY_INTERVAL = Duration.ofMillis(500);
 
     private final BiFunction<String, String, RemoteShardOwner> connector;
     private final Catalog catalog;
@@ -78,50 +73,26 @@ public final class Peers implements AutoCloseable {
 
     /** Updates the catalog, then waits briefly until the other nodes have read it. Those that miss it poll. */
     public CatalogSnapshot publishUpdate(BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change) {
-        return Futures.awaitResult(startUpdate(change), "update the catalog");
+        return publishUpdate(null, change);
+    }
+
+    /** @param tenantName the tenant whose statement the update is, or null */
+    public CatalogSnapshot publishUpdate(
+            @Nullable String tenantName, BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change) {
+        return Futures.awaitResult(notifyMembers(catalog.applyUpdate(tenantName, change)), "publish the catalog");
     }
 
     /** Like {@link #publishUpdate}, but does not block. */
     public CompletableFuture<CatalogSnapshot> startUpdate(BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change) {
-        return catalog.updateCatalog(change)
-                .thenCompose(updated -> Futures.collectResults(updated.getMessage().getMembersList().stream()
-                                .filter(member -> !member.getNodeId().equals(host.getNodeId()))
-                                .map(member -> notifyNode(member.getNodeId(), member.getAddress()))
-                                .toList())
-                        .thenApply(_ -> updated));
+        return catalog.updateCatalog(change).thenCompose(this::notifyMembers);
     }
 
-    /**
-     * Like {@link #publishUpdate}, but waits until each node, also a draining one, has read the update or lost its lease. A node that missed a
-     * change of names would write to another table or column than its client means.
-     */
-    public CatalogSnapshot publishToAllMembers(BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change) {
-        CatalogSnapshot updated = Futures.awaitResult(catalog.updateCatalog(change), "update the catalog");
-        long deadlineNanos = System.nanoTime() + Futures.REQUEST_TIMEOUT.toNanos();
-        Set<String> informedNodeIds = new HashSet<>(Set.of(host.getNodeId()));
-        while (true) {
-            List<NodeMember> nodes = Futures.awaitResult(host.refreshLiveNodes(), "read the leases").stream()
-                    .filter(node -> !informedNodeIds.contains(node.nodeId()))
-                    .toList();
-            List<Boolean> confirmations = Futures.collectResults(nodes.stream()
-                            .map(node -> notifyNode(node.nodeId(), node.address()))
-                            .toList())
-                    .join();
-            if (!confirmations.contains(false)) {
-                return updated;
-            }
-            if (System.nanoTime() - deadlineNanos > 0) {
-                throw new MergepoolException(
-                        ErrorCode.UNAVAILABLE,
-                        "The node at %s has not confirmed the change of the catalog; repeat the statement"
-                                .formatted(
-                                        nodes.get(confirmations.indexOf(false)).address()));
-            }
-            IntStream.range(0, nodes.size())
-                    .filter(confirmations::get)
-                    .forEach(index -> informedNodeIds.add(nodes.get(index).nodeId()));
-            Uninterruptibles.sleepUninterruptibly(NOTIFICATION_RETRY_INTERVAL);
-        }
+    private CompletableFuture<CatalogSnapshot> notifyMembers(CatalogSnapshot updated) {
+        return Futures.collectResults(updated.getMessage().getMembersList().stream()
+                        .filter(member -> !member.getNodeId().equals(host.getNodeId()))
+                        .map(member -> notifyNode(member.getNodeId(), member.getAddress()))
+                        .toList())
+                .thenApply(_ -> updated);
     }
 
     /** Completes with whether the node has read the catalog. */

@@ -20,12 +20,9 @@ import io.mergepool.frontend.flight.SmallIngestFilter;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.node.catalog.CatalogSnapshot;
 import io.mergepool.node.catalog.Tables;
-import io.mergepool.node.catalog.Tenants;
 import io.mergepool.protocol.JobServiceGrpc;
 import io.mergepool.protocol.PeerServiceGrpc;
 import io.mergepool.protocol.QueryServiceGrpc;
-import io.netty.util.concurrent.EventExecutor;
-import io.netty.util.internal.ThreadExecutorMap;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
@@ -47,9 +44,6 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
 
     private static final Duration RETRY_AFTER = Duration.ofMillis(200);
     private static final Context.Key<CallState> STATE_KEY = Context.key("mergepool.node.call");
-
-    /** A query is one message, and a small DoPut is a schema and one batch. */
-    private static final int INITIAL_MESSAGE_COUNT = 2;
 
     private final RequestThreads threads;
     private final Supplier<CatalogSnapshot> catalog;
@@ -137,30 +131,24 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
             state.ingestFilter = createIngestFilter(tenantName.get());
             return null;
         }
-        // Requesting the messages here, and starting the handler only after the network thread has read them, passes
-        // a small call to its thread once instead of once per message.
-        call.request(INITIAL_MESSAGE_COUNT);
-        EventExecutor networkThread = ThreadExecutorMap.currentExecutor();
+        // Only the handler requests messages, so gRPC reads none before the caller is authenticated.
         return task -> {
             if (state.hasSucceeded) {
                 // Only gRPC's own cleanup remains, which is not worth waking a thread.
                 task.run();
-            } else if (networkThread == null) {
-                executor.execute(task);
             } else {
-                networkThread.execute(() -> executor.execute(task));
+                executor.execute(task);
             }
         };
     }
 
     /** The result is empty unless the caller can be authenticated as a tenant without reading the catalog from the store. */
     private Optional<String> findTenantName(Metadata headers) {
-        return Optional.ofNullable(BearerTokens.parseToken(headers.get(BearerTokens.AUTHORIZATION_KEY)))
-                .flatMap(token -> catalog.get().findTenantName(Tenants.hashToken(token)));
+        return catalog.get()
+                .findTenantName(BearerTokens.parseTokenOrPassword(headers.get(BearerTokens.AUTHORIZATION_KEY)));
     }
 
     private SmallIngestFilter createIngestFilter(String tenantName) {
-        return new SmallIngestFilter(tableName ->
-                Tables.findActiveTable(catalog.get(), tenantName, tableName).isPresent());
+        return new SmallIngestFilter(tableName -> Tables.isTableCached(catalog.get(), tenantName, tableName));
     }
 }

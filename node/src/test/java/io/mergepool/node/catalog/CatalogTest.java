@@ -15,11 +15,13 @@ import io.mergepool.store.ObjectStore;
 import io.mergepool.store.StoredMessages;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -120,5 +122,29 @@ class CatalogTest {
         return snapshot.getMessage().getTenantsList().stream()
                 .map(tenant -> tenant.getPolicy().getTenantName())
                 .toList();
+    }
+
+    @Test
+    void appliesControlUpdatesFirstThenTenantsInTurnsAndSkipsCancelledOnes() {
+        Catalog catalog = new Catalog("g", store, firstLoop);
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        CompletableFuture<Void> arrival = new CompletableFuture<>();
+        List<String> order = new CopyOnWriteArrayList<>();
+        List<CompletableFuture<CatalogSnapshot>> updates = new ArrayList<>();
+        // The loop is blocked until all updates are submitted.
+        firstLoop.execute(() -> {
+            arrival.complete(null);
+            release.join();
+        });
+        arrival.join();
+        for (String name : List.of("a0", "a1", "a2", "a3", "b1")) {
+            updates.add(catalog.updateCatalog(name.substring(0, 1), (_, _) -> order.add(name)));
+        }
+        updates.add(catalog.updateCatalog((_, _) -> order.add("takeover")));
+        updates.remove(2).cancel(false);
+        release.complete(null);
+        Futures.collectResults(updates).join();
+
+        assertThat(order).containsExactly("a0", "takeover", "a1", "b1", "a3");
     }
 }

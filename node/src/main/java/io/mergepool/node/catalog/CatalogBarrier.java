@@ -1,0 +1,102 @@
+package io.mergepool.node.catalog;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.mergepool.common.Backoff;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.node.routing.Peers;
+import io.mergepool.node.rpc.Futures;
+import io.mergepool.protocol.Empty;
+import io.mergepool.protocol.OperationScope;
+import io.mergepool.protocol.QuerySelection;
+import io.mergepool.shard.ShardHost;
+import io.mergepool.shard.ownership.NodeMember;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Waits until no node of the group acts on an outdated catalog. Thread-safe. */
+public final class CatalogBarrier {
+    private static final Backoff CALL_TIMEOUTS = Backoff.ofMillis(1_000, 4_000);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
+
+    private final Catalog catalog;
+    private final Peers peers;
+    private final ShardHost host;
+    private final RunningOperations operations;
+    private final Consumer<QuerySelection> queryCanceller;
+
+    /** @param queryCanceller applies a selection to this node's queries */
+    public CatalogBarrier(
+            Catalog catalog,
+            Peers peers,
+            ShardHost host,
+            RunningOperations operations,
+            Consumer<QuerySelection> queryCanceller) {
+        this.catalog = catalog;
+        this.peers = peers;
+        this.host = host;
+        this.operations = operations;
+        this.queryCanceller = queryCanceller;
+    }
+
+    /** Blocks until each node, also a draining one, has completed {@link #confirmCatalog} or lost its lease. */
+    void awaitConfirmations(OperationScope scope) {
+        long deadlineNanos = System.nanoTime() + Futures.REQUEST_TIMEOUT.toNanos();
+        Set<String> confirmedNodeIds = new HashSet<>();
+        for (int roundIndex = 0; ; roundIndex++) {
+            Duration timeout = CALL_TIMEOUTS.computeLimit(roundIndex);
+            List<NodeMember> nodes = Futures.awaitResult(host.refreshLiveNodes(), "read the leases").stream()
+                    .filter(node -> !confirmedNodeIds.contains(node.nodeId()))
+                    .toList();
+            List<Boolean> confirmations = Futures.collectResults(nodes.stream()
+                            .map(node -> requestConfirmation(node, scope, timeout))
+                            .toList())
+                    .join();
+            if (!confirmations.contains(false)) {
+                return;
+            }
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new MergepoolException(
+                        ErrorCode.UNAVAILABLE,
+                        "The node at %s has not confirmed the change of the catalog; repeat the statement"
+                                .formatted(
+                                        nodes.get(confirmations.indexOf(false)).address()));
+            }
+            IntStream.range(0, nodes.size())
+                    .filter(confirmations::get)
+                    .forEach(index -> confirmedNodeIds.add(nodes.get(index).nodeId()));
+            Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
+        }
+    }
+
+    private CompletableFuture<Boolean> requestConfirmation(NodeMember node, OperationScope scope, Duration timeout) {
+        CompletableFuture<?> confirmation = node.nodeId().equals(host.getNodeId())
+                ? confirmCatalog(scope).orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+                : Futures.<Empty>startCall(observer -> peers.getConnection(node.nodeId(), node.address())
+                        .createStub(timeout)
+                        .confirmCatalog(scope, observer));
+        return confirmation.handle((_, error) -> error == null);
+    }
+
+    /**
+     * Reads the catalog and waits for this node's operations in {@code scope} that it no longer allows. The queries of a
+     * tenant that is being deleted are cancelled, since its statements wait for them.
+     */
+    public CompletableFuture<Void> confirmCatalog(OperationScope scope) {
+        return catalog.refreshSnapshot().thenCompose(snapshot -> {
+            snapshot.findTenant(scope.getTenantName())
+                    .filter(tenant -> tenant.getIsDeleting())
+                    .ifPresent(_ -> queryCanceller.accept(QuerySelection.newBuilder()
+                            .setTenantName(scope.getTenantName())
+                            .setCancels(true)
+                            .build()));
+            return operations.awaitOutdatedOperations(scope, snapshot);
+        });
+    }
+}

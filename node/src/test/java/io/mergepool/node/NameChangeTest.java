@@ -1,0 +1,157 @@
+package io.mergepool.node;
+
+import static io.mergepool.node.TestGroup.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.mergepool.client.MergepoolClient;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.common.ThreadEventLoop;
+import io.mergepool.node.catalog.Catalog;
+import io.mergepool.protocol.CatalogTable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A change checks its table's name, its columns' names and its setting where it commits. */
+@Timeout(120)
+class NameChangeTest {
+    private static final String COLUMNS = " (d DATE, k INT, body VARCHAR, PRIMARY KEY (d, k)) PARTITION BY (d)";
+
+    @AutoClose
+    private TestGroup group;
+
+    private StorageNode firstNode;
+    private String token;
+    private MergepoolClient first;
+    private MergepoolClient second;
+
+    @BeforeEach
+    void startGroup(@TempDir Path directory) throws IOException {
+        group = new TestGroup(directory);
+        firstNode = group.startNode("a");
+        token = group.createTenant("shop");
+        first = group.connect(firstNode, token);
+        second = group.connect(group.startNode("b"), token);
+    }
+
+    @Test
+    void statementDoesNotFollowRenameAfterItsEvaluation() {
+        List<String> statements = List.of(
+                "DROP TABLE staging",
+                "TRUNCATE staging",
+                "DELETE FROM staging",
+                "UPDATE staging SET body = body || '!'",
+                "ALTER TABLE staging DROP COLUMN body",
+                "ALTER TABLE staging RENAME TO other",
+                "ALTER TABLE staging SET (retention_days = 1)");
+        first.execute("CREATE TABLE staging" + COLUMNS);
+        first.execute("INSERT INTO staging VALUES (DATE '2000-01-01', 1, 'kept')");
+        for (String sql : statements) {
+            group.runBeforeNextStatementRecord(() -> second.execute("ALTER TABLE staging RENAME TO live"));
+
+            assertThatThrownBy(() -> first.executeWithId("p", statements.indexOf(sql), sql), "%s", sql)
+                    .isInstanceOfSatisfying(
+                            MergepoolException.class,
+                            error -> assertThat(error.getCode()).isIn(ErrorCode.NOT_FOUND, ErrorCode.PARTLY_APPLIED));
+
+            assertThat(second.queryRows("SELECT body FROM live")).containsExactly(List.of("kept"));
+            second.execute("ALTER TABLE live RENAME TO staging");
+        }
+        group.runBeforeNextStatementRecord(() -> second.execute("ALTER TABLE staging RENAME TO live"));
+        first.executeWithId("p", 100, "DROP TABLE IF EXISTS staging");
+        group.runBeforeNextStatementRecord(() -> second.execute("ALTER TABLE live RENAME body TO note"));
+        assertFails(
+                ErrorCode.INVALID_ARGUMENT, () -> first.executeWithId("p", 101, "ALTER TABLE live DROP COLUMN body"));
+        assertThat(first.queryRows("SELECT note FROM live")).containsExactly(List.of("kept"));
+    }
+
+    @Test
+    void renameAndWritesUnderNewNameWaitForRunningTruncate() throws Exception {
+        first.execute("CREATE TABLE staging (k INT PRIMARY KEY) WITH (shard_count = 1)");
+        // Opens the shard. Without rows to flush, only the TRUNCATE writes its manifest afterwards.
+        first.queryRows("SELECT * FROM staging");
+        StoreGate gate = group.holdRequests("putIfMatch", "manifest");
+        CompletableFuture<Void> truncation = startStatement(first, "TRUNCATE staging");
+        gate.arrival().join();
+
+        CompletableFuture<Void> rename = startStatement(second, "ALTER TABLE staging RENAME TO live");
+        while (!first.queryRows("SHOW TABLES").toString().contains("live")) {
+            Thread.sleep(10);
+        }
+        CompletableFuture<Void> insertion = startStatement(first, "INSERT INTO live VALUES (2)");
+        assertPending(CompletableFuture.anyOf(rename, insertion));
+        gate.release().complete(null);
+        CompletableFuture.allOf(truncation, rename, insertion).join();
+
+        assertThat(first.queryRows("SELECT k FROM live")).containsExactly(List.of(2));
+    }
+
+    @Test
+    void changeOfRetentionWaitsForRunningDrop() throws Exception {
+        first.execute("CREATE TABLE t" + COLUMNS + " WITH (shard_count = 1)");
+        first.execute("INSERT INTO t VALUES (DATE '2000-01-01', 1, 'expired')");
+        // Flushes the row and opens the shard again, so that only the drop writes its manifest afterwards.
+        first.execute("ALTER TABLE t ADD COLUMN extra INT");
+        first.queryRows("SELECT * FROM t");
+        StoreGate gate = group.holdRequests("putIfMatch", "manifest");
+        first.execute("ALTER TABLE t SET (retention_days = 1)");
+        gate.arrival().join();
+
+        CompletableFuture<Void> change = startStatement(second, "ALTER TABLE t SET (retention_days = 0)");
+        assertPending(change);
+        gate.release().complete(null);
+        change.join();
+        second.execute("INSERT INTO t VALUES (DATE '2000-01-01', 2, 'backfilled', NULL)");
+
+        assertThat(first.queryRows("SELECT body FROM t")).containsExactly(List.of("backfilled"));
+    }
+
+    @Test
+    void firstCatalogWithNewTableHasItsRetention() throws Exception {
+        try (ThreadEventLoop loop = new ThreadEventLoop("catalog", Throwable::printStackTrace);
+                Catalog catalog = new Catalog("default", group.store, loop)) {
+            long version = catalog.readSnapshot().getMessage().getVersion();
+
+            first.execute("CREATE TABLE t" + COLUMNS + " WITH (retention_days = 30)");
+
+            CatalogTable entry = catalog.readSnapshot().getMessage().getTables(0);
+            assertThat(entry.getRetentionDays()).isEqualTo(30);
+            assertThat(entry.getRetentionVersion()).isLessThanOrEqualTo(version + 1);
+        }
+    }
+
+    @Test
+    void openIngestWritesToTableAndColumnThatHaveItsNamesAtItsEnd() throws Exception {
+        first.execute("CREATE TABLE live (k INT PRIMARY KEY, body VARCHAR)");
+        first.execute("CREATE TABLE rebuilt (k INT PRIMARY KEY, body VARCHAR)");
+        for (List<String> swap : List.of(
+                List.of("ALTER TABLE live RENAME TO retired", "ALTER TABLE rebuilt RENAME TO live"),
+                List.of("ALTER TABLE live DROP COLUMN body", "ALTER TABLE live ADD COLUMN body VARCHAR"))) {
+            try (OpenIngest ingest = new OpenIngest(firstNode, token, "live")) {
+                swap.forEach(second::execute);
+                ingest.finishIngest();
+            }
+
+            assertThat(second.queryRows("SELECT body FROM live")).containsExactly(List.of("ingested"));
+            assertThat(second.queryRows("SELECT body FROM retired")).isEmpty();
+        }
+    }
+
+    private static CompletableFuture<Void> startStatement(MergepoolClient client, String sql) {
+        return CompletableFuture.runAsync(() -> client.execute(sql), Thread::startVirtualThread);
+    }
+
+    private static void assertPending(CompletableFuture<?> statement) {
+        assertThatThrownBy(() -> statement.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+    }
+}

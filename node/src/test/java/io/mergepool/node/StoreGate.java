@@ -1,0 +1,31 @@
+package io.mergepool.node;
+
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Delays a {@link TestGroup}'s store requests of one method whose key contains {@code keyPart}.
+ *
+ * @param arrival completes at the first such request
+ * @param release lets the requests proceed, or fails them
+ */
+record StoreGate(String methodName, String keyPart, CompletableFuture<Void> arrival, CompletableFuture<Void> release) {
+    StoreGate(String methodName, String keyPart) {
+        this(methodName, keyPart, new CompletableFuture<>(), new CompletableFuture<>());
+    }
+
+    boolean isHolding(String requestMethodName, Object key) {
+        return methodName.equals(requestMethodName) && key.toString().contains(keyPart);
+    }
+
+    CompletableFuture<?> delayRequest(Callable<CompletableFuture<?>> request) {
+        arrival.complete(null);
+        return release.thenCompose(_ -> {
+            try {
+                return request.call();
+            } catch (Exception error) {
+                throw new IllegalStateException(error);
+            }
+        });
+    }
+}

@@ -1,0 +1,195 @@
+package io.mergepool.node;
+
+import static io.mergepool.node.TestGroup.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Maps;
+import io.mergepool.client.MergepoolClient;
+import io.mergepool.client.TenantChanges;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.Secrets;
+import io.mergepool.protocol.AdminServiceGrpc;
+import io.mergepool.protocol.Empty;
+import io.mergepool.protocol.TenantDeletion;
+import io.mergepool.protocol.TenantList;
+import io.mergepool.protocol.TenantReference;
+import io.mergepool.protocol.TenantUpdate;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A call acts only for the tenant and token with which it began. */
+@Timeout(120)
+class TenantLifecycleTest {
+    private static final String CREATE_SQL = "CREATE TABLE t (k INT PRIMARY KEY, body VARCHAR)";
+
+    @AutoClose
+    private TestGroup group;
+
+    private StorageNode node;
+    private String token;
+    private MergepoolClient client;
+
+    @BeforeEach
+    void startGroup(@TempDir Path directory) throws IOException {
+        group = new TestGroup(directory);
+        group.startNode("a");
+        node = group.startNode("b");
+        token = group.createTenant("shop");
+        client = group.connect(node, token);
+        client.executeWithId("p", 1, CREATE_SQL);
+    }
+
+    @Test
+    void openIngestOfDeletedTenantDoesNotReachSuccessor() throws Exception {
+        try (OpenIngest ingest = new OpenIngest(node, token, "t")) {
+            deleteTenant();
+            MergepoolClient successor = createSuccessor();
+
+            assertThatThrownBy(ingest::finishIngest).hasMessageContaining("during the call");
+            assertThat(successor.queryRows("SELECT * FROM t")).isEmpty();
+        }
+    }
+
+    @Test
+    void openIngestAndEvaluatedStatementEndWithTheirToken() throws Exception {
+        TenantChanges changes = new TenantChanges(group.getAdmin());
+        try (OpenIngest ingest = new OpenIngest(node, token, "t")) {
+            CompletableFuture<MergepoolClient> laterClient = new CompletableFuture<>();
+            group.runBeforeNextStatementRecord(() -> {
+                laterClient.complete(group.connect(node, changes.rotateToken("shop")));
+                laterClient.join().queryRows("SELECT 1");
+            });
+
+            assertFails(ErrorCode.UNAUTHENTICATED, () -> client.executeWithId("p", 2, "DROP TABLE t"));
+            assertThatThrownBy(ingest::finishIngest).hasMessageContaining("during the call");
+            assertThat(laterClient.join().queryRows("SELECT * FROM t")).isEmpty();
+        }
+    }
+
+    @Test
+    void deletionWaitsForRunningStatementAndRemovesItsRecord() {
+        StoreGate gate = group.holdRequests("putIfAbsent", "/tenant-shop/");
+        CompletableFuture<Void> statement = CompletableFuture.runAsync(
+                () -> client.executeWithId("p", 2, "TRUNCATE t"), Thread::startVirtualThread);
+        gate.arrival().join();
+
+        CompletableFuture<Void> deletion = CompletableFuture.runAsync(this::deleteTenant, Thread::startVirtualThread);
+        assertThatThrownBy(() -> deletion.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+        gate.release().complete(null);
+        deletion.join();
+        statement.exceptionally(_ -> null).join();
+
+        assertThat(group.listKeys()).noneMatch(key -> key.contains("tenant-shop"));
+    }
+
+    @Test
+    void interruptedDeletionKeepsNameUntilItIsRepeated() {
+        group.holdRequests("list", "/tenant-shop/")
+                .release()
+                .completeExceptionally(new IOException("Injected failure"));
+        assertFails(ErrorCode.UNAVAILABLE, this::deleteTenant);
+        group.holdRequests("list", "/tenant-shop/").release().complete(null);
+
+        assertFails(ErrorCode.UNAUTHENTICATED, () -> client.queryRows("SELECT 1"));
+        assertFails(ErrorCode.ALREADY_EXISTS, () -> group.createTenant("shop"));
+        deleteTenant();
+
+        assertThat(group.listKeys()).noneMatch(key -> key.contains("tenant-shop"));
+        assertThat(createSuccessor().queryRows("SELECT * FROM t")).isEmpty();
+    }
+
+    @Test
+    void successorIgnoresRecordThatArrivesAfterDeletion() {
+        Map<String, byte[]> recordsByKey = Maps.toMap(
+                group.listKeys().stream()
+                        .filter(key -> key.contains("tenant-shop"))
+                        .toList(),
+                key -> group.store.get(key).join().orElseThrow().body());
+        assertThat(recordsByKey).isNotEmpty();
+        deleteTenant();
+        recordsByKey.forEach(
+                (key, body) -> group.store.put(key, ByteBuffer.wrap(body)).join());
+
+        assertThat(createSuccessor().queryRows("SELECT * FROM t")).isEmpty();
+    }
+
+    @Test
+    void delayedAttemptsReplaceNeitherTokenNorPolicy() {
+        long catalogVersion = listTenants().getCatalogVersion();
+        String newToken = new TenantChanges(group.getAdmin()).rotateToken("shop");
+        TenantReference.Builder rotation =
+                TenantReference.newBuilder().setTenantName("shop").setCatalogVersion(catalogVersion);
+
+        assertFails(
+                ErrorCode.FENCED,
+                () -> group.getAdmin()
+                        .callAdmin(
+                                AdminServiceGrpc.getRotateTokenMethod(),
+                                rotation.setTokenHash(Secrets.hashToken("delayed"))
+                                        .build()));
+        assertFails(
+                ErrorCode.FENCED,
+                () -> group.getAdmin()
+                        .callAdmin(
+                                AdminServiceGrpc.getUpdateTenantMethod(),
+                                TenantUpdate.newBuilder()
+                                        .setTenantName("shop")
+                                        .setWeight(5)
+                                        .setCatalogVersion(catalogVersion)
+                                        .build()));
+        group.getAdmin()
+                .callAdmin(
+                        AdminServiceGrpc.getRotateTokenMethod(),
+                        rotation.setTokenHash(Secrets.hashToken(newToken)).build());
+
+        assertThat(group.connect(node, newToken).queryRows("SELECT * FROM t")).isEmpty();
+    }
+
+    @Test
+    void creationSucceedsWhenRepeatedWithItsToken() {
+        TenantUpdate.Builder creation =
+                TenantUpdate.newBuilder().setTenantName("other").setTokenHash(Secrets.hashToken("first"));
+        group.getAdmin().callAdmin(AdminServiceGrpc.getCreateTenantMethod(), creation.build());
+        group.getAdmin().callAdmin(AdminServiceGrpc.getCreateTenantMethod(), creation.build());
+
+        assertThat(group.connect(node, "first").queryRows("SHOW TABLES")).isEmpty();
+        assertFails(ErrorCode.ALREADY_EXISTS, () -> new TenantChanges(group.getAdmin()).createTenant(creation.build()));
+        assertFails(
+                ErrorCode.INVALID_ARGUMENT,
+                () -> group.getAdmin()
+                        .callAdmin(
+                                AdminServiceGrpc.getCreateTenantMethod(),
+                                creation.setTenantName("third").build()));
+    }
+
+    private TenantList listTenants() {
+        return group.getAdmin().callAdmin(AdminServiceGrpc.getListTenantsMethod(), Empty.getDefaultInstance());
+    }
+
+    private void deleteTenant() {
+        group.getAdmin()
+                .callAdmin(
+                        AdminServiceGrpc.getDeleteTenantMethod(),
+                        TenantDeletion.newBuilder()
+                                .setTenantName("shop")
+                                .setPolicyVersion(listTenants().getTenants(0).getVersion())
+                                .build());
+    }
+
+    private MergepoolClient createSuccessor() {
+        MergepoolClient successor = group.connect(node, group.createTenant("shop"));
+        successor.executeWithId("p", 1, CREATE_SQL);
+        return successor;
+    }
+}
