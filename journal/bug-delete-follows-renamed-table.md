@@ -15,7 +15,7 @@ fails with PARTLY_APPLIED.
 Two simpler designs were rejected on paper. Waiting without the mark lets a third client write under the new name before a
 running TRUNCATE ends. Refusing at the owners leaves a small INSERT partly applied, and misses direct appends.
 
-**Cost.** A rename takes two catalog updates and three rounds of confirmations instead of one of each. RENAME_COST
+**Cost.** A rename takes two catalog updates and three rounds of confirmations instead of one of each.
 
 **Test.** `NameChangeTest.renameAndWritesUnderNewNameWaitForRunningTruncate` and
 `statementDoesNotFollowRenameAfterItsEvaluation`. They were not run on the unfixed code; the tester's script fails there.

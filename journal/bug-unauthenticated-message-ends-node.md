@@ -15,7 +15,7 @@ accept 32 KiB of headers.
 
 Not covered: a caller with a valid token can still make refused calls hold their windows.
 
-**Cost.** A query changes threads once more, and each call hashes its token once more. LATENCY_COST
+**Cost.** A query changes threads once more, and each call hashes its token once more.
 
 **Test.** `RequestSizeTest.discardsUnknownFields` and `reservesAndLimitsFieldsOfTicket`, and
 `GrpcListenerTest.boundsTheBytesOfCallsWithoutKnownToken`. They were not run on the unfixed code; the tester's script fails

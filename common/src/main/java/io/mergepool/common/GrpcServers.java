@@ -33,20 +33,30 @@ public final class GrpcServers {
 
     private GrpcServers() {}
 
-    /** Returns a configured builder for --host and --port. */
+    /** Returns a builder for a benchmark or test, which trusts its callers. */
     public static NettyServerBuilder createBuilder(ListenerOptions listener, TlsSettings tls) {
-        return configureBuilder(NettyServerBuilder.forAddress(listener.getServiceAddress(tls)), listener, tls);
+        return createBuilder(listener, tls, CallerLookup.TRUSTED);
+    }
+
+    /** Returns a configured builder for --host and --port. */
+    public static NettyServerBuilder createBuilder(ListenerOptions listener, TlsSettings tls, CallerLookup callers) {
+        return configureBuilder(NettyServerBuilder.forAddress(listener.getServiceAddress(tls)), listener, tls, callers);
     }
 
     /** Applies TLS, keepalive, and the limits on message size, calls and connections. Leaves the executor unset. */
     public static NettyServerBuilder configureBuilder(
-            NettyServerBuilder builder, ListenerOptions listener, TlsSettings tls) {
+            NettyServerBuilder builder, ListenerOptions listener, TlsSettings tls, CallerLookup callers) {
+        UnauthenticatedStreamLimiter streamLimiter = new UnauthenticatedStreamLimiter(callers);
         builder.protocolNegotiator(UploadFrameListener.wrapNegotiator(
                 tls.isEnabled()
                         ? InternalProtocolNegotiators.serverTls(
                                 tls.buildContext(GrpcSslContexts.configure(tls.createServerContextBuilder())))
-                        : InternalProtocolNegotiators.serverPlaintext()));
-        ConnectionLimiter limiter = new ConnectionLimiter(listener.getMaxConnectionCount());
+                        : InternalProtocolNegotiators.serverPlaintext(),
+                handler -> {
+                    streamLimiter.addConnection(handler);
+                    ConnectionLimiter.exposeChannel(handler);
+                }));
+        ConnectionLimiter limiter = new ConnectionLimiter(listener.getMaxConnectionCount(), callers);
         return builder.addTransportFilter(limiter)
                 .intercept(limiter)
                 .handshakeTimeout(20, TimeUnit.SECONDS)

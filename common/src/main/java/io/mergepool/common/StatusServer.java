@@ -28,6 +28,7 @@ public final class StatusServer implements AutoCloseable {
     public static final String PROCESS_ID_HEADER = "Mergepool-Process-Id";
 
     private static final int MAX_CONNECTION_COUNT = 1_000;
+    private static final int MAX_HEADER_BYTES = 32 << 10;
     private static final int REQUEST_TIMEOUT_SECONDS = 30;
 
     private final HttpServer server;
@@ -44,6 +45,7 @@ public final class StatusServer implements AutoCloseable {
         // The JDK's server takes its settings from system properties only.
         System.setProperty("jdk.httpserver.maxConnections", Integer.toString(MAX_CONNECTION_COUNT));
         System.setProperty("sun.net.httpserver.maxReqTime", Integer.toString(REQUEST_TIMEOUT_SECONDS));
+        System.setProperty("sun.net.httpserver.maxReqHeaderSize", Integer.toString(MAX_HEADER_BYTES));
         System.setProperty("sun.net.httpserver.nodelay", "true");
         StatusServer statusServer = new StatusServer(bindServer(listener.getStatusAddress(tls), tls));
         statusServer.startServing();

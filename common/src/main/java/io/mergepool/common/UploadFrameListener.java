@@ -14,9 +14,11 @@ import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.util.AsciiString;
+import java.util.List;
+import java.util.function.Consumer;
 
 /**
- * Bounds the memory of one connection's large Flight requests in two ways for which gRPC has no setting:
+ * Bounds the memory of one connection's large Flight and admin requests in two ways for which gRPC has no setting:
  *
  * <ul>
  *   <li>It copies their frames. gRPC keeps a message's frames until the last, and each would keep a whole read buffer
@@ -29,7 +31,7 @@ final class UploadFrameListener extends Http2FrameListenerDecorator {
     /** Below the flow control window, so that a client can finish a smaller request without a reset. */
     private static final int LARGE_UPLOAD_BYTES = GrpcServers.FLOW_CONTROL_WINDOW_BYTES / 4;
 
-    private static final AsciiString FLIGHT_PATH_PREFIX = AsciiString.of("/arrow.flight.");
+    private static final List<String> TENANT_PATH_PREFIXES = List.of("/arrow.flight.", "/mergepool.AdminService/");
 
     private final Http2ConnectionHandler handler;
     private final Http2Connection.PropertyKey uploadKey;
@@ -55,12 +57,14 @@ final class UploadFrameListener extends Http2FrameListenerDecorator {
         });
     }
 
-    /** Returns a negotiator that adds a listener to each connection of {@code negotiator}. */
-    static ProtocolNegotiator wrapNegotiator(ProtocolNegotiator negotiator) {
+    /** Returns a negotiator that adds a listener to each connection of {@code negotiator}, and then calls {@code decorator}. */
+    static ProtocolNegotiator wrapNegotiator(
+            ProtocolNegotiator negotiator, Consumer<Http2ConnectionHandler> decorator) {
         return new ProtocolNegotiator() {
             @Override
             public ChannelHandler newHandler(GrpcHttp2ConnectionHandler handler) {
                 handler.decoder().frameListener(new UploadFrameListener(handler));
+                decorator.accept(handler);
                 return negotiator.newHandler(handler);
             }
 
@@ -87,7 +91,8 @@ final class UploadFrameListener extends Http2FrameListenerDecorator {
             int padding,
             boolean isEnd)
             throws Http2Exception {
-        if (headers.path() != null && AsciiString.of(headers.path()).startsWith(FLIGHT_PATH_PREFIX)) {
+        if (headers.path() != null
+                && TENANT_PATH_PREFIXES.stream().anyMatch(AsciiString.of(headers.path())::startsWith)) {
             handler.connection().stream(streamId).setProperty(uploadKey, new Upload(context));
         }
         super.onHeadersRead(context, streamId, headers, dependency, weight, isExclusive, padding, isEnd);

@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.util.concurrent.ListenableFuture;
+import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.mergepool.protocol.AdminServiceGrpc;
@@ -15,8 +20,11 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -94,7 +102,7 @@ class GrpcListenerTest {
     }
 
     @Test
-    void closesConnectionsBeyondTheWaitingOnes() throws IOException {
+    void closesOldestConnectionBeyondTheWaitingOnes() throws Exception {
         startServer("--max-connections=1");
         ManagedChannel firstChannel = openChannel(TOKEN);
         callServer(firstChannel, "");
@@ -102,8 +110,71 @@ class GrpcListenerTest {
             assertThat(catchError(openChannel(TOKEN), "").getCode()).isEqualTo(ErrorCode.RETRY_LATER);
         }
 
-        assertThat(catchError(openChannel(TOKEN), "").getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(catchError(openChannel(TOKEN), "").getCode()).isEqualTo(ErrorCode.RETRY_LATER);
+        waitUntilDisconnected(channels.get(1));
+        assertThat(channels)
+                .filteredOn(channel -> channel.getState(false) == ConnectivityState.READY)
+                .hasSize(1 + ConnectionLimiter.MAX_WAITING_CONNECTION_COUNT);
         callServer(firstChannel, "");
+    }
+
+    @Test
+    void admitsAnotherCallerInPlaceOfAnonymousAndSurplusConnections() throws Exception {
+        server = GrpcServers.createBuilder(
+                        parseOptions("--max-connections=4"), TlsSettings.DISABLED, Optional::ofNullable)
+                .addService(new FailingService())
+                .build()
+                .start();
+        for (String token : Arrays.asList(null, "greedy", "greedy", "greedy", "greedy")) {
+            callServer(openChannel(token), "");
+        }
+        waitUntilDisconnected(channels.getFirst());
+        assertThat(catchError(openChannel("greedy"), "").getCode()).isEqualTo(ErrorCode.RETRY_LATER);
+
+        callServer(openChannel("other"), "");
+        callServer(openChannel("other"), "");
+
+        assertThat(catchError(openChannel("other"), "").getCode()).isEqualTo(ErrorCode.RETRY_LATER);
+        waitUntilDisconnected(channels.get(3));
+        waitUntilDisconnected(channels.get(4));
+    }
+
+    @Test
+    void boundsTheBytesOfCallsWithoutKnownToken() throws Exception {
+        // The calls stay open and read nothing, like those whose authentication or refusal is delayed.
+        ServerCallHandler<JobReference, Empty> idleHandler = (_, _) -> new ServerCall.Listener<>() {};
+        server = GrpcServers.createBuilder(parseOptions(), TlsSettings.DISABLED, Optional::ofNullable)
+                .addService(ServerServiceDefinition.builder(AdminServiceGrpc.SERVICE_NAME)
+                        .addMethod(AdminServiceGrpc.getRetryJobMethod(), idleHandler)
+                        .addMethod(new FailingService()
+                                .bindService()
+                                .getMethod(AdminServiceGrpc.getCancelJobMethod().getFullMethodName()))
+                        .build())
+                .build()
+                .start();
+        JobReference request =
+                JobReference.newBuilder().setJobId("x".repeat(1 << 19)).build();
+        AdminServiceGrpc.AdminServiceFutureStub anonymous = AdminServiceGrpc.newFutureStub(openChannel(null));
+        List<ListenableFuture<Empty>> calls =
+                Stream.generate(() -> anonymous.retryJob(request)).limit(100).toList();
+
+        int maxOpenCount = UnauthenticatedStreamLimiter.MAX_BYTES / request.getSerializedSize();
+        while (calls.stream().filter(call -> !call.isDone()).count() > maxOpenCount) {
+            Thread.sleep(10);
+        }
+        callServer(openChannel(TOKEN), "");
+
+        channels.getFirst().shutdownNow();
+        ManagedChannel laterChannel = openChannel(null);
+        while (catchThrowable(() -> callServer(laterChannel, "")) != null) {
+            Thread.sleep(10);
+        }
+    }
+
+    private static void waitUntilDisconnected(ManagedChannel channel) throws InterruptedException {
+        while (channel.getState(false) == ConnectivityState.READY) {
+            Thread.sleep(10);
+        }
     }
 
     @Test

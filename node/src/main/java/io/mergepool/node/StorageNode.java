@@ -5,6 +5,7 @@ import io.grpc.Server;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerInterceptors;
 import io.mergepool.common.BearerTokens;
+import io.mergepool.common.CallerLookup;
 import io.mergepool.common.GrpcChannels;
 import io.mergepool.common.GrpcServers;
 import io.mergepool.common.MergepoolException;
@@ -230,9 +231,12 @@ final class StorageNode implements Incarnation {
         peerService = new PeerGrpcService(localOwner, host, catalog, barrier, membership, requestThreads);
         // The last interceptor of a service runs first.
         ServerInterceptor secretCheck = BearerTokens.createServerInterceptor(settings.secrets()::acceptsClusterSecret);
+        CallerLookup callers = token -> catalog.getSnapshot()
+                .findTenantName(token)
+                .or(() -> CallerLookup.fromSecrets(settings.secrets()).findCallerName(token));
         server = new CallExecutors(tenantThreads, catalog::getSnapshot, catalog::getWaiterCount)
                 .configureBuilder(GrpcServers.configureBuilder(
-                        networkThreads.createServerBuilder(bindAddress), settings.listener(), settings.tls()))
+                        networkThreads.createServerBuilder(bindAddress), settings.listener(), settings.tls(), callers))
                 .intercept(new StoreFailureInterceptor(store.getHealth()))
                 .intercept(new RejectedSecretCounter(
                         registry, Set.of(JobServiceGrpc.SERVICE_NAME, PeerServiceGrpc.SERVICE_NAME)))

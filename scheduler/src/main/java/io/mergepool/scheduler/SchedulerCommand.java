@@ -1,5 +1,6 @@
 package io.mergepool.scheduler;
 
+import io.mergepool.common.CallerLookup;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.EventLoop;
 import io.mergepool.common.GrpcServers;
@@ -135,7 +136,7 @@ public final class SchedulerCommand implements Callable<Integer> {
                         loop,
                         config,
                         provider,
-                        GrpcServers.createBuilder(listener, tls)
+                        GrpcServers.createBuilder(listener, tls, CallerLookup.fromSecrets(secrets))
                                 .withOption(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
                                 .intercept(new RejectedSecretCounter(
                                         statusServer.getRegistry(), Set.of(PoolServiceGrpc.SERVICE_NAME))),
