@@ -30,23 +30,23 @@ final class DomainPushdown {
     private final Relation outerRelation;
     private final List<ColumnReference> outerColumns;
     private final Map<Integer, Expanded> expansionsBySharedId;
-    private final Predicate<Relation> isGuarded;
+    private final Predicate<Relation> needsDomain;
 
     /** The rows of a subquery for each value of the domain, which is in {@code domainColumns}. */
     record Expanded(Relation relation, List<ColumnReference> domainColumns) {}
 
     /**
      * @param expansionsBySharedId the shared subplans that have been expanded for this domain; receives further ones
-     * @param isGuarded whether a relation must be evaluated only for the domain's values even if it reads none of them
+     * @param needsDomain whether a relation counts as correlated, so that it is evaluated for each value of the domain
      */
     DomainPushdown(
             ColumnAllocator allocator,
             Relation outerRelation,
             List<ColumnReference> outerColumns,
             Map<Integer, Expanded> expansionsBySharedId,
-            Predicate<Relation> isGuarded) {
+            Predicate<Relation> needsDomain) {
         this.expansionsBySharedId = expansionsBySharedId;
-        this.isGuarded = isGuarded;
+        this.needsDomain = needsDomain;
         this.allocator = allocator;
         this.outerRelation = outerRelation;
         this.outerColumns = outerColumns;
@@ -219,6 +219,10 @@ final class DomainPushdown {
     }
 
     private boolean isCorrelated(Relation relation) {
-        return !Collections.disjoint(Relations.findOuterColumns(relation), outerColumns) || isGuarded.test(relation);
+        return needsDomain.test(relation);
+    }
+
+    static boolean readsAny(Relation relation, List<ColumnReference> outerColumns) {
+        return !Collections.disjoint(Relations.findOuterColumns(relation), outerColumns);
     }
 }

@@ -29,6 +29,6 @@ public final class DomainSource {
                 relation,
                 outerColumns,
                 expansionsByOuterColumns.computeIfAbsent(outerColumns, _ -> new HashMap<>()),
-                _ -> false);
+                input -> DomainPushdown.readsAny(input, outerColumns));
     }
 }

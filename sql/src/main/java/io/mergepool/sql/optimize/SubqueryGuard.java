@@ -9,9 +9,11 @@ import io.mergepool.sql.relation.Calls;
 import io.mergepool.sql.relation.ColumnAllocator;
 import io.mergepool.sql.relation.Relation;
 import io.mergepool.sql.relation.Relations;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Keeps a subquery in a branch of CASE or COALESCE from failing for the outer rows that do not take that branch. The
@@ -71,12 +73,17 @@ public final class SubqueryGuard {
                                 ColumnType.BOOLEAN)),
                         List.of(isValueSelected)),
                 List.of(isValueSelected));
+        // The columns of queries further out pass through the domain too, because the guard may protect their use.
+        List<ColumnReference> domainColumns = new ArrayList<>(outerColumns);
+        Relations.findOuterColumns(subquery).stream()
+                .filter(column -> !sourceIds.get(column.index()))
+                .forEach(domainColumns::add);
+        domainColumns.add(isValueSelected);
+        // A shared subplan that reads no column of the source may also occur outside the subquery.
+        Predicate<Relation> needsDomain = relation -> DomainPushdown.readsAny(relation, outerColumns)
+                || (!(relation instanceof Relation.Shared) && needsGuard(relation));
         DomainPushdown.Expanded expanded = new DomainPushdown(
-                        allocator,
-                        selectedValues,
-                        outerColumns.isEmpty() ? List.of(isValueSelected) : outerColumns,
-                        new HashMap<>(),
-                        SubqueryGuard::needsGuard)
+                        allocator, selectedValues, domainColumns, new HashMap<>(), needsDomain)
                 .expandRelation(subquery);
         return Relations.addFilter(expanded.relation(), Relations.matchColumns(outerColumns, expanded.domainColumns()));
     }
