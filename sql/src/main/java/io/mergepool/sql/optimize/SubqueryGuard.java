@@ -79,9 +79,9 @@ public final class SubqueryGuard {
                 .filter(column -> !sourceIds.get(column.index()))
                 .forEach(domainColumns::add);
         domainColumns.add(isValueSelected);
-        // A shared subplan that reads no column of the source may also occur outside the subquery.
+        // A WITH query that reads no column of the source may also occur outside the subquery.
         Predicate<Relation> needsDomain = relation -> DomainPushdown.readsAny(relation, outerColumns)
-                || (!(relation instanceof Relation.Shared) && needsGuard(relation));
+                || (!allocator.isNamedQuery(relation) && needsGuard(relation));
         DomainPushdown.Expanded expanded = new DomainPushdown(
                         allocator, selectedValues, domainColumns, new HashMap<>(), needsDomain)
                 .expandRelation(subquery);
