@@ -10,6 +10,7 @@ import org.apache.arrow.flight.GetSessionOptionsRequest;
 import org.apache.arrow.flight.SessionOptionValueFactory;
 import org.apache.arrow.flight.sql.FlightSqlClient;
 import org.apache.arrow.vector.DecimalVector;
+import org.apache.arrow.vector.UInt8Vector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,22 @@ class FlightSqlProtocolTest {
                         .getSessionOptions(new GetSessionOptionsRequest(), HEADERS)
                         .getSessionOptions())
                 .containsEntry("catalog", SessionOptionValueFactory.makeSessionOptionValue("mergepool"));
+    }
+
+    @Test
+    void bindsUnsignedLongAsInteger() throws Exception {
+        FlightSqlClient.PreparedStatement statement = server.sqlClient.prepare("SELECT 7 / ?", HEADERS);
+        try (UInt8Vector vector = new UInt8Vector("value", server.allocator)) {
+            vector.setSafe(0, 2);
+            vector.setValueCount(1);
+            statement.setParameters(VectorSchemaRoot.of(vector));
+
+            assertThat(server.readRows(
+                            statement.execute(HEADERS).getEndpoints().getFirst().getTicket(), "acme"))
+                    .containsExactly(List.of(3));
+        } finally {
+            statement.close(HEADERS);
+        }
     }
 
     /** Binds each of {@code values} as one row of parameters, and returns the first column of the result. */

@@ -64,7 +64,7 @@ class SelectTest {
             CASE WHEN id > 1 THEN (SELECT 100 / amount FROM orders WHERE customer_id = c.id) END => null;3;2
             CASE WHEN id > 1 THEN 5 IN (SELECT 100 / amount FROM orders) END => null;true;true
             CASE WHEN divisor <> 0 THEN (SELECT sum(amount / c.divisor) FROM orders) IN (SELECT 55) END => null;true;null
-            (SELECT max(CASE WHEN c.divisor <> 0 THEN (SELECT min(p.id) FROM (SELECT * FROM orders WHERE id >= c.id ORDER BY id LIMIT 3) p WHERE p.amount = 100 / c.divisor) END) FROM orders o) => null;4;null
+            (SELECT max(o.id + CASE WHEN c.divisor <> 0 THEN (SELECT min(p.id) FROM (SELECT * FROM orders WHERE id >= c.id ORDER BY id LIMIT 3) p WHERE p.amount = 100 / c.divisor) END) FROM orders o) => null;8;null
             (SELECT max(CASE WHEN c.divisor <> 0 THEN o.id IN (SELECT amount / 5 / c.divisor FROM orders ORDER BY 1 LIMIT 2) END) FROM orders o) => null;true;null
             (SELECT max(CASE WHEN c.divisor <> 0 THEN (SELECT sum(p.amount / c.divisor) FROM orders p WHERE p.id = o.id) END) FROM orders o) => null;25;null
             """)

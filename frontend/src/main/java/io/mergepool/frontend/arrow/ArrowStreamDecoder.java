@@ -3,6 +3,7 @@ package io.mergepool.frontend.arrow;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 import static io.mergepool.query.value.SqlErrors.createUnsupported;
 
+import com.google.common.collect.Lists;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.ColumnType;
@@ -17,6 +18,7 @@ import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.value.Batches;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -52,7 +54,20 @@ public final class ArrowStreamDecoder {
     private long decodedRowCount;
 
     /** A record batch. Each column has our type that holds every value of its Arrow type. */
-    public record DecodedBatch(List<String> names, List<ColumnType> types, RowBatch rows) {}
+    public record DecodedBatch(List<String> names, List<ColumnType> types, List<ArrowType> arrowTypes, RowBatch rows) {
+        /** Returns a row whose values act as literals: a uint64 is an integer, and a DECIMAL only where BIGINT ends. */
+        public @Nullable Object[] readParameters(int rowIndex) {
+            @Nullable Object[] row = Batches.readRow(rows, types, rowIndex);
+            for (int index = 0; index < row.length; index++) {
+                if (arrowTypes.get(index) instanceof ArrowType.Int
+                        && row[index] instanceof BigDecimal number
+                        && number.unscaledValue().bitLength() < Long.SIZE) {
+                    row[index] = number.longValue();
+                }
+            }
+            return row;
+        }
+    }
 
     /** @param indexType the type of the column's values if they are indexes into a dictionary, otherwise null */
     private record StreamField(
@@ -211,7 +226,8 @@ public final class ArrowStreamDecoder {
                                     describeValue));
         }
         decodedRowCount += rowCount;
-        return new DecodedBatch(names, types, new RowBatch(rowCount, columns, null));
+        return new DecodedBatch(
+                names, types, Lists.transform(fields, StreamField::valueType), new RowBatch(rowCount, columns, null));
     }
 
     private ColumnVector lookUpEntries(

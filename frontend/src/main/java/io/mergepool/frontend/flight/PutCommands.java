@@ -13,7 +13,6 @@ import io.mergepool.protocol.SqlRows;
 import io.mergepool.protocol.StatementHandle;
 import io.mergepool.query.Session;
 import io.mergepool.query.SqlLimits;
-import io.mergepool.query.value.Batches;
 import io.mergepool.query.value.SqlValues;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -127,7 +126,7 @@ record PutCommands(
         public void addBatch(ArrowStreamDecoder.DecodedBatch batch) {
             hasColumns |= !batch.types().isEmpty();
             for (int rowIndex = 0; hasColumns && rowIndex < batch.rows().rowCount(); rowIndex++) {
-                @Nullable Object[] row = Batches.readRow(batch.rows(), batch.types(), rowIndex);
+                @Nullable Object[] row = batch.readParameters(rowIndex);
                 if (isTagged) {
                     TaggedParameters.decodeRow(row);
                 }
