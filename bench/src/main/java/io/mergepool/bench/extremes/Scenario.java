@@ -33,7 +33,21 @@ enum Scenario {
     SCHEMA_CHANGES(StatementScenarios::alterTable),
     MANY_CONNECTIONS(WriteScenarios::openManyConnections),
     MANY_PRODUCERS(WriteScenarios::writeWithManyProducers),
-    VERSIONED_WRITES(WriteScenarios::writeVersionedRows);
+    VERSIONED_WRITES(WriteScenarios::writeVersionedRows),
+    COMPOSITE_KEYS(WriteScenarios::writeCompositeKeys),
+    WIDE_INSERTS(ExpansionScenarios::insertIntoWideTable),
+    KEY_LISTS(ExpansionScenarios::selectKeyLists),
+    FILTERED_UNIONS(ExpansionScenarios::filterUnionByList),
+    LONG_TEXT_JOINS(ExpansionScenarios::joinOnLongText),
+    TEXT_SEARCHES(ExpansionScenarios::searchLongText),
+    SLOW_DELETE(ExpansionScenarios::ingestDuringSlowDelete),
+    PARAMETER_ROWS(StreamScenarios::bindManyRows),
+    EXPANDED_PARAMETERS(StreamScenarios::insertExpandedParameters),
+    CONVERTED_INGEST(StreamScenarios::ingestConvertedText),
+    ADDED_COLUMNS(CatalogScenarios::addColumnsAfterIngest),
+    CONCURRENT_DDL(CatalogScenarios::createTablesConcurrently),
+    PARTITION_DROPS(CatalogScenarios::dropManyPartitions),
+    ADMIN_CALLS(CatalogScenarios::sendConcurrentAdminCalls);
 
     interface Action {
         void runScenario(ScenarioContext context) throws IOException, InterruptedException;

@@ -5,11 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.Status;
 import io.mergepool.bench.load.TaskGroup;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.client.QueryResult;
 import io.mergepool.cluster.LocalCluster;
 import io.mergepool.cluster.Role;
+import io.mergepool.common.GrpcChannels;
+import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.TlsSettings;
 import io.mergepool.protocol.AdminServiceGrpc;
@@ -151,13 +156,22 @@ final class ScenarioContext implements AutoCloseable {
 
     /** @param options further entries of the WITH clause, each after a comma */
     Table createTable(int textColumnCount, int shardCount, String keyColumns, String options) {
+        return createTable(
+                textColumnCount,
+                "(k BIGINT%s, PRIMARY KEY (%s)) WITH (shard_count = %d%s)"
+                        .formatted(formatList(textColumnCount, ", c%d VARCHAR", ""), keyColumns, shardCount, options));
+    }
+
+    /** Joins the results of {@code format} for the numbers below {@code count}. */
+    static String formatList(int count, String format, String delimiter) {
+        return IntStream.range(0, count).mapToObj(format::formatted).collect(Collectors.joining(delimiter));
+    }
+
+    /** @param definition the text of the CREATE TABLE statement after the name */
+    Table createTable(int textColumnCount, String definition) {
         Table table = new Table("t" + LAST_TABLE_NUMBER.incrementAndGet(), textColumnCount);
         tables.add(table);
-        String columns = IntStream.range(0, textColumnCount)
-                .mapToObj(index -> ", c" + index + " VARCHAR")
-                .collect(Collectors.joining());
-        tableClient.execute("CREATE TABLE IF NOT EXISTS %s (k BIGINT%s, PRIMARY KEY (%s)) WITH (shard_count = %d%s)"
-                .formatted(table.name, columns, keyColumns, shardCount, options));
+        tableClient.execute("CREATE TABLE IF NOT EXISTS " + table.name + " " + definition);
         return table;
     }
 
@@ -240,6 +254,18 @@ final class ScenarioContext implements AutoCloseable {
         return ingests;
     }
 
+    /** Returns a channel to one node with the tenant's token, which stays open until the scenario ends. */
+    ManagedChannel openChannel() {
+        ManagedChannel channel =
+                new GrpcChannels(TlsSettings.DISABLED, cluster.loadTenantToken(TENANT_NAME)).createChannel(nodeAddress);
+        cleanups.push(channel::shutdownNow);
+        return channel;
+    }
+
+    void countOutcome(Status status, Metadata trailers) {
+        outcomes.add(status.isOk() ? "OK: stream" : describeError(GrpcErrors.toMergepoolException(status, trailers)));
+    }
+
     void pauseCompaction() {
         cleanups.push(() -> setCompactionPaused(false));
         setCompactionPaused(true);
@@ -265,7 +291,7 @@ final class ScenarioContext implements AutoCloseable {
     }
 
     /** Interrupts the threads that still run one retry timeout after the deadline, which cancels their requests. */
-    private void runThreads(int threadCount, TaskGroup.Task task) throws InterruptedException {
+    void runThreads(int threadCount, TaskGroup.Task task) throws InterruptedException {
         try (TaskGroup tasks = new TaskGroup()) {
             for (int index = 0; index < threadCount; index++) {
                 tasks.startPlatformThread("scenario", task);

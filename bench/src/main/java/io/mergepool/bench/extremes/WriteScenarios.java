@@ -76,6 +76,15 @@ final class WriteScenarios {
         });
     }
 
+    /** A page holds one row, so the key of every merged row is in its file's metadata. */
+    static void writeCompositeKeys(ScenarioContext context) throws InterruptedException {
+        int columnCount = context.drawSize(4, 64);
+        int rowCount = 1024 / columnCount;
+        Table table = context.createTable(
+                columnCount, context.drawShardCount(1), ScenarioContext.formatList(columnCount, "c%d", ", "));
+        context.repeatStep(2, number -> context.ingestRows(table, number * rowCount, rowCount, 16_000, true));
+    }
+
     static void writeLargeBatches(ScenarioContext context) throws InterruptedException {
         int writerCount = context.drawSize(8, 32);
         int valueBytes = context.drawSize(8, 1000);
