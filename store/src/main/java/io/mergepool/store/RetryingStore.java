@@ -2,6 +2,7 @@ package io.mergepool.store;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.EventLoop;
+import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.store.ObjectStore.ObjectAttributes;
 import io.mergepool.store.ObjectStore.ObjectSummary;
@@ -14,12 +15,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Repeats store requests until their outcome is known. Call it on the event loop; futures complete there. A future
  * fails only after {@link #close}, with UNAVAILABLE.
  */
 public final class RetryingStore implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RetryingStore.class);
+
     /**
      * The outcome of a conditional write.
      *
@@ -89,10 +94,24 @@ public final class RetryingStore implements AutoCloseable {
                 .sendRequest();
     }
 
+    /**
+     * Deletes garbage. Keys whose deletion the store denies stay, for a later sweep to find: repeating the request would
+     * stop the caller's other deletions, and make {@link #findRefusal} refuse every write.
+     */
     public CompletableFuture<Void> delete(List<String> keys) {
         return keys.isEmpty()
                 ? CompletableFuture.completedFuture(null)
-                : retries.createRequest(() -> store.delete(keys)).sendRequest();
+                : retries.createRequest(() -> store.delete(keys).exceptionallyCompose(RetryingStore::ignoreDenial))
+                        .sendRequest();
+    }
+
+    private static CompletableFuture<Void> ignoreDenial(Throwable error) {
+        MergepoolException cause = GrpcErrors.toMergepoolException(error);
+        if (cause.getCode() != ErrorCode.PERMISSION_DENIED) {
+            return CompletableFuture.failedFuture(error);
+        }
+        LOGGER.warn("Garbage stays in the bucket until a later sweep: {}", cause.getMessage());
+        return CompletableFuture.completedFuture(null);
     }
 
     /**

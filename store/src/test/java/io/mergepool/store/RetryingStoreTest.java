@@ -43,7 +43,9 @@ final class RetryingStoreTest {
                 }
                 writeRequestCount += method.getName().equals("putIfAbsent") ? 1 : 0;
                 CompletableFuture<Object> response = new CompletableFuture<>();
-                if (writeError != null && method.getName().startsWith("put")) {
+                if (writeError != null
+                        && (method.getName().startsWith("put")
+                                || method.getName().equals("delete"))) {
                     response.completeExceptionally(writeError);
                 } else if (requestsToDropCount > 0) {
                     requestsToDropCount--;
@@ -210,5 +212,27 @@ final class RetryingStoreTest {
 
         loop.advanceTime(Duration.ofMillis(200));
         assertThat(writes).allSatisfy(write -> assertThat(write).isCompletedWithValueMatching(WriteResult::isApplied));
+    }
+
+    @Test
+    void endsDeniedDeletionWithoutRefusingWrites() {
+        writeError = new MergepoolException(ErrorCode.PERMISSION_DENIED, "AccessDenied");
+        CompletableFuture<Void> deletion = store.delete(List.of("locked"));
+        loop.advanceTime(Duration.ofSeconds(1));
+
+        assertThat(deletion).isCompleted();
+        assertThat(store.findRefusal()).isEmpty();
+    }
+
+    @Test
+    void repeatsDeletionThroughOutage() {
+        bucket.put("garbage", ByteBuffer.allocate(1)).join();
+        writeError = new MergepoolException(ErrorCode.UNAVAILABLE, "No leader");
+        CompletableFuture<Void> deletion = store.delete(List.of("garbage"));
+        loop.advanceTime(Duration.ofMinutes(1));
+        writeError = null;
+
+        assertThat(loop.runUntil(deletion::isDone, Duration.ofMinutes(1))).isTrue();
+        assertThat(bucket.get("garbage").join()).isEmpty();
     }
 }
