@@ -124,7 +124,8 @@ public final class ExecutorCommand implements Callable<Integer> {
                     address -> metrics.instrumentOwner(owners.getOwner(address)),
                     runner);
             metrics.registerSlots(slotCount, worker);
-            var _ = worker.getTermination().thenRun(shutdown::requestShutdown);
+            // The scheduler's drain has the same timeout as that of SIGTERM.
+            var _ = worker.getDrainStart().thenRun(shutdown::requestShutdown);
             worker.start();
             statusServer.setReadinessCheck(() -> !shutdown.isRequested());
             LOGGER.info("Executor {} started: slotCount={}, statusPort={}", name, slotCount, statusServer.getPort());

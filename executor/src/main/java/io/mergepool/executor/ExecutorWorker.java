@@ -40,6 +40,7 @@ public final class ExecutorWorker {
     /** The successors of attempts that have announced their end. */
     private final Deque<Attempt> waitingAttempts = new ArrayDeque<>();
 
+    private final CompletableFuture<Void> drainStart = new CompletableFuture<>();
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final AtomicInteger busySlotCount = new AtomicInteger();
     private boolean isDraining;
@@ -75,6 +76,11 @@ public final class ExecutorWorker {
         return termination;
     }
 
+    /** Completes when a drain has started, whether the scheduler or {@link #drain} requested it. */
+    public CompletableFuture<Void> getDrainStart() {
+        return drainStart;
+    }
+
     public int getBusySlotCount() {
         return busySlotCount.get();
     }
@@ -84,6 +90,7 @@ public final class ExecutorWorker {
             return;
         }
         isDraining = true;
+        drainStart.complete(null);
         link.announceDrain();
         loop.schedule(DRAIN_GRACE_PERIOD, () -> interruptAttempts(attempt -> !attempt.isMergingDeltas()));
         loop.schedule(DELTA_MERGE_GRACE_PERIOD, () -> interruptAttempts(_ -> true));

@@ -71,6 +71,19 @@ class ExecutorWorkerTest {
         assertThat(owner.reports).hasSize(3);
     }
 
+    @Test
+    void reportsSchedulersDrainWhileMergeDoesNotStop() {
+        worker.start();
+        loop.advanceTime(Duration.ZERO);
+        assignJob(1);
+
+        directives.onNext(ExecutorDirective.newBuilder().setShouldDrain(true).build());
+        loop.advanceTime(Duration.ofSeconds(1));
+
+        assertThat(worker.getDrainStart()).isDone();
+        assertThat(worker.getTermination()).isNotDone();
+    }
+
     private void assignJob(long assignmentId) {
         directives.onNext(ExecutorDirective.newBuilder()
                 .addAssignments(Assignment.newBuilder()

@@ -14,6 +14,7 @@ final class DeferredJobs {
     private final String tenantName;
     private final Map<String, JobDescriptor> jobs = new LinkedHashMap<>();
     private double workSeconds;
+    private boolean isBackingOff;
     private EventLoop.@Nullable Timer retryTimer;
 
     DeferredJobs(String tenantName) {
@@ -49,6 +50,15 @@ final class DeferredJobs {
                 .toList();
         selectedJobs.forEach(job -> removeJob(job.getJobId()));
         return selectedJobs;
+    }
+
+    /** Returns whether the retry timer is waiting out a refusal. */
+    boolean isBackingOff() {
+        return isBackingOff;
+    }
+
+    void setBackingOff(boolean value) {
+        isBackingOff = value;
     }
 
     /** Cancels the previous timer. */

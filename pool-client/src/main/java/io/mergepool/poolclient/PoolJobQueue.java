@@ -1,5 +1,7 @@
 package io.mergepool.poolclient;
 
+import static java.util.Objects.requireNonNull;
+
 import io.grpc.ManagedChannel;
 import io.mergepool.common.EventLoop;
 import io.mergepool.common.JobQueue;
@@ -231,10 +233,15 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
         long retryAfterMillis = Math.max(RETRY_BATCH_INTERVAL.toMillis(), directive.getRetryAfterMillis());
         for (String tenantName : tenantNames) {
             markChanged(changedTenantNames, tenantName);
-            scheduleRetry(
-                    tenantName,
-                    MIN_JOBS_PER_RETRY,
-                    Duration.ofMillis(random.nextLong(retryAfterMillis, retryAfterMillis * 2)));
+            DeferredJobs deferredJobs = requireNonNull(deferredJobsByTenant.get(tenantName));
+            // Frequent refusals of new jobs would otherwise postpone the retry of the older ones indefinitely.
+            if (!deferredJobs.isBackingOff()) {
+                scheduleRetry(
+                        tenantName,
+                        MIN_JOBS_PER_RETRY,
+                        Duration.ofMillis(random.nextLong(retryAfterMillis, retryAfterMillis * 2)));
+                deferredJobs.setBackingOff(true);
+            }
         }
     }
 
@@ -244,6 +251,7 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
             return;
         }
         deferredJobs.setRetryTimer(loop.schedule(delay, () -> {
+            deferredJobs.setBackingOff(false);
             if (!link.isConnected()) {
                 return;
             }

@@ -116,6 +116,22 @@ class PoolJobQueueTest {
     }
 
     @Test
+    void retriesDeferredJobWhileNewJobsAreRefusedFrequently() {
+        connectQueue();
+        first.mode = Mode.REFUSING;
+        queue.submitJob(createJob("old", 0.5));
+        advanceSeconds(0.2);
+        first.updates.clear();
+
+        for (int index = 0; index < 20; index++) {
+            queue.submitJob(createJob("new-" + index, 0.6 + index / 100.0));
+            advanceSeconds(0.2);
+        }
+
+        assertThat(first.listSubmittedJobs()).map(JobDescriptor::getJobId).contains("old");
+    }
+
+    @Test
     void spreadsConnectionsOverLiveSchedulersAndClosesThoseToDeadOnes() {
         FakeScheduler third = new FakeScheduler();
         second.mode = Mode.ACTIVE;
