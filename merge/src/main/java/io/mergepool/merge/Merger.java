@@ -127,7 +127,7 @@ public final class Merger {
                 TemporaryRuns runs =
                         new TemporaryRuns(spillDirectory, getMaxRunMemoryBytes(), environment.getBufferPool())) {
             OutputFiles outputs = new OutputFiles(
-                    layout,
+                    schema,
                     scratch,
                     targetFileBytes,
                     partitionKeyIndex,

@@ -2,6 +2,7 @@ package io.mergepool.merge;
 
 import com.google.common.collect.Lists;
 import io.mergepool.format.EncodedFile;
+import io.mergepool.format.TableSchema;
 import io.mergepool.format.parquet.BaseFileLayout;
 import io.mergepool.format.parquet.BaseFileWriter;
 import io.mergepool.format.parquet.PageScratch;
@@ -38,6 +39,7 @@ final class OutputFiles {
     private record FileRows(FileKey file, int start, int rowCount) {}
 
     private final BaseFileLayout layout;
+    private final TableSchema schema;
     private final PageScratch scratch;
     private final long targetFileBytes;
     private final int interleavedKeyIndex;
@@ -57,13 +59,14 @@ final class OutputFiles {
      * @param maxGroupCount how many files of interleaved partitions the job's size justifies
      */
     OutputFiles(
-            BaseFileLayout layout,
+            TableSchema schema,
             PageScratch scratch,
             long targetFileBytes,
             int interleavedKeyIndex,
             long maxGroupCount,
             Supplier<String> fileNames) {
-        this.layout = layout;
+        this.schema = schema;
+        this.layout = BaseFileLayout.create(schema);
         this.scratch = scratch;
         this.targetFileBytes = targetFileBytes;
         this.interleavedKeyIndex = interleavedKeyIndex;
@@ -117,9 +120,18 @@ final class OutputFiles {
                     file.writer.computePageRowCount(window.getAverageRowBytes()));
             outputs.put(rows, file);
         }
+        boolean hasTombstones = files.stream()
+                .flatMapToInt(rows -> Arrays.stream(selection, rows.start, rows.start + rows.rowCount))
+                .anyMatch(rowIndex -> window.getDeletedFlags()[rowIndex] != 0);
         for (int index = 0; index < layout.columns().size(); index++) {
             int columnIndex = index;
             ColumnBuffer column = window.readColumn(columnIndex);
+            // An ingested tombstone may have values, which no statement could erase.
+            if (hasTombstones
+                    && layout.columns().get(columnIndex).isNullable()
+                    && !schema.isVersionColumn(columnIndex)) {
+                column.clearRows(window.getDeletedFlags());
+            }
             outputs.forEach((rows, file) -> {
                 file.writer.writeColumn(columnIndex, column);
                 if (layout.getType(columnIndex).isBytes()) {
@@ -198,6 +210,7 @@ final class OutputFiles {
                     encoded.data(),
                     encoded.metadata().toBuilder()
                             .addAllSizeSampleRows(file.sampler.getSampledRows())
+                            .setAreTombstonesCleared(true)
                             .build()));
             idleWriter = file.writer;
         }

@@ -14,7 +14,11 @@ import io.mergepool.format.parquet.BaseFiles;
 import io.mergepool.protocol.Checkpoint;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.MergeSpecification;
+import io.mergepool.protocol.SchemaMessage;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalInt;
@@ -24,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class OutputFilesTest {
     private static final int ROW_COUNT = 200_000;
@@ -122,5 +127,48 @@ final class OutputFilesTest {
         assertThat(mergeRows(createSchema(true), 20_000, 1, 256 << 20, index -> createText(20 + index % 10)))
                 .singleElement()
                 .matches(file -> file.getSizeSampleRowsCount() == 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, ROW_COUNT})
+    void keepsOnlyKeyAndVersionOfTombstone(int rowCount) {
+        List<Column> columns = List.of(
+                new Column("id", ColumnType.BIGINT, false),
+                new Column("version", ColumnType.BIGINT, false),
+                new Column("card", ColumnType.VARCHAR, true),
+                new Column("amount", ColumnType.BIGINT, true));
+        SchemaMessage.Builder message =
+                new TableSchema(columns, List.of(0), OptionalInt.empty()).toMessage().toBuilder();
+        message.getVersioningBuilder().setColumnIndex(1).setTombstoneRetentionSeconds(1);
+        TableSchema schema = TableSchema.fromMessage(message.build());
+        RowBatchBuilder rows = new RowBatchBuilder(schema.getColumnTypes());
+        List<List<Object>> expectedRows = new ArrayList<>();
+        for (long id = 0; id < rowCount; id++) {
+            boolean isTombstone = id % 3 == 0;
+            List<Object> row = Arrays.asList(id, id + 1, id % 5 == 0 ? null : isTombstone ? "erased" : "kept", id);
+            rows.appendValues(row, isTombstone);
+            expectedRows.add(isTombstone ? Arrays.asList(id, id + 1, null, null) : row);
+        }
+        MergeSpecification specification = MergeSpecification.newBuilder()
+                .setSchema(schema.toMessage())
+                .addInputs(environment.addFile(DeltaFile.write("delta", schema, List.of(rows.build()), 1)))
+                .setTargetFileBytes(TARGET_FILE_BYTES)
+                .build();
+
+        List<FileMetadata> files = new Merger(
+                        specification, Checkpoint.getDefaultInstance(), "output-", spillDirectory, environment)
+                .run()
+                .getOutputsList();
+
+        List<List<Object>> storedRows = new ArrayList<>();
+        for (FileMetadata file : files) {
+            byte[] content = environment.files.get(file.getName());
+            assertThat(file.getAreTombstonesCleared()).isTrue();
+            assertThat(new String(content, StandardCharsets.ISO_8859_1).contains("erased"))
+                    .isFalse();
+            storedRows.addAll(
+                    RowBatches.toObjects(BaseFiles.read(content, schema).rows(), schema.getColumnTypes()));
+        }
+        assertThat(storedRows).isEqualTo(expectedRows);
     }
 }

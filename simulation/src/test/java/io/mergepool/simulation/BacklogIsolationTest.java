@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.protocol.JobStatus;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.write.BacklogBound;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +93,64 @@ class BacklogIsolationTest {
         script.simulator.waitForResult(script.owner.host.acquireShard(SHARD));
 
         script.upsertRows(3, 1);
+        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
+    }
+
+    @Test
+    void admitsWritesThroughPoolOutageWithMoreShardsThanTheFileBound() {
+        ScriptedCluster script = new ScriptedCluster(new BacklogBound(1_000_000, 1L << 30, 16));
+        List<ShardId> shards = LongStream.range(2, 22)
+                .mapToObj(id -> ShardId.newBuilder().setTableId(id).build())
+                .toList();
+        shards.forEach(shard -> script.createShard(shard, "tenant"));
+        for (int index = 0; index < 12; index++) {
+            script.upsertRows(index, index);
+            for (ShardId shard : shards) {
+                script.simulator.waitForResult(
+                        script.owner.host.write(shard, BatchCodec.encode(script.createUpserts(1, index)), null));
+            }
+            script.simulator.advanceTime(Duration.ofSeconds(5));
+        }
+        shards.forEach(shard -> script.simulator.waitForResult(script.owner.host.releaseShard(shard)));
+        script.beginQueuedJob().installResult();
+        script.verifyRows();
+    }
+
+    @Test
+    void withdrawsJobWhoseInputsAFlushIsReplacing() {
+        ScriptedCluster script = new ScriptedCluster(new BacklogBound(1_000_000, 1L << 30, 2));
+        for (int index = 0; index < 2; index++) {
+            script.upsertRows(1, index);
+            script.simulator.advanceTime(Duration.ofSeconds(5));
+        }
+        String jobId = script.waitForJob(JobStatus.State.QUEUED).getJob().getJobId();
+        script.injectManifestFault(SimulatedBucket.Fault.HOLD);
+        script.upsertRows(1, 2);
+        script.waitUntil(() -> script.cluster.bucket.getHeldRequestCount() > 0);
+
+        assertThatThrownBy(() -> script.beginAttempt(jobId)).hasMessageContaining("A flush is replacing the inputs");
+
+        script.cluster.bucket.releaseHeldRequests();
+        script.beginQueuedJob().installResult();
+        script.verifyRows();
+    }
+
+    @Test
+    void refusesLargeRowsWhileShardCanStillBeLoaded() {
+        ScriptedCluster script = new ScriptedCluster(new BacklogBound(1_000_000, 1L << 40, 10_000));
+        RowBatchBuilder rows = new RowBatchBuilder(script.cluster.table.schema().getColumnTypes());
+        String name = "x".repeat(1 << 20);
+        LongStream.range(0, 50).forEach(_ -> rows.appendUpsert(0L, 1L, name, 1L, 0L));
+        RowBatch batch = rows.build();
+
+        assertRefused(
+                () -> LongStream.range(0, 20).forEach(_ -> {
+                    script.writeRows(batch, null);
+                    script.simulator.advanceTime(Duration.ofSeconds(1));
+                }),
+                "bytes in rows of at least");
+
+        script.restartOwner();
         assertThat(script.queryRows()).isEqualTo(script.expectedRows);
     }
 }

@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergepool.format.key.PartitionRanges;
 import io.mergepool.format.vector.Values;
 import io.mergepool.protocol.PartitionRange;
+import io.mergepool.protocol.RequestId;
+import io.mergepool.storage.ShardSnapshot;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +64,64 @@ class PartitionDropTest {
         }
 
         script.verifyRows();
+    }
+
+    @Test
+    void deletesFilesWhileTruncationsRepeat() {
+        ShardSnapshot snapshot = null;
+        List<String> pinnedNames = List.of();
+        for (int number = 0; number < 30; number++) {
+            script.upsertRows(number, 1);
+            if (number == 3) {
+                script.compactFully();
+                pinnedNames = script.getLiveNames();
+                snapshot = script.owner.host.acquireSnapshot(SHARD);
+            }
+            truncateShard(number);
+            script.simulator.advanceTime(Duration.ofSeconds(2));
+        }
+
+        assertThat(script.listStoredFiles()).containsAll(pinnedNames).hasSizeLessThan(6);
+        assertThat(TestTable.readRows(script.simulator, snapshot)).containsOnlyKeys(1L);
+        script.verifyRows();
+    }
+
+    @Test
+    void keepsInputsOfAttemptThroughTruncation() {
+        script.simulator.advanceTime(ScriptedCluster.COLLECTION_DURATION.plusSeconds(5));
+        script.upsertRows(1, 1);
+        ScriptedCluster.Attempt attempt = script.beginDeltaMerge();
+
+        truncateShard(1);
+
+        script.simulator.advanceTime(Duration.ofSeconds(7));
+        assertThat(script.listStoredFiles()).containsAll(attempt.getInputNames());
+        script.simulator.advanceTime(Duration.ofSeconds(10));
+        assertThat(script.listStoredFiles()).isEmpty();
+    }
+
+    @Test
+    void readsNoDeltaFileForADrop() {
+        script.upsertRows(1, 1, 17);
+        expectDrop(id -> id == 1);
+        List<String> readNames = new ArrayList<>();
+        script.owner.fileCache.setDerivedDataFaults(name -> {
+            readNames.add(name);
+            return BucketFileCache.DerivedDataFault.NONE;
+        });
+
+        dropPartitions(firstDay);
+
+        assertThat(readNames).isEmpty();
+        script.verifyRows();
+    }
+
+    private void truncateShard(long batchNumber) {
+        RequestId requestId = ScriptedCluster.createRequestId("p", batchNumber);
+        script.cluster.bucketChecker.expectPartitionDrop(SHARD, requestId, _ -> true);
+        script.expectedRows.clear();
+        script.simulator.waitForResult(
+                script.owner.host.dropPartitions(SHARD, PartitionRange.getDefaultInstance(), requestId));
     }
 
     private void expectDrop(Predicate<Long> isDroppedId) {

@@ -307,4 +307,20 @@ class ShardHostTest {
         assertThat(script.cluster.bucketChecker.getInstallCount()).isZero();
         script.waitUntil(() -> script.cluster.bucketChecker.getInstallCount() == 1);
     }
+
+    @Test
+    void continuesRequestedFullMergeAfterRestart() {
+        ScriptedCluster merging = new ScriptedCluster();
+        merging.upsertRows(1, 1, 2, 3);
+        merging.compactFully();
+        merging.upsertRows(2, 1);
+        merging.beginDeltaMerge().installResult();
+        merging.requestCompaction(true);
+
+        merging.restartOwner();
+
+        merging.beginQueuedJob().installResult();
+        assertThat(merging.getLiveNames()).hasSize(1);
+        merging.waitUntil(() -> merging.getManifest().getFullMergeTargetSequence() == 0);
+    }
 }

@@ -153,4 +153,21 @@ class VersionColumnTest {
                 new PartitionRanges(script.cluster.table.schema()).selectValue(Values.createScalar(0)),
                 requestId));
     }
+
+    @Test
+    void endsTombstoneRetentionWithoutFurtherWrites() {
+        script.simulator.waitForResult(sendChanges(List.of(new Change(1, 5, true))));
+        script.compactFully();
+        script.simulator.advanceTime(RETENTION.minusMinutes(1));
+        script.compactFully();
+        assertThat(script.getLiveNames()).hasSize(1);
+
+        script.simulator.advanceTime(Duration.ofMinutes(2));
+        script.compactFully();
+
+        assertThat(script.getLiveNames()).isEmpty();
+        long manifestVersion = script.getManifest().getVersion();
+        script.simulator.advanceTime(RETENTION.multipliedBy(2));
+        assertThat(script.getManifest().getVersion()).isEqualTo(manifestVersion);
+    }
 }

@@ -14,6 +14,7 @@ import io.mergepool.format.key.DroppedPartitions;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
+import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.VisibilityCheckpoint;
 import io.mergepool.storage.cache.FileCache;
 import io.mergepool.storage.file.BaseFile;
@@ -42,8 +43,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +101,58 @@ public final class ShardTable implements AutoCloseable {
     /** Opens the live files of a manifest. Blocks to read the checkpoint, the delta files and the base files' metadata. */
     public static ShardTable open(
             TableSchema schema, List<FileMetadata> files, FileMetadata checkpoint, FileCache cache) {
+        return open(
+                schema,
+                files,
+                checkpoint,
+                cache,
+                (table, recovery) -> table.readDeltaFiles(
+                        files, (rows, firstSequence) -> table.replayRows(rows, firstSequence, recovery)));
+    }
+
+    /**
+     * Opens {@code files}, which are those of this closed table after a drop of {@code range}, with this table's in-memory
+     * rows instead of a replay. Call it at most once.
+     *
+     * @return nothing if those rows are not exactly the delta files', or if a base file has newer ones
+     */
+    public Optional<ShardTable> reopenAfterDrop(
+            PartitionRange range, List<FileMetadata> files, FileMetadata checkpoint) {
+        synchronized (pins) {
+            Preconditions.checkState(isClosed, "The table is still open");
+        }
+        Memtable rows = state.memoryRows();
+        if (rows.sequences.getRangeCount() == 0
+                || !rows.sequences.hasSameSequences(SequenceRanges.fromDeltaFiles(files))
+                || files.stream()
+                        .anyMatch(file -> file.getKind() != FileKind.DELTA
+                                && file.getMaxSequence() > rows.sequences.getStart(0))) {
+            return Optional.empty();
+        }
+        return Optional.of(open(
+                schema,
+                files,
+                checkpoint,
+                cache,
+                (table, _) -> table.adoptRows(rows.dropPartitions(range, DroppedPartitions.fromFiles(schema, files)))));
+    }
+
+    private void adoptRows(Memtable rows) {
+        List<SortedRun> runs = state.fileSet().runs;
+        if (!runs.isEmpty()) {
+            long[] sequences = rows.listUnsupersededSequences();
+            unsearchedWrites.addWrites(sequences, sequences.length, rows, runs);
+        }
+        hiddenRowLog.markIncomplete(rows.lastSequence + 1);
+        state = new ShardState(state.fileSet(), rows, state.lastChange());
+    }
+
+    private static ShardTable open(
+            TableSchema schema,
+            List<FileMetadata> files,
+            FileMetadata checkpoint,
+            FileCache cache,
+            BiConsumer<ShardTable, VisibilityRecovery> loadRows) {
         ShardTable table = new ShardTable(
                 schema,
                 files.stream().filter(file -> file.getKind() != FileKind.DELTA).toList(),
@@ -109,7 +164,7 @@ public final class ShardTable implements AutoCloseable {
             VisibilityRecovery recovery =
                     new VisibilityRecovery(fileSet, VisibilityCheckpoints.restoreBitmaps(bitmaps, fileSet.files));
             table.resolver.deferRecovery(recovery);
-            table.readDeltaFiles(files, (rows, firstSequence) -> table.replayRows(rows, firstSequence, recovery));
+            loadRows.accept(table, recovery);
             return table;
         } catch (RuntimeException e) {
             table.close();
@@ -434,13 +489,17 @@ public final class ShardTable implements AutoCloseable {
         }
     }
 
-    /** Returns the approximate heap size of everything but the memtable. */
-    public long estimateMetadataBytes() {
-        long sizeBytes = hiddenRowLog.getMemoryBytes();
+    /** Returns the approximate heap size of the open base files. */
+    public long estimateFileMetadataBytes() {
+        long sizeBytes = 0;
         for (BaseFile file : state.fileSet().files) {
             sizeBytes += file.estimateMemoryBytes();
         }
         return sizeBytes;
+    }
+
+    public long getHiddenRowLogBytes() {
+        return hiddenRowLog.getMemoryBytes();
     }
 
     /** See {@link VisibilityVerifier#verifySnapshot}. */

@@ -5,16 +5,23 @@ import com.google.protobuf.ByteString;
 import io.mergepool.format.batch.DeltaFile;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
+import io.mergepool.format.key.PartitionRanges;
 import io.mergepool.format.parquet.BaseFiles;
+import io.mergepool.format.vector.Values;
 import io.mergepool.protocol.FileMetadata;
+import io.mergepool.protocol.PartitionRange;
+import io.mergepool.protocol.PartitionTombstone;
+import io.mergepool.protocol.ScalarValue;
 import io.mergepool.storage.cache.InMemoryFileCache;
 import io.mergepool.storage.visibility.VisibilityCheckpoints;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -125,6 +132,34 @@ public final class ModelShard implements AutoCloseable {
         flushRows();
         table.close();
         table = ShardTable.open(definition.schema, liveFiles, checkpoint, cache);
+    }
+
+    /** Drops the partition of {@code id}, or those below it. Returns whether the in-memory rows were reused. */
+    boolean dropPartitions(int id, boolean isBelow) {
+        flushRows();
+        PartitionRanges ranges = new PartitionRanges(definition.schema);
+        Function<List<Object>, ScalarValue> getValue =
+                row -> Values.toScalar(definition.schema.columns().getFirst().type(), row.getFirst());
+        ScalarValue value = getValue.apply(definition.createRow(id, random));
+        PartitionRange range = isBelow ? ranges.selectValuesBelow(value) : ranges.selectValue(value);
+        Predicate<List<Object>> isDropped = row ->
+                ranges.computeOverlap(range, getValue.apply(row), getValue.apply(row)) == PartitionRanges.Overlap.ALL;
+        PartitionTombstone tombstone = PartitionTombstone.newBuilder()
+                .setPartitions(range)
+                .setMaxSequence(nextSequence - 1)
+                .build();
+        expectedRows.values().removeIf(isDropped);
+        liveFiles.replaceAll(
+                file -> file.toBuilder().addDroppedPartitions(tombstone).build());
+        liveFiles.forEach(file -> fileContents.compute(
+                file.getName(),
+                (_, versions) -> versions.stream()
+                        .filter(version -> !isDropped.test(version.row))
+                        .toList()));
+        table.close();
+        Optional<ShardTable> reopened = table.reopenAfterDrop(range, liveFiles, checkpoint);
+        table = reopened.orElseGet(() -> ShardTable.open(definition.schema, liveFiles, checkpoint, cache));
+        return reopened.isPresent();
     }
 
     /** Stores the bitmaps for every later {@link #reopenTable}. */

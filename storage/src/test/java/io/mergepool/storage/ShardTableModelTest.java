@@ -9,6 +9,7 @@ import io.mergepool.protocol.ScanRequest;
 import io.mergepool.storage.memtable.ClusteringPolicy;
 import io.mergepool.storage.scan.Scans;
 import io.mergepool.storage.visibility.SequenceRanges;
+import io.mergepool.storage.visibility.VisibilityVerifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -248,6 +249,41 @@ final class ShardTableModelTest {
         snapshots.forEach(open -> owner.verifyRandomScan(open, owner.random));
         shard.table.verifyVisibility();
         assertThat(partlyRemovedRunCount[0]).isPositive();
+        owner.verifyNothingLeaks();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listCases")
+    void partitionDropsKeepInMemoryRowsAndOpenSnapshots(RandomTable table, int seed) {
+        RandomOwner owner = new RandomOwner(table, seed);
+        ModelShard shard = owner.shard;
+        int reuseCount = 0;
+        for (int round = 0; round < 8; round++) {
+            if (round % 4 == 1) {
+                shard.installMerge(shard.mergeFiles(shard.liveFiles, _ -> true));
+            }
+            shard.writeDeltaFile(owner.random.ints(1 + owner.keyCount / 3, 0, owner.keyCount), false);
+            for (int step = 0; step < 12; step++) {
+                owner.runOperation();
+            }
+            owner.finishPendingOperations();
+            if (owner.random.nextBoolean()) {
+                owner.clusterRows(() -> {});
+            }
+            OpenSnapshot before = owner.acquireSnapshot();
+            owner.verifyRandomScan(new OpenSnapshot(before.snapshot.duplicate(), before.expectedRows), owner.random);
+
+            reuseCount += shard.dropPartitions(owner.random.nextInt(owner.keyCount), round % 2 == 0) ? 1 : 0;
+
+            OpenSnapshot after = owner.acquireSnapshot();
+            shard.publishWrite(shard.prepareWrite(owner.random.ints(1 + owner.keyCount / 8, 0, owner.keyCount), 0.2));
+            for (OpenSnapshot open : List.of(before, after, owner.acquireSnapshot())) {
+                owner.verifyRandomScan(new OpenSnapshot(open.snapshot.duplicate(), open.expectedRows), owner.random);
+                assertThat(VisibilityVerifier.verifySnapshot(open.snapshot)).isEqualTo(open.expectedRows.size());
+                owner.verifyRandomScan(open, owner.random);
+            }
+        }
+        assertThat(reuseCount).isPositive();
         owner.verifyNothingLeaks();
     }
 

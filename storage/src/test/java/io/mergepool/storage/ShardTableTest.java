@@ -5,22 +5,32 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.format.Column;
+import io.mergepool.format.ColumnType;
 import io.mergepool.format.RandomAccessSource;
+import io.mergepool.format.TableSchema;
+import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.format.index.KeyIndexPage;
 import io.mergepool.format.parquet.BaseFileReader;
+import io.mergepool.format.parquet.BaseFileWriter;
+import io.mergepool.format.parquet.BaseFiles;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.storage.file.BaseFile;
+import io.mergepool.storage.index.KeyIndexCursor;
 import io.mergepool.storage.memtable.MemtableSize;
 import io.mergepool.storage.scan.ColumnPageCache;
 import io.mergepool.storage.scan.PageFilter;
 import io.mergepool.storage.scan.ScanContext;
 import io.mergepool.storage.scan.ScanSplits;
 import io.mergepool.storage.scan.Scans;
+import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -256,6 +266,51 @@ final class ShardTableTest {
                 assertThat(output.cachedPages.get().containsPage(scannedColumn + 1, 0))
                         .isFalse();
             }
+        }
+    }
+
+    @Test
+    void estimatesMetadataFromLongPageKeysBeforeAShortLastKey() {
+        int rowCount = 3 * BaseFileWriter.MAX_PAGE_ROW_COUNT;
+        TableSchema schema = new TableSchema(
+                List.of(new Column("name", ColumnType.VARCHAR, false)), List.of(0), OptionalInt.empty());
+        RowBatchBuilder rows = new RowBatchBuilder(schema.getColumnTypes());
+        IntStream.range(0, rowCount - 1).forEach(index -> rows.appendUpsert("%04000d".formatted(index)));
+        rows.appendUpsert("z");
+        FileMetadata file = shard.cache.addFile(BaseFiles.write(
+                "long",
+                schema,
+                rows.build(),
+                LongStream.rangeClosed(1, rowCount).toArray()));
+
+        try (ShardTable table = ShardTable.open(schema, List.of(file), shard.cache);
+                ShardSnapshot snapshot = table.acquireSnapshot()) {
+            long keyBytes = 4000L * snapshot.fileSet.files.getFirst().reader.getPageCount();
+
+            assertThat(table.estimateFileMetadataBytes()).isGreaterThan(2 * keyBytes);
+            assertThat(BaseFile.estimatePageKeyRatio(schema) * 4000 * rowCount).isGreaterThan(2.0 * keyBytes);
+        }
+    }
+
+    @Test
+    void rebuildsOpenIndexPageAfterAnotherCursorDiscardsTheIndex() {
+        shard.writeDeltaFile(IntStream.range(0, 3000), false);
+        compactShard();
+        try (ShardSnapshot snapshot = shard.table.acquireSnapshot()) {
+            BaseFile file = snapshot.fileSet.files.getFirst();
+            KeyIndexCursor cursor = new KeyIndexCursor();
+            int lastRow = file.getPageRowCount(0) - 1;
+            byte[] lastKey = cursor.readKey(file, 0, lastRow).toByteArray();
+            cursor.readKey(file, 0, 0);
+            KeyIndexPage page = file.reader.getKeyIndexPage(0);
+            Arrays.fill(
+                    shard.cache.readFile(file.metadata),
+                    (int) page.offset(),
+                    (int) page.offset() + page.length(),
+                    (byte) 1);
+            new KeyIndexCursor().readKey(file, 0, 0);
+
+            assertThat(cursor.findRow(file, 0, lastKey, 0, lastKey.length)).isEqualTo(lastRow);
         }
     }
 }

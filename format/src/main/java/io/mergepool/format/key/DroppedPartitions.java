@@ -74,15 +74,23 @@ public final class DroppedPartitions {
     }
 
     public boolean containsRow(ColumnVector partitionColumn, int rowIndex, long sequence) {
-        Long maxSequence = maxSequences.get(new EncodedValue(ranges.encodeRow(partitionColumn, rowIndex)));
-        return maxSequence != null && sequence <= maxSequence;
+        return containsValue(ranges.encodeRow(partitionColumn, rowIndex), sequence);
     }
 
     /** For an instance of one file, all of whose rows precede its tombstones. */
     public boolean containsKey(byte[] data, int start, int end) {
+        return containsKey(data, start, end, 0);
+    }
+
+    public boolean containsKey(byte[] data, int start, int end, long sequence) {
         ScalarValue value =
                 keyCodec.decodeKey(Arrays.copyOfRange(data, start, end)).get(keyIndex);
-        return maxSequences.get(new EncodedValue(ranges.encodeValue(value))) != null;
+        return containsValue(ranges.encodeValue(value), sequence);
+    }
+
+    private boolean containsValue(ByteString value, long sequence) {
+        Long maxSequence = maxSequences.get(new EncodedValue(value));
+        return maxSequence != null && sequence <= maxSequence;
     }
 
     /** For an instance of one file; see {@link PartitionRanges#computeOverlap}. */

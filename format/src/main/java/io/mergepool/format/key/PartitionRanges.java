@@ -4,9 +4,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
+import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.ScalarValue;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +70,21 @@ public final class PartitionRanges {
 
     public boolean containsRow(PartitionRange range, ColumnVector partitionColumn, int rowIndex) {
         return containsValue(range, encodeRow(partitionColumn, rowIndex));
+    }
+
+    /** Returns those of the first {@code rowCount} rows that are in {@code range}. */
+    public BitSet selectRows(PartitionRange range, ColumnVector partitionColumn, int rowCount) {
+        BytesVector values = valueCodec.encodeKeyColumns(List.of(partitionColumn), rowCount);
+        byte[] start = range.getStart().toByteArray();
+        byte[] end = range.getEnd().toByteArray();
+        BitSet rows = new BitSet(rowCount);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if (KeyCodec.compareKeys(values, rowIndex, start) >= 0
+                    && (end.length == 0 || KeyCodec.compareKeys(values, rowIndex, end) < 0)) {
+                rows.set(rowIndex);
+            }
+        }
+        return rows;
     }
 
     ByteString encodeRow(ColumnVector partitionColumn, int rowIndex) {

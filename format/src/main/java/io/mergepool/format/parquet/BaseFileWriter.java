@@ -71,6 +71,7 @@ public final class BaseFileWriter {
     private long sizeBytesBeforeRowGroup;
     private long rowCountBeforeRowGroup;
     private long dictionaryBytes;
+    private long pageKeyBytes;
 
     private final PageSelection pages = new PageSelection();
     private int firstBatchPageIndex;
@@ -106,9 +107,12 @@ public final class BaseFileWriter {
 
     /** Returns the row count to pass to {@link #beginRows} for rows of the given decoded size. */
     public long computePageRowCount(long averageRowBytes) {
-        long pageBytes = Math.clamp(
-                (long) columnWriters.size() * MIN_COLUMN_PAGE_BYTES, TARGET_PAGE_BYTES, MAX_TARGET_PAGE_BYTES);
-        return pageBytes / Math.max(1, averageRowBytes);
+        return computePageBytes(columnWriters.size()) / Math.max(1, averageRowBytes);
+    }
+
+    /** Returns the decoded size to aim for in one page of {@code columnCount} columns. */
+    public static long computePageBytes(int columnCount) {
+        return Math.clamp((long) columnCount * MIN_COLUMN_PAGE_BYTES, TARGET_PAGE_BYTES, MAX_TARGET_PAGE_BYTES);
     }
 
     public BaseFileLayout getLayout() {
@@ -119,9 +123,9 @@ public final class BaseFileWriter {
         return metadata.getRowCount();
     }
 
-    /** Returns the size of the current file so far, without its metadata. */
+    /** Returns the size of the current file so far, with no metadata but the page keys. */
     public long getSizeBytes() {
-        long sizeBytes = dictionaryBytes + keyIndexBytes.getSize();
+        long sizeBytes = dictionaryBytes + pageKeyBytes + keyIndexBytes.getSize();
         for (ColumnWriter writer : columnWriters) {
             sizeBytes += writer.getDataPages().getSize();
         }
@@ -146,6 +150,7 @@ public final class BaseFileWriter {
         for (int offset = 0; offset < rowCount; offset += pageRowCount) {
             rowGroupPages.add(new PageRows(
                     Math.min(pageRowCount, rowCount - offset), encodeKey(keyColumns, selection[start + offset])));
+            pageKeyBytes += rowGroupPages.getLast().firstKey.length;
         }
         ByteString firstKey = ByteString.copyFrom(rowGroupPages.get(firstBatchPageIndex).firstKey);
         if (getRowCount() == 0) {
@@ -244,6 +249,7 @@ public final class BaseFileWriter {
         sizeBytesBeforeRowGroup = 0;
         rowCountBeforeRowGroup = 0;
         dictionaryBytes = 0;
+        pageKeyBytes = 0;
         return new EncodedFile(data.array(), finishedMetadata);
     }
 }

@@ -44,10 +44,10 @@ final class FileIndex {
 
     /** Empty if the file has no key index. */
     final KeyIndexPage[] keyIndexPages;
-    /** The bytes from metadataOffset to the end of the file. */
+    /** The bytes from tailOffset to the end of the file: Parquet's page indexes and footer. */
     final byte[] tail;
 
-    final long metadataOffset;
+    final long tailOffset;
     final int footerOffsetInTail;
 
     /** The columns of the layout in [firstAbsentColumn, endAbsentColumn) were added later. Their sections are empty. */
@@ -114,15 +114,14 @@ final class FileIndex {
         long footerOffset = size - TRAILER_BYTES - Integer.toUnsignedLong(Bytes.getInt(trailer, 0));
         trailer = readBefore(source, footerOffset, TRAILER_BYTES);
         int metadataLength = Bytes.getInt(trailer, Integer.BYTES);
-        metadataOffset = footerOffset - TRAILER_BYTES - Integer.toUnsignedLong(metadataLength);
-        tail = readBefore(source, size, size - metadataOffset);
-        footerOffsetInTail = metadataLength + TRAILER_BYTES;
-        Bytes.setInt(tail, metadataLength, 0);
+        long metadataOffset = footerOffset - TRAILER_BYTES - Integer.toUnsignedLong(metadataLength);
+        byte[] metadata = readBefore(source, size, size - metadataOffset);
+        Bytes.setInt(metadata, metadataLength, 0);
         checkFormat(
-                Bytes.computeCrc32c(tail, 0, tail.length) == Bytes.getInt(trailer, 0),
+                Bytes.computeCrc32c(metadata, 0, metadata.length) == Bytes.getInt(trailer, 0),
                 "the checksum of its metadata does not match");
 
-        ByteInput input = new ByteInput(tail, 0, metadataLength);
+        ByteInput input = new ByteInput(metadata, 0, metadataLength);
         long version = input.readVarint();
         checkFormat(
                 version == FIRST_FORMAT_VERSION || version == FORMAT_VERSION,
@@ -150,7 +149,7 @@ final class FileIndex {
                 pageStartRows[pageIndex + 1] =
                         pageStartRows[pageIndex] + input.readCount(BaseFileWriter.MAX_PAGE_ROW_COUNT);
                 pageLogicalBytes[pageIndex] = input.readVarint();
-                firstKeys.appendBytes(tail, input.consume(input.readVarint()), input.getPosition());
+                firstKeys.appendBytes(metadata, input.consume(input.readVarint()), input.getPosition());
             }
             for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
                 if (isAbsent(columnIndex)) {
@@ -169,7 +168,13 @@ final class FileIndex {
                 var _ = readSection(input.readVarint(), input);
             }
         }
-        pageFirstKeys = (BytesVector) firstKeys.build();
+        BytesVector keys = (BytesVector) firstKeys.build();
+        // The builder's array has room to grow, and long keys make up most of an open file's memory.
+        pageFirstKeys = new BytesVector(
+                Arrays.copyOf(keys.data(), keys.offsets()[pageCount] + ByteOutput.PADDING_BYTES),
+                keys.offsets(),
+                null,
+                null);
         offset = version == FIRST_FORMAT_VERSION ? 0 : input.readVarint();
         keyIndexPages = new KeyIndexPage[offset == 0 ? 0 : pageCount];
         for (int pageIndex = 0; pageIndex < keyIndexPages.length; pageIndex++) {
@@ -179,6 +184,9 @@ final class FileIndex {
                     new KeyIndexPage(offset, length, rowCount, input.readCount(length), input.readCount(length));
             offset += length;
         }
+        tail = Arrays.copyOfRange(metadata, input.getPosition(), metadata.length);
+        tailOffset = metadataOffset + input.getPosition();
+        footerOffsetInTail = Math.toIntExact(footerOffset - tailOffset);
     }
 
     boolean isAbsent(int columnIndex) {

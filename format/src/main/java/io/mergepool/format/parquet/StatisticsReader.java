@@ -95,7 +95,7 @@ final class StatisticsReader {
 
     private ColumnIndex readColumnIndex(long offset) {
         try {
-            return Util.readColumnIndex(openTail((int) (offset - index.metadataOffset)));
+            return Util.readColumnIndex(openTail((int) (offset - index.tailOffset)));
         } catch (IOException error) {
             throw new MergepoolException(
                     ErrorCode.CORRUPT_DATA, "Cannot parse the base file's column index at offset " + offset, error);

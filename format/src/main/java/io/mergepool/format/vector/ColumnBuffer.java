@@ -106,6 +106,24 @@ public final class ColumnBuffer {
         this.valueCount = rowCount;
     }
 
+    /** Sets each row whose element of {@code flags} is not 0 to NULL. */
+    public void clearRows(long[] flags) {
+        fillPresentBits(rowCount);
+        int keptCount = 0;
+        for (int rowIndex = 0, valueIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if ((presentBits[rowIndex >>> 6] & (1L << rowIndex)) == 0) {
+                continue;
+            }
+            long value = values[valueIndex++];
+            if (flags[rowIndex] == 0) {
+                values[keptCount++] = value;
+            } else {
+                presentBits[rowIndex >>> 6] &= ~(1L << rowIndex);
+            }
+        }
+        valueCount = keptCount;
+    }
+
     public int getRowCount() {
         return rowCount;
     }

@@ -109,6 +109,18 @@ public final class MergeJob {
         return inputs.getFirst().getKind() == FileKind.DELTA;
     }
 
+    /** Returns whether this is a delta merge whose inputs no attempt has fixed yet. */
+    boolean isExtensible() {
+        return specification == null && isDeltaMerge();
+    }
+
+    /** Returns whether any input had one of {@code names}. */
+    boolean removeInputs(Set<String> names) {
+        int previousCount = inputs.size();
+        inputs = inputs.stream().filter(file -> !names.contains(file.getName())).toList();
+        return inputs.size() < previousCount;
+    }
+
     /** Stores a valid checkpoint, unless it was overtaken in transit by a later one. */
     void advanceCheckpoint(Checkpoint reported) {
         if (reported.getInputRowCount() > checkpoint.getInputRowCount()) {

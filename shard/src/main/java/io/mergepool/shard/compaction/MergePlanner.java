@@ -51,6 +51,9 @@ public final class MergePlanner {
 
     private long deltaTargetSequence;
     private long fullTargetSequence;
+    /** The value of fullTargetSequence that the manifest has, or is about to have. */
+    private long storedTargetSequence;
+
     private long lastPlanningNanos;
     private long lastRunPlanningNanos;
     private long resumeNanos;
@@ -61,7 +64,9 @@ public final class MergePlanner {
         this.shard = shard;
         this.jobs = jobs;
         this.backlog = backlog;
-
+        this.storedTargetSequence = shard.getManifest().getFullMergeTargetSequence();
+        this.deltaTargetSequence = storedTargetSequence;
+        this.fullTargetSequence = storedTargetSequence;
         this.lastPlanningNanos = context.loop.getNanoTime();
         this.lastRunPlanningNanos = lastPlanningNanos;
         this.resumeNanos = lastPlanningNanos;
@@ -94,6 +99,21 @@ public final class MergePlanner {
         resumeNanos = context.loop.getNanoTime() + CANCELLATION_DELAY.toNanos();
         deltaTargetSequence = 0;
         fullTargetSequence = 0;
+        storeTargetSequence();
+    }
+
+    /** Lets the next epoch continue a requested merge, for which no client may be polling. */
+    private void storeTargetSequence() {
+        long targetSequence = fullTargetSequence;
+        if (targetSequence != storedTargetSequence && shard.isServing()) {
+            storedTargetSequence = targetSequence;
+            shard.getManifestWriter()
+                    .editManifest(
+                            manifest -> manifest.toBuilder()
+                                    .setFullMergeTargetSequence(targetSequence)
+                                    .build(),
+                            () -> {});
+        }
     }
 
     void planMerges() {
@@ -109,8 +129,7 @@ public final class MergePlanner {
             shard.getFlusher().startFlush();
         }
         // A delta merge that has not started takes the newer deltas when it does.
-        if (countJobs(true) < MAX_DELTA_JOB_COUNT
-                && jobs.getJobs().stream().noneMatch(job -> job.isDeltaMerge() && job.specification == null)) {
+        if (countJobs(true) < MAX_DELTA_JOB_COUNT && jobs.getJobs().stream().noneMatch(MergeJob::isExtensible)) {
             createPolicy().selectDeltaMerge(captureState()).ifPresent(jobs::addJob);
         }
         if (includesRuns && countJobs(false) < MAX_RUN_JOB_COUNT) {
@@ -129,6 +148,7 @@ public final class MergePlanner {
                         .selectRewrites(captureState(), MergePolicy.Trigger.DROPPED_PARTITION, partlyDroppedNames));
             }
         }
+        storeTargetSequence();
     }
 
     private void addRunJobs(List<MergePolicy.Plan> plans) {

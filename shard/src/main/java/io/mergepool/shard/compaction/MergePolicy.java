@@ -136,8 +136,8 @@ final class MergePolicy {
     }
 
     /**
-     * Returns {@code inputs} and the free delta files that fit in one job. If the shard's base files are no larger than
-     * those, they join the job too, which saves writing the deltas twice.
+     * Returns {@code inputs} and the free delta files that fit in one job. If the shard's base files have no more rows than
+     * those, they join the job too, which saves writing the deltas twice. Their bytes are limited because the job is hard to preempt.
      */
     List<FileMetadata> extendDeltaMerge(ShardState state, List<FileMetadata> inputs) {
         List<FileMetadata> extended = new ArrayList<>(inputs);
@@ -151,7 +151,9 @@ final class MergePolicy {
             extended.add(delta);
         }
         List<FileMetadata> baseFiles = KeyRanges.selectFiles(state.files(), FileKind.BASE);
-        if (state.areFree(baseFiles) && KeyRanges.sumRows(baseFiles) <= KeyRanges.sumRows(extended)) {
+        if (state.areFree(baseFiles)
+                && KeyRanges.sumRows(baseFiles) <= KeyRanges.sumRows(extended)
+                && KeyRanges.sumBytes(baseFiles) <= configuration.rangeBytes() / 2) {
             extended.addAll(baseFiles);
         }
         return extended;
@@ -396,9 +398,15 @@ final class MergePolicy {
                 .toList();
         return selected.isEmpty()
                         || (isSingleSplitRun(selected)
+                                && selected.stream().noneMatch(this::mayHaveTombstoneValues)
                                 && ReclaimableSpace.countDroppableTombstones(files, selected, retainedSequence) == 0)
                 ? List.of()
                 : selected;
+    }
+
+    /** Without a version column, a full merge drops the tombstones themselves. */
+    private boolean mayHaveTombstoneValues(FileMetadata file) {
+        return retainedSequence != Long.MAX_VALUE && file.getTombstoneCount() > 0 && !file.getAreTombstonesCleared();
     }
 
     private boolean isSingleSplitRun(List<FileMetadata> files) {

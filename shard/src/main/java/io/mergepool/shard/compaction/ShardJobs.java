@@ -2,6 +2,7 @@ package io.mergepool.shard.compaction;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Collections2;
 import io.mergepool.common.Backoff;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -9,6 +10,7 @@ import io.mergepool.protocol.AttemptGrant;
 import io.mergepool.protocol.AttemptToken;
 import io.mergepool.protocol.BeginAttemptRequest;
 import io.mergepool.protocol.Checkpoint;
+import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.JobDescriptor;
 import io.mergepool.protocol.JobStatus;
 import io.mergepool.protocol.RenewAttemptRequest;
@@ -29,6 +31,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -77,16 +81,37 @@ public final class ShardJobs {
 
     /** Returns the inputs and finished outputs of all jobs. */
     public Set<String> getJobFileNames() {
-        Set<String> names = new HashSet<>();
+        return getFileNames(jobs.values());
+    }
+
+    /** Like {@link #getJobFileNames}, without the delta merges that have had no attempt. */
+    public Set<String> getFixedFileNames() {
+        return getFileNames(Collections2.filter(jobs.values(), job -> !job.isExtensible()));
+    }
+
+    /** Gives a delta merge the file into which a flush has copied some of its inputs. */
+    public void replaceInputs(Set<String> replacedNames, FileMetadata replacement) {
         for (MergeJob job : jobs.values()) {
+            if (job.removeInputs(replacedNames)) {
+                job.inputs = Stream.concat(Stream.of(replacement), job.inputs.stream())
+                        .toList();
+            }
+        }
+    }
+
+    private static Set<String> getFileNames(Collection<MergeJob> selectedJobs) {
+        Set<String> names = new HashSet<>();
+        for (MergeJob job : selectedJobs) {
             names.addAll(KeyRanges.getNames(job.inputs));
             names.addAll(KeyRanges.getNames(job.checkpoint.getOutputsList()));
         }
         return names;
     }
 
-    public boolean isPinnedByAttempt(String name) {
-        return pinningAttempts.stream()
+    /** Returns a test for the names of the files that the current attempts pin. */
+    public Predicate<String> captureAttemptPins() {
+        List<MergeJob.Attempt> attempts = List.copyOf(pinningAttempts);
+        return name -> attempts.stream()
                 .anyMatch(attempt -> attempt.inputNames.contains(name) || name.startsWith(attempt.outputPrefix));
     }
 
@@ -161,6 +186,12 @@ public final class ShardJobs {
         }
         if (job.state != JobStatus.State.QUEUED) {
             throw new MergepoolException(ErrorCode.FENCED, "Job %s is %s".formatted(job.id, job.state));
+        }
+        if (job.removeInputs(shard.getFlusher().getReplacedFileNames())
+                && (job.inputs.isEmpty() || !job.isDeltaMerge())) {
+            // The planner submits the flush's file instead.
+            removeJob(job);
+            throw new MergepoolException(ErrorCode.FENCED, "A flush is replacing the inputs of job " + job.id);
         }
         AttemptGrant.Builder grant = AttemptGrant.newBuilder();
         if (job.specification == null) {

@@ -1,5 +1,6 @@
 package io.mergepool.shard.gc;
 
+import io.mergepool.protocol.Manifest;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.compaction.KeyRanges;
@@ -7,38 +8,55 @@ import io.mergepool.shard.ownership.GroupLeases;
 import io.mergepool.shard.ownership.OwnedShard;
 import io.mergepool.store.ObjectStore.ObjectSummary;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Finds a shard's deletable files. A candidate is an installed job's input, or any file that a sweep listed. It becomes
- * garbage when nothing refers to it any more, and nothing can then refer to it again.
+ * garbage when nothing refers to it any more, and nothing can then refer to it again. One collector serves consecutive
+ * epochs on one node; see {@link ShardCollectors}.
  */
 public final class ShardCollector {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardCollector.class);
     private static final Duration MIN_SWEEP_INTERVAL = Duration.ofSeconds(5);
 
     private final HostContext context;
-    private final OwnedShard shard;
     private final String filePrefix;
+    private final long firstEpoch;
+    /** For the files of the epochs before firstEpoch. */
     private final PreviousEpochPins previousEpochPins;
+    /** What the attempts of this collector's ended epochs pin. */
+    private final List<Predicate<String>> releasedAttemptPins = new ArrayList<>();
+
     private final Set<String> candidates = new LinkedHashSet<>();
     private long lastSweepNanos;
     private boolean isSweepRequested;
     private boolean isSweeping;
 
-    public ShardCollector(HostContext context, OwnedShard shard, GroupLeases membership) {
+    ShardCollector(HostContext context, Manifest claimed, GroupLeases membership) {
         this.context = context;
-        this.shard = shard;
-        this.filePrefix = BucketLayout.getFilePrefix(shard.getId());
-        this.previousEpochPins = new PreviousEpochPins(context, membership, shard.getId());
+        this.firstEpoch = claimed.getEpoch();
+        this.filePrefix = BucketLayout.getFilePrefix(claimed.getShard());
+        this.previousEpochPins = new PreviousEpochPins(context, membership, claimed.getShard());
         this.lastSweepNanos = context.loop.getNanoTime();
         // Earlier owners may have left files that they had not yet deleted.
-        this.isSweepRequested = shard.getManifest().getEpoch() > 1;
+        this.isSweepRequested = firstEpoch > 1;
+    }
+
+    /** Keeps the pins of an ended epoch's attempts until all of their leases have run out. */
+    void endEpoch(Predicate<String> isPinnedByAttempt) {
+        requestSweep();
+        releasedAttemptPins.add(isPinnedByAttempt);
+        context.scheduleTask(context.configuration.jobs().getPinDuration(), () -> {
+            releasedAttemptPins.removeFirst();
+            requestSweep();
+        });
     }
 
     public void addCandidates(Collection<String> names) {
@@ -50,38 +68,39 @@ public final class ShardCollector {
     }
 
     /** Starts a sweep if one is due, and returns the files that the caller must now delete. */
-    public List<String> takeGarbage() {
+    public List<String> takeGarbage(OwnedShard shard) {
         if (!isSweeping
                 && (context.hasElapsed(lastSweepNanos, context.configuration.sweepInterval())
                         || (isSweepRequested && context.hasElapsed(lastSweepNanos, MIN_SWEEP_INTERVAL)))) {
-            startSweep();
+            startSweep(shard.getManifest().getEpoch());
         }
         if (candidates.isEmpty()) {
             return List.of();
         }
         candidates.removeAll(KeyRanges.getNames(shard.getManifest().getFilesList()));
         Set<String> jobFileNames = shard.getJobs().getJobFileNames();
-        Set<String> snapshotFileNames = shard.getTable().getPinnedFileNames();
-        long epoch = shard.getManifest().getEpoch();
+        Set<String> snapshotFileNames = shard.getSnapshotFileNames();
+        Predicate<String> isPinnedByAttempt = shard.getJobs().captureAttemptPins();
         List<String> garbage = candidates.stream()
                 .filter(name -> !jobFileNames.contains(name))
                 .filter(name -> !snapshotFileNames.contains(name))
-                .filter(name -> !shard.getJobs().isPinnedByAttempt(name))
+                .filter(name -> !isPinnedByAttempt.test(name))
+                .filter(name -> releasedAttemptPins.stream().noneMatch(pins -> pins.test(name)))
                 .filter(name -> !shard.getFlusher().isUploading(name))
                 .filter(name -> !shard.getCheckpointer().isInUse(name))
                 .filter(name -> !shard.getLedger().isRunInUse(name))
-                .filter(name -> BucketLayout.parseEpoch(filePrefix, name) >= epoch || previousEpochPins.checkOpen())
+                .filter(name ->
+                        BucketLayout.parseEpoch(filePrefix, name) >= firstEpoch || previousEpochPins.checkOpen())
                 .toList();
         garbage.forEach(candidates::remove);
         context.environment.fileCache().discardFiles(garbage);
         return garbage;
     }
 
-    private void startSweep() {
+    private void startSweep(long epoch) {
         isSweeping = true;
         isSweepRequested = false;
         LOGGER.debug("Sweeping {}", filePrefix);
-        long epoch = shard.getManifest().getEpoch();
         context.handleResult(context.store.list(filePrefix), objects -> {
             isSweeping = false;
             lastSweepNanos = context.loop.getNanoTime();

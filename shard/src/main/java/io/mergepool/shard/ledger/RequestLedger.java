@@ -215,7 +215,8 @@ public final class RequestLedger {
                 context.configuration.requests().retention()));
     }
 
-    private long getClockMillis() {
+    /** Returns the current value of LedgerState.clock_millis. */
+    public long getClockMillis() {
         return TimeUnit.NANOSECONDS.toMillis(context.loop.getNanoTime() - clockOriginNanos);
     }
 

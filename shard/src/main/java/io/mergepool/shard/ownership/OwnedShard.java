@@ -1,5 +1,6 @@
 package io.mergepool.shard.ownership;
 
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -28,6 +29,7 @@ import io.mergepool.storage.memtable.Memtable;
 import io.mergepool.storage.memtable.MemtableSize;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.UnaryOperator;
@@ -96,7 +98,7 @@ public final class OwnedShard {
         this.jobs = new ShardJobs(context, this, shardSet.jobDirectory, shardSet.backlog);
         this.keySearches = new KeySearchSchedule(context, this);
         this.checkpointer = new VisibilityCheckpointer(context, this);
-        this.collector = new ShardCollector(context, this, shardSet.membership);
+        this.collector = shardSet.collectors.acquireCollector(claimed.manifest());
     }
 
     public ShardId getId() {
@@ -166,6 +168,11 @@ public final class OwnedShard {
 
     public ShardCollector getCollector() {
         return collector;
+    }
+
+    /** Returns the files that snapshots on this node read, those of earlier epochs included. */
+    public Set<String> getSnapshotFileNames() {
+        return Sets.union(table.getPinnedFileNames(), shardSet.getDrainingFileNames(id));
     }
 
     public int getHostShardCount() {
@@ -262,7 +269,11 @@ public final class OwnedShard {
             measuredMemtable = memtable;
             memtableSize = memtable.measureSize();
         }
-        backlog.setMeasuredSize(memtableSize, flusher.getMemoryBytes(), table.estimateMetadataBytes());
+        backlog.setMeasuredSize(
+                memtableSize,
+                flusher.getMemoryBytes(),
+                table.estimateFileMetadataBytes(),
+                table.getHiddenRowLogBytes());
     }
 
     void handleManifestChange() {
@@ -387,6 +398,7 @@ public final class OwnedShard {
                 _ -> manifestWriter.editManifest(
                         manifest -> StoredManifest.removeOwner(finalEdit.apply(manifest), false), () -> {
                             LOGGER.info("Released {}", StoredManifest.describeShard(getManifest()));
+                            shardSet.collectors.releaseCollector(this);
                             shardSet.removeShard(id);
                             backlog.close();
                             release.complete(null);

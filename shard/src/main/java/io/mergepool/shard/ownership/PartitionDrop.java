@@ -13,9 +13,11 @@ import io.mergepool.shard.HostContext;
 import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.ledger.RequestLookup;
 import io.mergepool.storage.ShardSnapshot;
+import io.mergepool.storage.ShardTable;
 import io.mergepool.storage.visibility.PartitionVisibility;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -28,6 +30,7 @@ final class PartitionDrop {
     private final PartitionRange range;
     private final RequestLookup lookup;
     private final boolean isTruncation;
+    private boolean isInManifest;
 
     PartitionDrop(HostContext context, OwnedShard shard, PartitionRange range, ProducerState request) {
         this.context = context;
@@ -56,6 +59,20 @@ final class PartitionDrop {
                 .thenCompose(overlaps -> shard.releaseWithEdit(manifest -> removeRows(manifest, overlaps)));
     }
 
+    /** Completes on the event loop with the table of {@code claimed}, or with nothing if that needs a replay. */
+    CompletableFuture<Optional<ShardTable>> reopenTable(Manifest claimed) {
+        Manifest released = shard.getManifest();
+        boolean isReusable = !isTruncation
+                && shard.isLoaded()
+                && isInManifest
+                && released.getOwnerId().isEmpty()
+                && claimed.getEpoch() == released.getEpoch() + 1;
+        return isReusable
+                ? context.continueOnLoop(context.computeInBackground(
+                        () -> shard.getTable().reopenAfterDrop(range, claimed.getFilesList(), claimed.getVisibility())))
+                : CompletableFuture.completedFuture(Optional.empty());
+    }
+
     private Map<String, Overlap> computeOverlaps() {
         if (isTruncation || !shard.isLoaded()) {
             return Map.of();
@@ -66,6 +83,7 @@ final class PartitionDrop {
     }
 
     private Manifest removeRows(Manifest manifest, Map<String, Overlap> overlaps) {
+        isInManifest = true;
         PartitionTombstone tombstone = PartitionTombstone.newBuilder()
                 .setPartitions(range)
                 .setMaxSequence(manifest.getFlushedSequence())

@@ -13,6 +13,7 @@ import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.compaction.JobDirectory;
 import io.mergepool.shard.gc.GroupCollector;
+import io.mergepool.shard.gc.ShardCollectors;
 import io.mergepool.shard.wal.GroupLog;
 import io.mergepool.shard.wal.ShardLog;
 import io.mergepool.shard.wal.Version1LogRecovery;
@@ -34,6 +35,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -52,6 +54,7 @@ public final class ShardSet {
     public final GroupLog log;
     final Backlog backlog;
     final FlushPolicy flushPolicy;
+    final ShardCollectors collectors;
     final SnapshotTracker snapshotTracker;
     final UnreadableShards unreadableShards;
     public final JobDirectory jobDirectory;
@@ -84,8 +87,10 @@ public final class ShardSet {
         backlog = new Backlog(
                 context.environment.random(),
                 context.configuration.backlogBound(),
+                context.environment.memory().getHeapCapacityBytes(),
                 context.environment.meterRegistry());
         flushPolicy = new FlushPolicy(backlog, () -> Lists.transform(orderedShards, OwnedShard::getFlusher));
+        collectors = new ShardCollectors(context, membership);
         snapshotTracker = new SnapshotTracker(context.environment.memory());
         jobDirectory = new JobDirectory(context, lease, shardsById::get);
         Version1LogRecovery recovery = new Version1LogRecovery(context);
@@ -167,6 +172,11 @@ public final class ShardSet {
     }
 
     private CompletableFuture<Void> claimAndOpenShard(ShardId id) {
+        return claimAndOpenShard(id, tableOpener::openTable);
+    }
+
+    private CompletableFuture<Void> claimAndOpenShard(
+            ShardId id, Function<Manifest, CompletableFuture<ShardTable>> openTable) {
         if (isStopping) {
             throw new MergepoolException(
                     ErrorCode.UNAVAILABLE, "Node " + context.configuration.nodeName() + " is stopping");
@@ -179,15 +189,16 @@ public final class ShardSet {
                         unreadableShards.recordFailure(id, "shard=" + BucketLayout.formatShard(id), error);
                     }
                 })
-                .thenCompose(this::openShard);
+                .thenCompose(claimed -> openShard(claimed, openTable));
     }
 
-    private CompletableFuture<Void> openShard(StoredManifest claimed) {
+    private CompletableFuture<Void> openShard(
+            StoredManifest claimed, Function<Manifest, CompletableFuture<ShardTable>> openTable) {
         Manifest manifest = claimed.manifest();
         CompletableFuture<Void> result = new CompletableFuture<>();
         ShardBacklog shardBacklog = new ShardBacklog(context, backlog, manifest);
         CompletableFuture<ShardTable> opening =
-                shardBacklog.isLoaded() ? tableOpener.openTable(manifest) : tableOpener.openEmptyTable(manifest);
+                shardBacklog.isLoaded() ? openTable.apply(manifest) : tableOpener.openEmptyTable(manifest);
         var _ = opening.whenComplete((table, error) -> context.loop.execute(() -> {
             if (context.termination.isDone()) {
                 shardBacklog.close();
@@ -266,9 +277,7 @@ public final class ShardSet {
                         .checkApplied()
                         .thenCompose(wasApplied -> wasApplied
                                 ? CompletableFuture.completedFuture(true)
-                                : drop.get()
-                                        .dropAndRelease()
-                                        .thenCompose(_ -> claimAndOpenShard(id))
+                                : dropAndReopen(id, drop.get())
                                         .thenCompose(_ -> drop.get().checkApplied()))
                         .thenAccept(isApplied -> {
                             if (!isApplied) {
@@ -278,6 +287,15 @@ public final class ShardSet {
                                 throw context.createNotOwnerError(id);
                             }
                         }));
+    }
+
+    private CompletableFuture<Void> dropAndReopen(ShardId id, PartitionDrop drop) {
+        return drop.dropAndRelease()
+                .thenCompose(_ -> claimAndOpenShard(
+                        id,
+                        claimed -> drop.reopenTable(claimed)
+                                .thenCompose(table -> table.map(CompletableFuture::completedFuture)
+                                        .orElseGet(() -> tableOpener.openTable(claimed)))));
     }
 
     /** Releases every shard and admits no other. */
@@ -300,6 +318,13 @@ public final class ShardSet {
         }
         drainingShards.add(new DrainingShard(id, table));
         return lease.addDrainingShard(id);
+    }
+
+    Set<String> getDrainingFileNames(ShardId id) {
+        return drainingShards.stream()
+                .filter(shard -> shard.id().equals(id))
+                .flatMap(shard -> shard.table().getPinnedFileNames().stream())
+                .collect(Collectors.toSet());
     }
 
     public boolean hasDrainingShards() {
@@ -360,7 +385,7 @@ public final class ShardSet {
         // A shard that is being released has dropped its jobs' pins, and leaves its garbage to the next owner.
         List<String> garbage = orderedShards.stream()
                 .filter(OwnedShard::isServing)
-                .flatMap(shard -> shard.getCollector().takeGarbage().stream())
+                .flatMap(shard -> shard.getCollector().takeGarbage(shard).stream())
                 .toList();
         context.metrics.deletedFiles.increment(garbage.size());
         deletion = context.store.delete(garbage);

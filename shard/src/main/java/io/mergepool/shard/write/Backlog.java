@@ -26,6 +26,12 @@ public final class Backlog {
     /** Below this fraction of the bound, a write may exceed its tenant's share: waiting would free no more. */
     private static final double OVERSIZED_WRITE_FRACTION = 0.5;
 
+    /** The part of the heap capacity that the default byte bound leaves. */
+    private static final double METADATA_CAPACITY_FRACTION = 0.4;
+
+    /** A tenant may hold this fraction of the metadata limit in any case, because no merge frees what a takeover adds. */
+    private static final double MIN_METADATA_SHARE_FRACTION = 1.0 / 64;
+
     private static final long MIN_RETRY_AFTER_MILLIS = 200;
     private static final long MAX_RETRY_AFTER_MILLIS = 400;
     private static final List<Unit> UNITS = List.of(Unit.values());
@@ -47,14 +53,16 @@ public final class Backlog {
     private long peakRowCount;
     private long inheritedRowCount;
 
-    public Backlog(RandomGenerator random, BacklogBound bound, MeterRegistry registry) {
+    public Backlog(RandomGenerator random, BacklogBound bound, long heapCapacityBytes, MeterRegistry registry) {
         this.random = random;
         this.registry = registry;
-        this.bound = new BacklogSize(bound.maxRowCount(), bound.maxBytes(), bound.maxFileCount());
+        long maxMetadataBytes = (long) (METADATA_CAPACITY_FRACTION * heapCapacityBytes);
+        this.bound = new BacklogSize(bound.maxRowCount(), bound.maxBytes(), bound.maxFileCount(), maxMetadataBytes);
         this.maxShare = new BacklogSize(
                 computeMaxShare(bound.maxRowCount()),
                 computeMaxShare(bound.maxBytes()),
-                computeMaxShare(bound.maxFileCount()));
+                computeMaxShare(bound.maxFileCount()),
+                computeMaxShare(maxMetadataBytes));
     }
 
     private static long computeMaxShare(long limit) {
@@ -94,6 +102,11 @@ public final class Backlog {
         return (double) total.fileCount() / bound.fileCount();
     }
 
+    /** Returns whether a tenant that is alone on the node would be refused with {@code fileCount} more files. */
+    boolean reachesFileShare(int fileCount) {
+        return total.fileCount() + fileCount >= maxShare.fileCount();
+    }
+
     /** Returns the fraction of the row or byte limit, whichever is lower, that is left to divide between tenants. */
     double getFreeFraction() {
         return 1 - computeFraction(sharedTotal.rowCount(), sharedTotal.bytes());
@@ -116,8 +129,11 @@ public final class Backlog {
     }
 
     private double computeHeadroom(BacklogSize tenantSize, Unit unit) {
-        return computeHeadroom(
+        double headroom = computeHeadroom(
                 tenantSize.getAmount(unit), (double) bound.getAmount(unit) - sharedTotal.getAmount(unit));
+        return unit == Unit.METADATA
+                ? Math.max(headroom, MIN_METADATA_SHARE_FRACTION * bound.metadataBytes() - tenantSize.metadataBytes())
+                : headroom;
     }
 
     /** Returns the amount after whose addition a tenant holds exactly its share. */
@@ -136,6 +152,17 @@ public final class Backlog {
         Optional<Unit> exceededUnit = findExceededUnit(tenant.getSize(), writeSize);
         tenant.refusedSize = exceededUnit.isPresent() ? writeSize : BacklogSize.ZERO;
         return exceededUnit.map(unit -> {
+            if (unit == Unit.METADATA) {
+                return createRefusal(
+                        tenant,
+                        "file_metadata",
+                        ("The metadata of the tenant's files is at its limit on this storage node: %d bytes, with %d of the node's %d in use."
+                                        + " Remove data with TRUNCATE, DROP PARTITION or DROP TABLE, or add nodes or heap")
+                                .formatted(
+                                        tenant.getSize().metadataBytes(),
+                                        total.metadataBytes(),
+                                        bound.metadataBytes()));
+            }
             String name = unit.name().toLowerCase(Locale.ROOT);
             return createRefusal(
                     tenant,
@@ -182,15 +209,18 @@ public final class Backlog {
                 .setMaxBacklogFileCount(bound.fileCount());
         tenants.forEach((tenantName, tenant) -> {
             BacklogSize size = tenant.getSize();
-            if (!size.equals(BacklogSize.ZERO)) {
+            boolean isRefusingWrites =
+                    findExceededUnit(size, tenant.refusedSize).isPresent() || tenant.unloadedSize.rowCount() > 0;
+            if (size.rowCount() > 0
+                    || size.bytes() > 0
+                    || size.fileCount() > 0
+                    || (size.metadataBytes() > 0 && isRefusingWrites)) {
                 status.addTenantBacklogsBuilder()
                         .setTenantName(tenantName)
                         .setRowCount(size.rowCount())
                         .setBytes(size.bytes())
                         .setFileCount(size.fileCount())
-                        .setIsRefusingWrites(
-                                findExceededUnit(size, tenant.refusedSize).isPresent()
-                                        || tenant.unloadedSize.rowCount() > 0);
+                        .setIsRefusingWrites(isRefusingWrites);
             }
         });
     }

@@ -6,7 +6,7 @@ import static com.google.common.base.Preconditions.checkArgument;
  * A node refuses writes while its un-compacted backlog is at any of these limits.
  *
  * @param maxBytes counts the estimated heap size of rows
- * @param maxFileCount counts delta files, and each shard's sorted runs beyond its first
+ * @param maxFileCount counts each shard's delta files and sorted runs, both beyond the first
  */
 public record BacklogBound(long maxRowCount, long maxBytes, long maxFileCount) {
     public static final long DEFAULT_MAX_ROW_COUNT = 20_000_000;

@@ -5,6 +5,7 @@ import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.shard.compaction.KeyRanges;
+import io.mergepool.shard.compaction.ShardJobs;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -58,16 +59,18 @@ public final class FlushPolicy {
     /**
      * Returns the newest delta files, in sequence order, whose blocks the next flush copies into its own file. That
      * keeps a shard at a few files through a pool outage. A file is copied when the rows after it have reached half its
-     * size, so each row is copied a logarithmic number of times.
-     *
-     * @param busyNames the files that belong to a job
+     * size, so each row is copied a logarithmic number of times. Near the file bound, the inputs of a job that
+     * has not started are copied too.
      */
-    List<FileMetadata> selectReplacedFiles(Manifest manifest, Set<String> busyNames, long flushBytes) {
+    List<FileMetadata> selectReplacedFiles(Manifest manifest, ShardJobs jobs, long flushBytes) {
+        // All shards may flush at once, and after a refusal there is no further flush that could reduce the count.
+        boolean isEager = backlog.getFileFraction() >= EAGER_CONCATENATION_FRACTION
+                || backlog.reachesFileShare(listFlushers.get().size());
+        Set<String> busyNames = isEager ? jobs.getFixedFileNames() : jobs.getJobFileNames();
         List<FileMetadata> newestFirst = KeyRanges.selectFiles(manifest.getFilesList(), FileKind.DELTA).stream()
                 .filter(file -> !busyNames.contains(file.getName()))
                 .sorted(Comparator.comparingLong(file -> -file.getMaxSequence()))
                 .toList();
-        boolean isEager = backlog.getFileFraction() >= EAGER_CONCATENATION_FRACTION;
         if (!isEager && newestFirst.size() < CONCATENATION_FILE_COUNT) {
             return List.of();
         }

@@ -3,13 +3,14 @@ package io.mergepool.shard.write;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.shard.HostContext;
+import io.mergepool.shard.compaction.TombstoneRetention;
 import io.mergepool.shard.ownership.OwnedShard;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets the ledger of a shard without writes expire, by flushing an empty batch. That flush also moves the start of the next
+ * Lets the ledger and the tombstones of a shard without writes expire, by flushing an empty batch. That flush also moves the start of the next
  * replay past every duplicate that was dropped, which a replay without the expired entries would apply. Runs on the event loop.
  */
 public final class LedgerCheckpointSchedule {
@@ -27,7 +28,9 @@ public final class LedgerCheckpointSchedule {
     }
 
     public void handleTick() {
-        if (checkpoint.isDone() && context.hasElapsed(nextAttemptNanos, Duration.ZERO) && isCheckpointDue()) {
+        if (checkpoint.isDone()
+                && context.hasElapsed(nextAttemptNanos, Duration.ZERO)
+                && (isCheckpointDue() || isTombstoneFlushDue())) {
             nextAttemptNanos = context.loop.getNanoTime() + RETRY_DELAY.toNanos();
             startCheckpoint();
         }
@@ -47,6 +50,12 @@ public final class LedgerCheckpointSchedule {
 
     private boolean isCheckpointDue() {
         return shard.isServing() && shard.getLedger().isCheckpointDue();
+    }
+
+    private boolean isTombstoneFlushDue() {
+        return shard.isServing()
+                && TombstoneRetention.isFlushDue(
+                        shard.getManifest(), shard.getLedger().getClockMillis());
     }
 
     private void startCheckpoint() {

@@ -12,6 +12,7 @@ import io.mergepool.protocol.LogVolume;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.compaction.KeyRanges;
+import io.mergepool.storage.file.BaseFile;
 import io.mergepool.storage.memtable.MemtableSize;
 import java.time.Duration;
 import java.util.List;
@@ -30,6 +31,9 @@ public final class ShardBacklog implements AutoCloseable {
     private static final long LARGE_ROW_BYTES = 512 << 10;
     private static final long MAX_LARGE_ROW_TOTAL_BYTES = 1L << 30;
 
+    /** Leaves room below that for the rows that are unflushed or on their way. */
+    private static final long MAX_ADMITTED_LARGE_ROW_BYTES = 768L << 20;
+
     private static final String UNLOADED_MESSAGE =
             "The shard's backlog does not fit in the memory of its new owner, which serves it once the pool has merged it";
 
@@ -43,13 +47,19 @@ public final class ShardBacklog implements AutoCloseable {
     private final MemtableSize.Estimator estimator;
     private final MemoryReservation memtableMemory;
     private final MemoryReservation metadataMemory;
+    private final double pageKeyRatio;
     private final boolean isLoaded;
     private BacklogSize countedSize = BacklogSize.ZERO;
     private MemtableSize measuredSize = MemtableSize.ZERO;
+    private long fileMetadataBytes;
     private long deltaRowCount;
     private long deltaBytes;
+    /** About the size of the rows that fileMetadataBytes lacks, which an install removes from deltaBytes earlier. */
+    private long measuredDeltaBytes;
+
     private long absentColumnBytes;
     private long fileCount;
+    private long largeRowBytes;
     private long storedBytes;
     private long unflushedRowCount;
     private long unflushedBytes;
@@ -64,6 +74,7 @@ public final class ShardBacklog implements AutoCloseable {
         this.tenant = backlog.getTenant(manifest.getTenantName());
         this.schema = TableSchema.fromMessage(manifest.getSchema());
         this.estimator = MemtableSize.createEstimator(schema);
+        this.pageKeyRatio = BaseFile.estimatePageKeyRatio(schema);
         this.memtableMemory =
                 context.environment.memory().createReservation(manifest.getTenantName(), MemoryUse.MEMTABLE);
         this.metadataMemory =
@@ -77,12 +88,15 @@ public final class ShardBacklog implements AutoCloseable {
 
     /** Returns false if 2,048 consecutive rows may exceed the 2 GiB of a chunk's array, whatever the heap's size. */
     private static boolean fitsInChunks(List<FileMetadata> files) {
+        return sumLargeRowBytes(files) <= MAX_LARGE_ROW_TOTAL_BYTES;
+    }
+
+    private static long sumLargeRowBytes(List<FileMetadata> files) {
         return files.stream()
-                        .filter(file -> file.getKind() == FileKind.DELTA
-                                && file.getExpandedBytes() >= file.getRowCount() * LARGE_ROW_BYTES)
-                        .mapToLong(FileMetadata::getExpandedBytes)
-                        .sum()
-                <= MAX_LARGE_ROW_TOTAL_BYTES;
+                .filter(file -> file.getKind() == FileKind.DELTA
+                        && file.getExpandedBytes() >= file.getRowCount() * LARGE_ROW_BYTES)
+                .mapToLong(FileMetadata::getExpandedBytes)
+                .sum();
     }
 
     /** Returns the heap size that the delta files of {@code manifest} have in a memtable. */
@@ -114,11 +128,19 @@ public final class ShardBacklog implements AutoCloseable {
 
     /** Returns the RETRY_LATER error for a write of the given size, or nothing if the write is admitted. */
     public Optional<MergepoolException> findRefusal(long rowCount, long expandedBytes) {
+        if (isLoaded && largeRowBytes >= MAX_ADMITTED_LARGE_ROW_BYTES) {
+            return Optional.of(backlog.createRefusal(
+                    tenant,
+                    "backlog_bytes",
+                    "The shard's un-compacted backlog has %d bytes in rows of at least %d bytes; the limit is %d"
+                            .formatted(largeRowBytes, LARGE_ROW_BYTES, MAX_ADMITTED_LARGE_ROW_BYTES)));
+        }
         return isLoaded
                 ? backlog.findRefusal(
                         tenant,
                         new BacklogSize(
-                                rowCount, estimator.estimateRowBytes(rowCount, expandedBytes) + expandedBytes, 0))
+                                rowCount, estimator.estimateRowBytes(rowCount, expandedBytes) + expandedBytes, 0, (long)
+                                        (pageKeyRatio * expandedBytes)))
                 : Optional.of(backlog.createRefusal(tenant, "shard_unloaded", UNLOADED_MESSAGE));
     }
 
@@ -129,7 +151,7 @@ public final class ShardBacklog implements AutoCloseable {
 
     /** Returns an amount of rows that the tenant may still add. Its rows and its bytes each get half of the byte bound's rest. */
     LogVolume computeCredit() {
-        double fraction = backlog.getHeadroomFraction(tenantName);
+        double fraction = largeRowBytes >= MAX_ADMITTED_LARGE_ROW_BYTES ? 0 : backlog.getHeadroomFraction(tenantName);
         double heapBytes = fraction * bound.maxBytes() / 2;
         return LogVolume.newBuilder()
                 .setRowCount(
@@ -166,9 +188,11 @@ public final class ShardBacklog implements AutoCloseable {
         List<FileMetadata> deltas = KeyRanges.selectFiles(files, FileKind.DELTA);
         deltaRowCount = KeyRanges.sumRows(deltas);
         areFilesLoadable = fitsInChunks(deltas);
+        largeRowBytes = sumLargeRowBytes(deltas);
         deltaBytes = DeltaFile.sumExpandedBytes(deltas);
         absentColumnBytes = MemtableSize.estimateAbsentColumnBytes(schema, deltas);
-        fileCount = (long) deltas.size() + extraRunCount;
+        // No flush can remove the only delta file, so counting it would limit the number of shards.
+        fileCount = Math.max(0L, deltas.size() - 1) + extraRunCount;
         long nextStoredBytes = isClosed ? 0 : KeyRanges.sumBytes(files);
         tenant.storedBytes.addAndGet(nextStoredBytes - storedBytes);
         storedBytes = nextStoredBytes;
@@ -180,10 +204,13 @@ public final class ShardBacklog implements AutoCloseable {
      *
      * @param encodedBytes the size of the batches that are kept for a flush
      * @param fileMetadataBytes the heap size of the open base files
+     * @param hiddenRowLogBytes the heap size of the table's hidden row log
      */
-    public void setMeasuredSize(MemtableSize size, long encodedBytes, long fileMetadataBytes) {
+    public void setMeasuredSize(MemtableSize size, long encodedBytes, long fileMetadataBytes, long hiddenRowLogBytes) {
         memtableMemory.setBytes(size.usedBytes() + encodedBytes);
-        metadataMemory.setBytes(SHARD_BYTES + fileMetadataBytes);
+        metadataMemory.setBytes(SHARD_BYTES + fileMetadataBytes + hiddenRowLogBytes);
+        this.fileMetadataBytes = fileMetadataBytes;
+        measuredDeltaBytes = size.usedBytes() / 2;
         measuredSize = size;
         updateSize();
     }
@@ -193,8 +220,11 @@ public final class ShardBacklog implements AutoCloseable {
         long memtableBytes = Math.max(
                 estimator.estimateBytes(rowCount, deltaBytes + unflushedBytes) - absentColumnBytes,
                 rowCount == 0 ? 0 : measuredSize.usedBytes() + measuredSize.growthBytes());
-        BacklogSize size =
-                isClosed ? BacklogSize.ZERO : new BacklogSize(rowCount, memtableBytes + unflushedBytes, fileCount);
+        long metadataBytes =
+                fileMetadataBytes + (long) (pageKeyRatio * Math.max(deltaBytes + unflushedBytes, measuredDeltaBytes));
+        BacklogSize size = isClosed
+                ? BacklogSize.ZERO
+                : new BacklogSize(rowCount, memtableBytes + unflushedBytes, fileCount, metadataBytes);
         backlog.addSize(tenant, size.subtractSize(countedSize), isLoaded);
         countedSize = size;
     }

@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -122,7 +123,7 @@ public final class ShardFlusher {
         return encodedBytes + sumEncodedBytes(flushingCommits) + KeyRanges.sumBytes(replacedFiles);
     }
 
-    /** Returns the live files that no job may take, because the running flush replaces them. */
+    /** Returns the live files that no attempt may take, because the running flush replaces them. */
     public Set<String> getReplacedFileNames() {
         return KeyRanges.getNames(replacedFiles);
     }
@@ -186,15 +187,14 @@ public final class ShardFlusher {
                 .flatMap(commit -> commit.encodedBatches().stream())
                 .toList();
         if (encodedBatches.isEmpty()) {
-            context.handleResult(ledger, state -> recordFlush(UnaryOperator.identity(), state));
+            context.handleResult(ledger, state -> recordFlush(null, state));
             return;
         }
         flushingName =
                 createDeltaName(context, shard.getId(), shard.getManifest().getEpoch());
         // A release removes the shard's jobs, although the install of one may still be in flight.
         replacedFiles = shard.isServing()
-                ? policy.selectReplacedFiles(
-                        shard.getManifest(), shard.getJobs().getJobFileNames(), flushBytes)
+                ? policy.selectReplacedFiles(shard.getManifest(), shard.getJobs(), flushBytes)
                 : List.of();
         if (replacedFiles.isEmpty()) {
             uploadFile(encodedBatches, ledger);
@@ -236,11 +236,7 @@ public final class ShardFlusher {
                         () -> !isCancelled),
                 file -> {
                     context.metrics.flushedFiles.increment();
-                    context.handleResult(
-                            ledger,
-                            state -> recordFlush(
-                                    manifest -> StoredManifest.addDeltaFile(removeReplacedFiles(manifest), file),
-                                    state));
+                    context.handleResult(ledger, state -> recordFlush(file, state));
                 });
     }
 
@@ -264,10 +260,13 @@ public final class ShardFlusher {
                 .toList();
     }
 
-    private void recordFlush(UnaryOperator<Manifest> addFile, LedgerState ledger) {
+    /** @param file null if the flushed commits have no row */
+    private void recordFlush(@Nullable FileMetadata file, LedgerState ledger) {
         if (isCancelled) {
             return;
         }
+        UnaryOperator<Manifest> addFile =
+                manifest -> file == null ? manifest : StoredManifest.addDeltaFile(removeReplacedFiles(manifest), file);
         shard.getManifestWriter()
                 .editManifest(
                         manifest -> StoredManifest.setNextSlot(
@@ -276,6 +275,9 @@ public final class ShardFlusher {
                         () -> {
                             shard.getCollector()
                                     .addCandidates(shard.getLedger().commitCheckpoint(ledger, listFlushingRequests()));
+                            if (file != null) {
+                                shard.getJobs().replaceInputs(getReplacedFileNames(), file);
+                            }
                             finishFlush();
                         });
     }

@@ -176,4 +176,41 @@ class MergePolicyTest {
         assertThat(selectRunMerges(List.of(large, createBaseFile(2, "b", "y", 1).build()), true, 0))
                 .isEmpty();
     }
+
+    @Test
+    void fullCompactionRewritesRetainedTombstonesThatMayHaveValues() {
+        MergePolicy policy = new MergePolicy(MergePolicyConfiguration.DEFAULT, false, 1);
+        FileMetadata file = FileMetadata.newBuilder()
+                .setName("base")
+                .setKind(FileKind.BASE)
+                .setRowCount(10)
+                .setTombstoneCount(1)
+                .setMinSequence(1)
+                .setMaxSequence(10)
+                .build();
+
+        assertThat(policy.isCompacted(List.of(file), 10, true)).isFalse();
+        assertThat(policy.isCompacted(
+                        List.of(file.toBuilder().setAreTombstonesCleared(true).build()), 10, true))
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 2", "1024, 1"})
+    void addsOnlySmallBaseFilesToDeltaMerge(long baseMebibytes, int expectedInputCount) {
+        List<FileMetadata> files = List.of(
+                createBaseFile(1, "a", "z", 1000)
+                        .setSizeBytes(baseMebibytes << 20)
+                        .build(),
+                FileMetadata.newBuilder()
+                        .setName("delta")
+                        .setKind(FileKind.DELTA)
+                        .setRowCount(2000)
+                        .setSizeBytes(20_000)
+                        .build());
+        MergePolicy.ShardState state =
+                new MergePolicy.ShardState(files, Set.of(), _ -> 0, _ -> 0, 0, _ -> true, false, false, false, 0, 0);
+
+        assertThat(policy.selectDeltaMerge(state).orElseThrow().inputs()).hasSize(expectedInputCount);
+    }
 }

@@ -12,7 +12,8 @@ class BacklogTest {
     private static final BacklogSize ONE_ROW = new BacklogSize(1, 0, 0);
 
     private final SimpleMeterRegistry registry = new SimpleMeterRegistry();
-    private final Backlog backlog = new Backlog(new SplittableRandom(1), new BacklogBound(1700, 1700, 1700), registry);
+    private final Backlog backlog =
+            new Backlog(new SplittableRandom(1), new BacklogBound(1700, 1700, 1700), 4250, registry);
     private final TenantUsage large = backlog.getTenant("large");
     private final TenantUsage small = backlog.getTenant("small");
 
@@ -62,5 +63,17 @@ class BacklogTest {
     void admitsWriteAboveShareOnlyWhileBacklogIsLow() {
         assertThat(countAdmittedWrites(large, new BacklogSize(5000, 0, 0))).isEqualTo(1);
         assertThat(countAdmittedWrites(small, new BacklogSize(5000, 0, 0))).isZero();
+    }
+
+    @Test
+    void limitsFileMetadataAndLeavesSmallShareAfterTakeover() {
+        BacklogSize writeSize = new BacklogSize(0, 0, 0, 1);
+        assertThat(countAdmittedWrites(large, writeSize)).isEqualTo(1600);
+        assertThat(backlog.getHeadroomFraction("large")).isZero();
+        assertThat(backlog.findRefusal(large, ONE_ROW).orElseThrow()).hasMessageContaining("metadata");
+
+        backlog.addSize(backlog.getTenant("inherited"), new BacklogSize(0, 0, 0, 1600), true);
+
+        assertThat(countAdmittedWrites(small, writeSize)).isEqualTo(26);
     }
 }

@@ -26,6 +26,7 @@ public final class KeyIndexCursor {
 
     private @Nullable BaseFile openFile;
     private int openPageIndex;
+    private boolean isOpenPageStored;
 
     /** Returns false only if the page has no key whose {@link KeyBloomFilter#hashKey} is {@code hash}. */
     public boolean mightContain(BaseFile file, int pageIndex, long hash) {
@@ -134,9 +135,11 @@ public final class KeyIndexCursor {
     }
 
     private KeyIndexDecoder openPage(BaseFile file, int pageIndex) {
-        if (!file.equals(openFile) || pageIndex != openPageIndex) {
+        if (!file.equals(openFile) || pageIndex != openPageIndex || isOpenPageStored != file.hasKeyIndex()) {
             openFile = null;
-            if (file.hasKeyIndex()) {
+            // Another cursor may discard the stored index while this one has a page of it open.
+            isOpenPageStored = file.hasKeyIndex();
+            if (isOpenPageStored) {
                 decoder.openPage(file.source, file.reader.getKeyIndexPage(pageIndex));
             } else {
                 rebuildPage(file, pageIndex);

@@ -69,6 +69,18 @@ public final class ClusteredRows extends Segment {
         this.pageDirectory = pages.isEmpty() ? null : new KeyDirectory(firstKeys);
     }
 
+    /** Creates a copy with its own bitmap and locations. */
+    ClusteredRows(ClusteredRows original) {
+        super(NEXT_LOCATION.getAndAdd(MAX_ROW_COUNT), original.visibleBits.clone());
+        this.keyColumnIndexes = original.keyColumnIndexes;
+        this.keyCodec = original.keyCodec;
+        this.columnPages = original.columnPages;
+        this.rowCount = original.rowCount;
+        this.memoryBytes = original.memoryBytes;
+        this.averageRowBytes = original.averageRowBytes;
+        this.pageDirectory = original.pageDirectory;
+    }
+
     /** Returns the normalized keys of rows of one page. They are encoded from the columns, and take no memory. */
     public BytesVector readKeys(int pageIndex, int[] rowsInPage, int count) {
         List<ColumnVector> columns = new ArrayList<>(keyColumnIndexes.size());

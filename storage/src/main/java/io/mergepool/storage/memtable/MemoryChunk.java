@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -122,6 +123,25 @@ public final class MemoryChunk extends Segment implements IntFunction<ColumnPage
         averageRowBytes = original.averageRowBytes;
         sealedBytes = (long) Integer.BYTES * clusteredRowIndexes.length;
         openColumns = NO_COLUMNS;
+    }
+
+    /** Creates a copy with its own bitmaps. No row may be appended to {@code original} afterwards. */
+    MemoryChunk(MemoryChunk original, UnaryOperator<ClusteredRows> getClusteredCopy) {
+        super(original.firstLocation, original.visibleBits.clone());
+        tombstoneBits = original.tombstoneBits.clone();
+        clusteredRows = original.clusteredRows == null ? null : getClusteredCopy.apply(original.clusteredRows);
+        clusteredRowIndexes = original.clusteredRowIndexes;
+        startRow = original.startRow;
+        keyData = original.keyData;
+        keyOffsets = original.keyOffsets;
+        keyLength = original.keyLength;
+        keyDataLength = original.keyDataLength;
+        keyCount = original.keyCount;
+        appendedRowCount = original.appendedRowCount;
+        averageRowBytes = original.averageRowBytes;
+        sealedPages = original.sealedPages;
+        sealedBytes = original.sealedBytes;
+        openColumns = original.openColumns;
     }
 
     /**

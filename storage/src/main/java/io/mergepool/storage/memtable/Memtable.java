@@ -2,8 +2,10 @@ package io.mergepool.storage.memtable;
 
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.key.DroppedPartitions;
 import io.mergepool.format.key.Keys;
 import io.mergepool.format.vector.BytesVector;
+import io.mergepool.protocol.PartitionRange;
 import io.mergepool.storage.scan.KeyBounds;
 import io.mergepool.storage.scan.KeyCursor;
 import io.mergepool.storage.visibility.RowReference;
@@ -12,7 +14,9 @@ import io.mergepool.storage.visibility.SequenceRanges;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
@@ -54,6 +58,9 @@ public final class Memtable {
 
     public final long unsortedSequence;
 
+    /** Covers the rows that {@link #dropPartitions} has hidden. They count as tombstones without a version. */
+    public final @Nullable DroppedPartitions droppedPartitions;
+
     final TableSchema schema;
     /** Element {@code i} is null or has the number {@code firstChunkNumber + i}. Later versions add elements. */
     private final @Nullable MemoryChunk[] chunks;
@@ -63,6 +70,7 @@ public final class Memtable {
     /** Creates a version without rows. */
     public Memtable(TableSchema schema) {
         this.schema = schema;
+        this.droppedPartitions = null;
         this.sequences = SequenceRanges.EMPTY;
         this.lastSequence = Segment.NO_LOCATION;
         this.removalCount = 0;
@@ -82,7 +90,15 @@ public final class Memtable {
             @Nullable MemoryChunk[] chunks,
             List<MemoryRun> runs,
             long unsortedSequence) {
-        this(previous, sequences, removalCount, chunks, previous.clusteredRuns, runs, unsortedSequence);
+        this(
+                previous,
+                sequences,
+                removalCount,
+                chunks,
+                previous.clusteredRuns,
+                runs,
+                unsortedSequence,
+                previous.droppedPartitions);
     }
 
     private Memtable(
@@ -92,7 +108,9 @@ public final class Memtable {
             @Nullable MemoryChunk[] chunks,
             List<ClusteredRun> clusteredRuns,
             List<MemoryRun> runs,
-            long unsortedSequence) {
+            long unsortedSequence,
+            @Nullable DroppedPartitions droppedPartitions) {
+        this.droppedPartitions = droppedPartitions;
         boolean isEmpty = sequences.getRangeCount() == 0;
         this.schema = previous.schema;
         this.sequences = sequences;
@@ -270,7 +288,8 @@ public final class Memtable {
                 new MemoryChunk[chunkCount],
                 retainClusteredRuns(clusteredRuns, remainingSequences),
                 retainRuns(remainingSequences),
-                unsortedSequence);
+                unsortedSequence,
+                droppedPartitions);
         listChunks(remainingSequences)
                 .forEach(chunk -> retained.chunks[retained.getChunkIndex(chunk.firstLocation)] = chunk.retainRows(
                         schema,
@@ -306,7 +325,45 @@ public final class Memtable {
                 newChunks,
                 retainClusteredRuns(newClusteredRuns, sequences),
                 retainRuns(sequences.intersectRange(job.endSequence, Long.MAX_VALUE)),
-                unsortedSequence);
+                unsortedSequence,
+                droppedPartitions);
+    }
+
+    /**
+     * Returns a version for another table, in which the rows of {@code range} are hidden. It shares the values but not
+     * the bitmaps, so the snapshots of this version keep their rows. This must be the latest version, and stay so.
+     *
+     * @param dropped the partition tombstones of the rows' delta files
+     */
+    public Memtable dropPartitions(PartitionRange range, @Nullable DroppedPartitions dropped) {
+        Map<ClusteredRows, ClusteredRows> copies = new IdentityHashMap<>();
+        List<ClusteredRun> copiedRuns = new ArrayList<>();
+        for (ClusteredRun run : clusteredRuns) {
+            ClusteredRows rows = new ClusteredRows(run.rows());
+            copies.put(run.rows(), rows);
+            copiedRuns.add(new ClusteredRun(run.index(), rows, run.sequenceCount(), run.retainedBits()));
+        }
+        @Nullable MemoryChunk[] copiedChunks = new MemoryChunk[chunks.length];
+        listChunks()
+                .forEach(chunk -> copiedChunks[getChunkIndex(chunk.firstLocation)] =
+                        new MemoryChunk(chunk, rows -> Objects.requireNonNull(copies.get(rows))));
+        Memtable copy =
+                new Memtable(this, sequences, removalCount, copiedChunks, copiedRuns, runs, unsortedSequence, dropped);
+        new PartitionDeleter(copy, range).deleteRows();
+        return copy;
+    }
+
+    /** Returns the ascending sequences of the visible rows and tombstones, which hide the older rows of their keys. */
+    public long[] listUnsupersededSequences() {
+        long[] selected = new long[Math.toIntExact(sequences.countSequences())];
+        int count = 0;
+        for (ChunkSlice slice : getSlices()) {
+            for (int rowIndex = slice.startRow; rowIndex < slice.endRow; rowIndex++) {
+                selected[count] = slice.chunk.firstLocation + rowIndex;
+                count += (int) (slice.chunk.getVisibleOrTombstoneBits(rowIndex >>> 6) >>> rowIndex) & 1;
+            }
+        }
+        return Arrays.copyOf(selected, count);
     }
 
     private List<MemoryRun> retainRuns(SequenceRanges remainingSequences) {

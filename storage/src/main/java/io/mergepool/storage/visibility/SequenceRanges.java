@@ -69,6 +69,10 @@ public final class SequenceRanges {
         return new SequenceRanges(Arrays.copyOf(newBounds, boundCount));
     }
 
+    public boolean hasSameSequences(SequenceRanges other) {
+        return Arrays.equals(bounds, other.bounds);
+    }
+
     public boolean containsSequence(long sequence) {
         // The sign bit holds the parity of the bounds above sequence.
         long parity = 0;

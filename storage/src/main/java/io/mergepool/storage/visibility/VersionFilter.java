@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Removes the late rows from the batches of a table with a version column: those whose key has a higher version, or a
@@ -43,6 +44,7 @@ public final class VersionFilter {
     }
 
     private final Supplier<ShardSnapshot> snapshots;
+    private final TableSchema schema;
     private final KeyCodec keyCodec;
     private final int columnIndex;
     private final ScanBuffers buffers = new ScanBuffers();
@@ -51,6 +53,7 @@ public final class VersionFilter {
     /** No write may be published while the filter is in use. */
     public VersionFilter(TableSchema schema, Supplier<ShardSnapshot> snapshots) {
         this.snapshots = snapshots;
+        this.schema = schema;
         this.keyCodec = new KeyCodec(schema);
         this.columnIndex = Objects.requireNonNull(schema.versioning()).getColumnIndex();
     }
@@ -103,6 +106,7 @@ public final class VersionFilter {
                 LongVector stored = (LongVector) chunk.apply(columnIndex).gatherRows(new int[] {chunkRow}, 1, buffers);
                 // A row of a dropped partition has no version.
                 if (!stored.isNull(0)
+                        && !isDropped(memtable.droppedPartitions, rows, rowIndex, sequence)
                         && new Version(stored.values()[0], chunk.isTombstone(chunkRow))
                                 .supersedes(getVersion(rows, rowIndex))) {
                     lateRows.set(rowIndex);
@@ -110,6 +114,13 @@ public final class VersionFilter {
             }
         }
         return true;
+    }
+
+    /** Returns whether the stored row with {@code sequence} and the key of a row of {@code rows} is dropped. */
+    private boolean isDropped(@Nullable DroppedPartitions dropped, RowBatch rows, int rowIndex, long sequence) {
+        return dropped != null
+                && dropped.containsRow(
+                        rows.columns().get(schema.partitionColumnIndex().orElseThrow()), rowIndex, sequence);
     }
 
     /** A feed that is mostly in order has versions above each page's maximum, and needs no search. */
@@ -168,12 +179,7 @@ public final class VersionFilter {
         for (List<Integer> rowIndexes : matches.values()) {
             Version stored = new Version(versions[index], deletedFlags[index] != 0);
             index++;
-            if (dropped == null
-                    || !dropped.containsRow(
-                            rows.columns()
-                                    .get(file.schema.partitionColumnIndex().orElseThrow()),
-                            rowIndexes.getFirst(),
-                            file.metadata.getMaxSequence())) {
+            if (!isDropped(dropped, rows, rowIndexes.getFirst(), file.metadata.getMaxSequence())) {
                 rowIndexes.stream()
                         .filter(rowIndex -> stored.supersedes(getVersion(rows, rowIndex)))
                         .forEach(lateRows::set);

@@ -111,7 +111,9 @@ public final class VisibilityVerifier {
         @Override
         Version getVersion() {
             long sequence = run.getSequence(index);
-            boolean isTombstone = snapshot.memoryRows.getChunk(sequence).isTombstone(MemoryChunk.getRowIndex(sequence));
+            DroppedPartitions dropped = snapshot.memoryRows.droppedPartitions;
+            boolean isTombstone = snapshot.memoryRows.getChunk(sequence).isTombstone(MemoryChunk.getRowIndex(sequence))
+                    || (dropped != null && dropped.containsKey(keyData, keyStart, keyEnd, sequence));
             return new Version("memtable", sequence, isTombstone, snapshot.isMemoryRowVisible(sequence));
         }
     }
