@@ -45,6 +45,7 @@ public final class MergepoolDriver implements Driver {
         }
         // The Arrow driver sends properties that it does not know as headers.
         arrowProperties.put(TaggedValues.ENCODING_HEADER, TaggedValues.ENCODING_NAME);
+        arrowProperties.put("mergepool-schema-source", "stream");
         AtomicReference<@Nullable ArrowConnection> openedConnection = new AtomicReference<>();
         try {
             return new Execution().runWithTimeout(DriverManager.getLoginTimeout(), () -> {

@@ -117,8 +117,10 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
             } else {
                 Session session = createSession();
                 if (isQuery(session, handle)) {
-                    info.setSchema(getResultSchema(session, handle));
-                    command = Any.pack(handle);
+                    List<Column> columns = listResultColumns(session, handle);
+                    info.setSchema(statements.getEncoder(columns).getSchemaMessage());
+                    command = Any.pack(AnnouncedColumns.addToHandle(
+                            handle, columns, CallAuthenticator.getCaller().headers()));
                 } else {
                     // An update runs now: a client that needs no result may never use the ticket.
                     command = RowCountTickets.createTicket(executeUpdate(session, handle));
@@ -224,6 +226,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
                     (ServerCallStreamObserver<Flight.FlightData>) responses;
             if (handle.hasParameterRows()) {
                 List<Column> columns = listResultColumns(session, handle);
+                AnnouncedColumns.checkColumns(handle, columns);
                 BatchIterator batches =
                         statements.runQueries(session, handle.getSql(), listParameterRows(handle), columns);
                 QueryResult.openResult(session, batches, statements.getEncoder(columns), stream, idleMonitor)
@@ -232,6 +235,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
             }
             statements
                     .runQuery(session, handle.getSql(), SqlValues.fromMessages(handle.getParametersList()), plan -> {
+                        AnnouncedColumns.checkColumns(handle, plan.columns());
                         ArrowResultEncoder encoder = statements.getEncoder(plan.columns());
                         return QueryResult.openResult(
                                 session,

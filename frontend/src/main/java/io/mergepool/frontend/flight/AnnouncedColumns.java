@@ -1,0 +1,42 @@
+package io.mergepool.frontend.flight;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.grpc.Metadata;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.Column;
+import io.mergepool.protocol.StatementHandle;
+import java.util.List;
+
+/**
+ * Ties a ticket to the columns that GetFlightInfo has announced. DoGet plans the query again, and a client that labels the
+ * result by the announced schema would show one column's values under another's name after an ALTER TABLE.
+ */
+final class AnnouncedColumns {
+    private static final Metadata.Key<String> SCHEMA_SOURCE_KEY =
+            Metadata.Key.of("mergepool-schema-source", Metadata.ASCII_STRING_MARSHALLER);
+
+    private AnnouncedColumns() {}
+
+    /** Adds nothing for a client whose {@code headers} say that it reads the schema from the stream. */
+    static StatementHandle addToHandle(StatementHandle handle, List<Column> columns, Metadata headers) {
+        return "stream".equals(headers.get(SCHEMA_SOURCE_KEY))
+                ? handle
+                : handle.toBuilder().setColumnNamesHash(hashNames(columns)).build();
+    }
+
+    static void checkColumns(StatementHandle handle, List<Column> columns) {
+        if (handle.hasColumnNamesHash() && handle.getColumnNamesHash() != hashNames(columns)) {
+            throw new MergepoolException(
+                    ErrorCode.NOT_FOUND,
+                    "The columns that were announced for the query have changed; run the query again");
+        }
+    }
+
+    private static long hashNames(List<Column> columns) {
+        Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
+        columns.forEach(column -> hasher.putInt(column.name().length()).putUnencodedChars(column.name()));
+        return hasher.hash().asLong();
+    }
+}

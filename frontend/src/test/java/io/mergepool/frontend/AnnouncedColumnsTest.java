@@ -1,0 +1,37 @@
+package io.mergepool.frontend;
+
+import static io.mergepool.frontend.SqlServerFixture.createHeaders;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.apache.arrow.flight.CallOption;
+import org.apache.arrow.flight.Ticket;
+import org.junit.jupiter.api.Test;
+
+class AnnouncedColumnsTest {
+    @Test
+    void refusesTicketWhoseColumnsHaveChangedUnlessClientReadsSchemaOfStream() throws Exception {
+        try (SqlServerFixture server = new SqlServerFixture()) {
+            server.executeUpdate("CREATE TABLE t (k INT PRIMARY KEY, payer VARCHAR, payee VARCHAR)");
+            Ticket ticket = requestTicket(server, createHeaders("acme"));
+            Ticket uncheckedTicket = requestTicket(server, createHeaders("acme", "mergepool-schema-source", "stream"));
+            assertThat(server.readRows(ticket, "acme")).isEmpty();
+
+            server.executeUpdate("DROP TABLE t");
+            server.executeUpdate("CREATE TABLE t (k INT PRIMARY KEY, payee VARCHAR, payer VARCHAR)");
+            server.executeUpdate("INSERT INTO t VALUES (1, 'payee', 'payer')");
+
+            assertThatThrownBy(() -> server.readRows(ticket, "acme")).hasMessageContaining("run the query again");
+            assertThat(server.readRows(uncheckedTicket, "acme")).containsExactly(List.of(1, "payee", "payer"));
+        }
+    }
+
+    private static Ticket requestTicket(SqlServerFixture server, CallOption headers) {
+        return server.sqlClient
+                .execute("SELECT * FROM t", headers)
+                .getEndpoints()
+                .getFirst()
+                .getTicket();
+    }
+}
