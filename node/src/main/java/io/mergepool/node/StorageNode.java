@@ -223,7 +223,7 @@ final class StorageNode implements Incarnation {
         AdminGrpcService admin = new AdminGrpcService(
                 tenants,
                 tables,
-                new TableMaintenance(router, host, store),
+                new TableMaintenance(router, host, store, memory),
                 statements,
                 peers,
                 host,

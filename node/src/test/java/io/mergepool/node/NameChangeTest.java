@@ -97,6 +97,23 @@ class NameChangeTest {
     }
 
     @Test
+    void lookupFinishesRenameThatFailedNodeLeftPending() {
+        first.execute("CREATE TABLE staging (k INT PRIMARY KEY)");
+        try (ThreadEventLoop loop = new ThreadEventLoop("catalog", Throwable::printStackTrace);
+                Catalog catalog = new Catalog("default", group.store, loop)) {
+            catalog.applyUpdate(
+                    null,
+                    (_, builder) -> builder.getTablesBuilder(0).setName("live").setPendingRenameId(7));
+
+            second.execute("INSERT INTO live VALUES (1)");
+
+            assertThat(catalog.readSnapshot().getMessage().getTables(0).hasPendingRenameId())
+                    .isFalse();
+            assertThat(first.queryRows("SELECT k FROM live")).containsExactly(List.of(1));
+        }
+    }
+
+    @Test
     void changeOfRetentionWaitsForRunningDrop() throws Exception {
         first.execute("CREATE TABLE t" + COLUMNS + " WITH (shard_count = 1)");
         first.execute("INSERT INTO t VALUES (DATE '2000-01-01', 1, 'expired')");

@@ -2,6 +2,7 @@ package io.mergepool.node;
 
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Delays a {@link TestGroup}'s store requests of one method whose key contains {@code keyPart}.
@@ -9,9 +10,14 @@ import java.util.concurrent.CompletableFuture;
  * @param arrival completes at the first such request
  * @param release lets the requests proceed, or fails them
  */
-record StoreGate(String methodName, String keyPart, CompletableFuture<Void> arrival, CompletableFuture<Void> release) {
+record StoreGate(
+        String methodName,
+        String keyPart,
+        CompletableFuture<Void> arrival,
+        CompletableFuture<Void> release,
+        AtomicInteger requestCount) {
     StoreGate(String methodName, String keyPart) {
-        this(methodName, keyPart, new CompletableFuture<>(), new CompletableFuture<>());
+        this(methodName, keyPart, new CompletableFuture<>(), new CompletableFuture<>(), new AtomicInteger());
     }
 
     boolean isHolding(String requestMethodName, Object key) {
@@ -19,6 +25,7 @@ record StoreGate(String methodName, String keyPart, CompletableFuture<Void> arri
     }
 
     CompletableFuture<?> delayRequest(Callable<CompletableFuture<?>> request) {
+        requestCount.incrementAndGet();
         arrival.complete(null);
         return release.thenCompose(_ -> {
             try {

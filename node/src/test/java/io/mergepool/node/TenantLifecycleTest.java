@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import io.mergepool.client.MergepoolClient;
+import io.mergepool.client.QueryResult;
 import io.mergepool.client.TenantChanges;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.Secrets;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.Empty;
+import io.mergepool.protocol.QuerySelection;
 import io.mergepool.protocol.TenantDeletion;
 import io.mergepool.protocol.TenantList;
 import io.mergepool.protocol.TenantReference;
@@ -22,6 +24,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -74,6 +78,30 @@ class TenantLifecycleTest {
             assertFails(ErrorCode.UNAUTHENTICATED, () -> client.executeWithId("p", 2, "DROP TABLE t"));
             assertThatThrownBy(ingest::finishIngest).hasMessageContaining("during the call");
             assertThat(laterClient.join().queryRows("SELECT * FROM t")).isEmpty();
+        }
+    }
+
+    @Test
+    void unreadResultOfDeletedTenantEndsAndIsNotListedForSuccessor() throws InterruptedException {
+        client.execute("INSERT INTO t VALUES "
+                + IntStream.range(0, 200)
+                        .mapToObj(key -> "(" + key + ", '" + "x".repeat(5000) + "')")
+                        .collect(Collectors.joining(", ")));
+        try (QueryResult result = client.query("SELECT a.body, b.k FROM t a CROSS JOIN t b")) {
+            assertThat(result.loadNextBatch()).isTrue();
+            deleteTenant();
+
+            MergepoolClient successor = createSuccessor();
+            // A cancelled query leaves the list when its tasks have ended.
+            while (successor
+                            .callAdmin(AdminServiceGrpc.getSelectQueriesMethod(), QuerySelection.getDefaultInstance())
+                            .getQueriesCount()
+                    > 0) {
+                Thread.sleep(10);
+            }
+            assertFails(ErrorCode.UNAUTHENTICATED, () -> {
+                while (result.loadNextBatch()) {}
+            });
         }
     }
 

@@ -12,6 +12,7 @@ import io.mergepool.node.query.GroupQueries;
 import io.mergepool.node.routing.Peers;
 import io.mergepool.node.routing.RemoteShardOwner;
 import io.mergepool.node.rpc.Futures;
+import io.mergepool.node.rpc.TenantCallLimiter;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.CompactRequest;
 import io.mergepool.protocol.CompactionProgress;
@@ -46,8 +47,10 @@ import java.util.function.Supplier;
 /** The operator's calls, behind {@link AdminAuthorization}. Methods may block. */
 public final class AdminGrpcService extends AdminServiceGrpc.AdminServiceImplBase {
     private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(10);
+    private static final int MAX_VERIFICATION_COUNT = 2;
     private static final Empty EMPTY = Empty.getDefaultInstance();
 
+    private final TenantCallLimiter verifications = new TenantCallLimiter(MAX_VERIFICATION_COUNT, "verifications");
     private final Tenants tenants;
     private final Tables tables;
     private final TableMaintenance maintenance;
@@ -118,7 +121,7 @@ public final class AdminGrpcService extends AdminServiceGrpc.AdminServiceImplBas
 
     @Override
     public void compact(CompactRequest request, StreamObserver<CompactionProgress> observer) {
-        Futures.respondLater(observer, () -> maintenance.requestCompaction(getTable(request.getTable()), request));
+        Futures.respondNow(observer, () -> maintenance.requestCompaction(getTable(request.getTable()), request));
     }
 
     @Override
@@ -130,14 +133,18 @@ public final class AdminGrpcService extends AdminServiceGrpc.AdminServiceImplBas
     public void verifyShard(VerificationRequest request, StreamObserver<VerificationResult> observer) {
         Futures.respondNow(observer, () -> {
             TableDefinition definition = getTable(request.getTable());
-            VerificationResult files = maintenance.verifyFiles(definition, request.getShardIndex());
-            return files.getProblemsCount() > 0
-                    ? files
-                    : files.toBuilder()
-                            .addAllProblems(new DerivedDataVerifier(peers, host)
-                                    .findProblems(definition, request.getShardIndex()))
-                            .build();
+            return verifications.runCall(
+                    definition.tenantName(), 1, () -> findProblems(definition, request.getShardIndex()));
         });
+    }
+
+    private VerificationResult findProblems(TableDefinition table, int shardIndex) {
+        VerificationResult files = maintenance.verifyFiles(table, shardIndex);
+        return files.getProblemsCount() > 0
+                ? files
+                : files.toBuilder()
+                        .addAllProblems(new DerivedDataVerifier(peers, host).findProblems(table, shardIndex))
+                        .build();
     }
 
     private TableDefinition getTable(TableReference table) {

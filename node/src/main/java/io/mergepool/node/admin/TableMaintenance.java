@@ -3,10 +3,14 @@ package io.mergepool.node.admin;
 import com.google.common.collect.Streams;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.memory.MemoryManager;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
 import io.mergepool.node.catalog.CatalogSnapshot;
 import io.mergepool.node.catalog.ManifestWindows;
 import io.mergepool.node.routing.ShardRouter;
 import io.mergepool.node.rpc.Futures;
+import io.mergepool.node.rpc.TenantCallLimiter;
 import io.mergepool.protocol.CompactRequest;
 import io.mergepool.protocol.CompactionProgress;
 import io.mergepool.protocol.FileMetadata;
@@ -31,20 +35,29 @@ import java.util.zip.CRC32C;
 
 /** Operator actions on one table: requested compaction, manifest listing and file verification. */
 public final class TableMaintenance {
-    private static final int VERIFICATION_READ_BYTES = 8 << 20;
+    private static final int VERIFICATION_READ_BYTES = 2 << 20;
 
     private final ShardRouter router;
     private final ShardHost host;
     private final ObjectStore store;
+    private final MemoryManager memory;
     private final ManifestWindows manifestWindows = new ManifestWindows();
 
-    public TableMaintenance(ShardRouter router, ShardHost host, ObjectStore store) {
+    public TableMaintenance(ShardRouter router, ShardHost host, ObjectStore store, MemoryManager memory) {
+        this.memory = memory;
         this.router = router;
         this.host = host;
         this.store = store;
     }
 
-    CompletableFuture<CompactionProgress> requestCompaction(TableDefinition table, CompactRequest request) {
+    CompactionProgress requestCompaction(TableDefinition table, CompactRequest request) {
+        return manifestWindows.runCall(
+                table.tenantName(),
+                table.shardCount(),
+                () -> startCompaction(table, request).join());
+    }
+
+    private CompletableFuture<CompactionProgress> startCompaction(TableDefinition table, CompactRequest request) {
         boolean hasTargets = request.getTargetSequencesCount() > 0;
         if (hasTargets && request.getTargetSequencesCount() != table.shardCount()) {
             throw new MergepoolException(
@@ -119,7 +132,13 @@ public final class TableMaintenance {
         }
         VerificationResult.Builder result = VerificationResult.newBuilder();
         for (FileMetadata file : listFiles(table, shardIndex)) {
-            Optional<String> problem = findProblem(file);
+            Optional<String> problem;
+            try (MemoryReservation buffers = memory.createReservation(table.tenantName(), MemoryUse.INGEST)) {
+                // A slow read is sent twice.
+                buffers.reserveBytes(2 * Math.min(VERIFICATION_READ_BYTES, file.getSizeBytes()));
+                problem = findProblem(file);
+            }
+            TenantCallLimiter.checkNotCancelled();
             if (problem.isEmpty() || listFiles(table, shardIndex).contains(file)) {
                 result.setFileCount(result.getFileCount() + 1)
                         .setSizeBytes(result.getSizeBytes() + file.getSizeBytes());
@@ -156,6 +175,7 @@ public final class TableMaintenance {
                         "has %d bytes, expected %d".formatted(attributes.get().sizeBytes(), file.getSizeBytes()));
             }
             for (long offset = 0; offset < file.getSizeBytes(); offset += VERIFICATION_READ_BYTES) {
+                TenantCallLimiter.checkNotCancelled();
                 int length = (int) Math.min(VERIFICATION_READ_BYTES, file.getSizeBytes() - offset);
                 checksum.update(Futures.awaitResult(store.getRange(file.getName(), offset, length), operation));
             }
