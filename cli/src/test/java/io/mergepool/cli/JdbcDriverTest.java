@@ -407,6 +407,13 @@ class JdbcDriverTest {
     }
 
     @Test
+    void evaluatesEscapedFunctionsAsJdbcDefinesThem() throws SQLException {
+        assertThat(queryObject("SELECT {fn LOG(100)}")).isEqualTo(Math.log(100));
+        assertThat(queryObject("SELECT {fn DAYOFWEEK({d '2026-11-22'})} = 1")).isEqualTo(true);
+        assertThat(queryObject("SELECT {fn LENGTH(' a  ')}")).isEqualTo(2);
+    }
+
+    @Test
     void followsJdbcContractForUrlQuotingAndClosedConnection() throws SQLException {
         assertThat(connection.getMetaData().getURL()).matches("jdbc:mergepool://[^?]+");
         assertThat(statement.enquoteLiteral("it's")).isEqualTo("'it''s'");

@@ -8,6 +8,7 @@ import static io.mergepool.sql.parse.ExpressionSyntax.createOperation;
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import io.mergepool.common.Identifiers;
 import io.mergepool.format.ColumnType;
 import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.value.Casts;
@@ -380,7 +381,23 @@ final class ExpressionParser {
         ExpressionSyntax content = parseExpression();
         tokens.expectText("}");
         return kind.matches("FN")
-                ? content
+                ? applyJdbcDefinition(content)
                 : new ExpressionSyntax.Cast(content, kind.matches("D") ? ColumnType.DATE : ColumnType.TIMESTAMP);
+    }
+
+    /** JDBC's LOG is the natural logarithm, its DAYOFWEEK is 1 for Sunday, and its LENGTH omits trailing spaces. */
+    private static ExpressionSyntax applyJdbcDefinition(ExpressionSyntax content) {
+        if (!(content instanceof ExpressionSyntax.FunctionCall call)
+                || call.arguments().size() != 1
+                || !call.equals(createCall(call.name(), call.arguments().getFirst()))) {
+            return content;
+        }
+        ExpressionSyntax argument = call.arguments().getFirst();
+        return switch (Identifiers.normalizeName(call.name())) {
+            case "log" -> createCall("ln", argument);
+            case "dayofweek" -> createOperation(ScalarFunction.ADD, call, new ExpressionSyntax.Literal(1L));
+            case "length" -> createCall("length", createCall("rtrim", argument));
+            default -> content;
+        };
     }
 }
