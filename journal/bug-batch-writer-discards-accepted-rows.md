@@ -10,4 +10,4 @@
 
 **Cost:** One more request when a writer is created. A caller that continued after a final error must create a new writer.
 
-**Test:** `BatchWriterTest`: `refusesOnlyTheRowThatTheNodeWouldRefuse`, `appliesKeyLimitToKeyColumn` and `throwsFromEveryCallAfterFinalErrorOfBatch`. They were not run without the fix. `RowRemovalTest` expected `close` to succeed after a failed `flush`, and now expects it to throw.
+**Test:** `BatchWriterTest`: `refusesOnlyTheRowThatTheNodeWouldRefuse`, `appliesKeyLimitToKeyColumn` and `throwsFromEveryCallAfterFinalErrorOfBatch`. They fail without the fix. `RowRemovalTest` expected `close` to succeed after a failed `flush`, and now expects it to throw.

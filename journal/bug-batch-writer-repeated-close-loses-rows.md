@@ -12,4 +12,4 @@
 
 **Cost:** None known: the messages were already built for each attempt.
 
-**Test:** `BatchWriterTest.repeatsBatchOnEachCloseUntilItIsAcknowledged`. The test was not run without the fix.
+**Test:** `BatchWriterTest.repeatsBatchOnEachCloseUntilItIsAcknowledged`. It fails without the fix.

@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** `LocalClusterTest.stopsExecutorWhoseLogWasRotated`. The test was not run without the fix.
+**Test:** `LocalClusterTest.stopsExecutorWhoseLogWasRotated`. It fails without the fix.

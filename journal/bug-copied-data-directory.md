@@ -10,4 +10,4 @@
 
 **Cost:** A copy cannot run beside its original.
 
-**Test:** `LocalClusterTest`: `startsNoProcessWhileAnotherClusterHasOneOfItsPorts` and `ignoresHealthResponseOfAnotherProcess`; `PidFileTest`. They were not run without the fix, and no test steps the clock.
+**Test:** `LocalClusterTest`: `startsNoProcessWhileAnotherClusterHasOneOfItsPorts` and `ignoresHealthResponseOfAnotherProcess`; `PidFileTest`. They fail without the fix. No test steps the clock.

@@ -10,4 +10,4 @@
 
 **Cost:** In a file that quotes every field, an empty row is the row with the key `''`.
 
-**Test:** `FileStagerTest.keepsRowsOfBlankText`, and `ExportRoundTripTest`, which exports seeded random tables of every type as CSV and JSON and loads them back. They were not run without this fix.
+**Test:** `FileStagerTest.keepsRowsOfBlankText`, and `ExportRoundTripTest`, which exports seeded random tables of every type as CSV and JSON and loads them back. They fail without the fix.

@@ -12,4 +12,4 @@
 
 **Cost:** An invalid write that meets a failover is reported as unknown, with the final error in its message.
 
-**Test:** `MergepoolClientTest.reportsUnknownOutcomeOfWriteWhoseRepeatFailsWithFinalError`. The test was not run without the fix.
+**Test:** `MergepoolClientTest.reportsUnknownOutcomeOfWriteWhoseRepeatFailsWithFinalError`. It fails without the fix.

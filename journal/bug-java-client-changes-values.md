@@ -10,4 +10,4 @@
 
 **Cost:** One more pass over each string. Not measured.
 
-**Test:** `JavaValuesTest`. The test was not run without the fix.
+**Test:** `JavaValuesTest`. It fails without the fix.

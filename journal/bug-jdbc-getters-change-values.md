@@ -12,4 +12,4 @@
 
 **Cost:** `ArrowInternals` reaches four non-public members of the Arrow driver by reflection, so the driver needs exactly that version.
 
-**Test:** `JdbcDriverTest`: `readsDatesAndTimesOfEveryYear`, `readsDatesAcrossBatches`, `keepsTimeOfDayAndDigitsOfLargeDouble` and `matchesColumnPatternsWithEscapeAndWithoutCase`. They were not run without the fix.
+**Test:** `JdbcDriverTest`: `readsDatesAndTimesOfEveryYear`, `readsDatesAcrossBatches`, `keepsTimeOfDayAndDigitsOfLargeDouble` and `matchesColumnPatternsWithEscapeAndWithoutCase`. All but the second fail without the fix.

@@ -10,4 +10,4 @@
 
 **Cost:** Without a timeout a call still waits, as JDBC specifies.
 
-**Test:** `SilentNodeTest` and `ResultSetTest`, against a fake node. They were not run without the fix. `JdbcDriverTest` expected `setNetworkTimeout` to be unsupported, and now expects it to refuse a negative value.
+**Test:** `SilentNodeTest` and `ResultSetTest`, against a fake node. Without the fix, the timeout test of `ResultSetTest` fails, and a run of both classes hangs. `JdbcDriverTest` expected `setNetworkTimeout` to be unsupported, and now expects it to refuse a negative value.

@@ -10,4 +10,4 @@
 
 **Cost:** A pool may discard its connection after backpressure on a write.
 
-**Test:** `SilentNodeTest.tellsWhetherFailedWriteMayBeApplied`. The test was not run without the fix.
+**Test:** `SilentNodeTest.tellsWhetherFailedWriteMayBeApplied`. It fails without the fix.

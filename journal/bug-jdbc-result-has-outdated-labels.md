@@ -10,4 +10,4 @@
 
 **Cost:** Two more non-public members of the Arrow driver in `ArrowInternals`.
 
-**Test:** `ResultSetTest.takesColumnsFromStreamWhenAnnouncedOnesAreOutdated`. The test was not run without the fix.
+**Test:** `ResultSetTest.takesColumnsFromStreamWhenAnnouncedOnesAreOutdated`. It fails without the fix.

@@ -10,4 +10,4 @@
 
 **Cost:** A nested column that matches a table column is refused even if it is all NULL.
 
-**Test:** `FileStagerTest.readsParquetValuesExactlyOrRefusesFile`. The test was not run without the fix.
+**Test:** `FileStagerTest.readsParquetValuesExactlyOrRefusesFile`. It fails without the fix.

@@ -10,4 +10,4 @@
 
 **Cost:** One more request.
 
-**Test:** `FileStagerTest.checksSizeOfKeysAndValues`. The test was not run without the fix.
+**Test:** `FileStagerTest.checksSizeOfKeysAndValues`. It fails without the fix.

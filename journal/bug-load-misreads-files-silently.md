@@ -10,4 +10,4 @@
 
 **Cost:** Two more jars, Commons Compress and Commons Lang. Files with nanoseconds must be cut to microseconds by their writer.
 
-**Test:** `FileStagerTest`. The new cases were not run without the fix.
+**Test:** `FileStagerTest`. The new cases fail without the fix.

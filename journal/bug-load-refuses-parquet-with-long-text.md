@@ -12,4 +12,4 @@
 
 **Cost:** It calls Hardwood's `LogicalTypeConverter`, which is public but in an internal package. Reading alone took 5.2 s instead of 3.0 s for 3,000,000 rows with three text columns (one run each, on a busy machine).
 
-**Test:** `FileStagerTest.readsParquetColumnWithMoreTextThanOneArrayHolds` reads 2.4 GB of text from one row group. The test was not run without the fix.
+**Test:** `FileStagerTest.readsParquetColumnWithMoreTextThanOneArrayHolds` reads 2.4 GB of text from one row group. It fails without the fix.

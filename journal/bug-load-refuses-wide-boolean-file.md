@@ -10,4 +10,4 @@
 
 **Cost:** More round trips for wide files; not measured. A load that 0.2.0 began is sent again in full, which is safe.
 
-**Test:** `FileStagerTest.boundsValueCountOfEachBatch`. The test was not run without the fix.
+**Test:** `FileStagerTest.boundsValueCountOfEachBatch`. It fails without the fix.

@@ -10,4 +10,4 @@
 
 **Cost:** None known. If cached buffers alone leave less than that, a request of the largest size still waits until Netty frees them.
 
-**Test:** `MemoryManagerTest.admitsLargestShareBesideCachedBuffersOfIdleNode`. The test was not run without the fix.
+**Test:** `MemoryManagerTest.admitsLargestShareBesideCachedBuffersOfIdleNode`. It fails without the fix.

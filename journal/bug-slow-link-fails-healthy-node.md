@@ -12,4 +12,4 @@
 
 **Cost:** Failover from a node that goes silent during a large upload takes longer: by up to 8.4 s for a connection's first one, and afterwards by about the duration of its fastest upload.
 
-**Test:** `SlowLinkTest` sends 900 KB each way through a proxy at 2.4 Mbit/s, without retries. The test was not run without the fix.
+**Test:** `SlowLinkTest` sends 900 KB each way through a proxy at 2.4 Mbit/s, without retries. It fails without the fix.

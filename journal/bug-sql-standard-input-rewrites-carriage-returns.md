@@ -10,4 +10,4 @@
 
 **Cost:** None known.
 
-**Test:** `StatementSplitterTest` and `UserCommandsTest.keepsLineEndsInLiteralsOnStandardInput`. They were not run without the fix.
+**Test:** `StatementSplitterTest` and `UserCommandsTest.keepsLineEndsInLiteralsOnStandardInput`. The second fails without the fix.

@@ -12,4 +12,4 @@
 
 **Cost:** A script that 0.2.0 ran with comments or CRLF around its statements must not be resumed with its `--producer-id` after the upgrade.
 
-**Test:** `UserCommandsTest.recognizesRepeatOfStatementWithoutItsComments` and `StatementSplitterTest`. They were not run without the fix.
+**Test:** `UserCommandsTest.recognizesRepeatOfStatementWithoutItsComments` and `StatementSplitterTest`. The first fails without the fix.

@@ -126,6 +126,7 @@ class LocalClusterTest {
                             StatusServer.PROCESS_ID_HEADER,
                             Long.toString(ProcessHandle.current().pid()));
             StatusServer.sendText(exchange, 200, "text/plain", "ready");
+            exchange.close();
         });
         server.start();
         try {
