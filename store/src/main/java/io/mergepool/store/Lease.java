@@ -31,7 +31,8 @@ public final class Lease {
     /** A renewal is trusted until the next one has returned, which takes two latencies. */
     private static final double TIMEOUT_PER_LATENCY = 2.5;
 
-    private static final Duration MAX_EXTENDED_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration MAX_EXTENDED_TIMEOUT = Duration.ofSeconds(9);
+    private static final int EXTENSION_PER_MARGIN = 10;
 
     private final RetryingStore store;
     private final EventLoop loop;
@@ -218,8 +219,10 @@ public final class Lease {
             // Observers apply the shorter timeout as soon as the write lands, whenever its response arrives.
             lastRenewal = new Renewal(previous.sendTime(), timeout);
         }
+        // The observers' margin covers different clock rates only over the configured timeout.
+        Duration extraMargin = timeout.minus(configuration.timeout()).dividedBy(EXTENSION_PER_MARGIN);
         LeaseRecord written = record.setVersion(record.getVersion() + 1)
-                .setTimeoutMillis(timeout.toMillis())
+                .setTimeoutMillis(timeout.plus(extraMargin).toMillis())
                 .build();
         List<CompletableFuture<Void>> updates = takeUnsentUpdates();
 
@@ -228,7 +231,7 @@ public final class Lease {
                     isWriting = false;
                     if (error == null && write.result().isApplied()) {
                         etag = write.result().current().orElseThrow().etag();
-                        handleAppliedWrite(written, write.sendTime());
+                        handleAppliedWrite(written, new Renewal(write.sendTime(), timeout));
                         updates.forEach(update -> update.complete(null));
                     } else {
                         handleFailedWrite(error == null);
@@ -248,13 +251,14 @@ public final class Lease {
         return Comparators.max(configuration.timeout(), Comparators.min(extended, MAX_EXTENDED_TIMEOUT));
     }
 
-    private void handleAppliedWrite(LeaseRecord written, SendTime sendTime) {
+    private void handleAppliedWrite(LeaseRecord written, Renewal renewal) {
         if (termination.isDone() || written.getIsRevoked()) {
             abandon();
         } else if (record.getIsRevoked()) {
             renewLease();
         } else {
-            lastRenewal = new Renewal(sendTime, Duration.ofMillis(written.getTimeoutMillis()));
+            SendTime sendTime = renewal.sendTime();
+            lastRenewal = renewal;
             recordLatency(sendTime.nanos());
             Duration delay = configuration.renewalInterval().minusNanos(loop.getNanoTime() - sendTime.nanos());
             boolean hasUnsentChange = !unsentUpdates.isEmpty() || hasUnsentTiming;
