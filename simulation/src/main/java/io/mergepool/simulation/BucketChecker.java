@@ -12,6 +12,7 @@ import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StreamRecord;
 import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.ShardHostConfiguration;
 import io.mergepool.shard.compaction.KeyRanges;
 import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.simulation.InvariantViolation.Invariant;
@@ -46,6 +47,9 @@ final class BucketChecker implements SimulatedBucket.Listener {
     private final Set<String> liveNames = new HashSet<>();
     private final Set<String> retiredNames = new HashSet<>();
     private final Set<String> revokedNodeIds = new HashSet<>();
+    /** The earliest simulated time at which an observer may consider each stored lease expired. */
+    private final Map<String, Long> expiryNanosByNodeId = new TreeMap<>();
+
     private int installCount;
 
     BucketChecker(SimulatedCluster cluster) {
@@ -70,6 +74,18 @@ final class BucketChecker implements SimulatedBucket.Listener {
         return revokedNodeIds.contains(nodeId);
     }
 
+    void checkLeases() {
+        for (SimulatedNode node : cluster.getNodes()) {
+            String nodeId = node.host.getNodeId();
+            simulator.checkInvariant(
+                    !node.process.isAlive()
+                            || !node.host.isLeaseValid()
+                            || simulator.loop.getNanoTime() <= expiryNanosByNodeId.getOrDefault(nodeId, 0L),
+                    Invariant.NO_EXPIRED_LEASE_TRUSTED,
+                    () -> nodeId);
+        }
+    }
+
     int getInstallCount() {
         return installCount;
     }
@@ -84,7 +100,14 @@ final class BucketChecker implements SimulatedBucket.Listener {
             String nodeId = key.substring(leasePrefix.length());
             simulator.checkInvariant(
                     !isRevoked(nodeId), Invariant.REVOCATION_IS_FINAL, () -> key + " was written again");
-            if (StoredMessages.decodeMessage(key, body, LeaseRecord.parser()).getIsRevoked()) {
+            LeaseRecord lease = StoredMessages.decodeMessage(key, body, LeaseRecord.parser());
+            long waitNanos = ShardHostConfiguration.DEFAULT_LEASE
+                    .margin()
+                    .plusMillis(lease.getTimeoutMillis())
+                    .toNanos();
+            expiryNanosByNodeId.put(
+                    nodeId, simulator.loop.getNanoTime() + (long) (waitNanos / (1 + SimulatedProcess.MAX_CLOCK_DRIFT)));
+            if (lease.getIsRevoked()) {
                 revokedNodeIds.add(nodeId);
             }
         }

@@ -169,6 +169,10 @@ final class FaultInjector {
             case SLOW_STORE -> {
                 String name = node.process.getName();
                 cluster.bucket.setResponseDelay(name, simulator.drawMillis(300, 3500));
+                if (simulator.drawBoolean(0.5)) {
+                    // If it leads a stream, it learns late that it has been replaced.
+                    blockLink(name, drawNodeName(), simulator.drawMillis(0, MAX_FAULT_MILLIS / 2));
+                }
                 simulator.loop.schedule(
                         simulator.drawMillis(0, MAX_FAULT_MILLIS),
                         () -> cluster.bucket.setResponseDelay(name, Duration.ZERO));

@@ -18,11 +18,13 @@ final class InvariantViolation extends AssertionError {
         NO_FENCED_RESULT,
         REPEATED_REPORT_SAME_ANSWER,
         REVOCATION_IS_FINAL,
+        /** A node stops trusting its lease before an observer with the fastest clock may revoke it. */
+        NO_EXPIRED_LEASE_TRUSTED,
         NO_LIVE_FILE_DELETED,
         NO_PINNED_FILE_DELETED,
         /** An honest merge on a healthy store does not fail, and a request fails only with a documented code. */
         NO_UNEXPECTED_ERROR,
-        /** No leader accepts a direct append to a shard whose credit the log records as exhausted. */
+        /** No leader accepts a direct append to a shard for which the log records no room. */
         NO_APPEND_WITHOUT_CREDIT,
         BACKLOG_MATCHES_MANIFESTS,
         PROGRESS,

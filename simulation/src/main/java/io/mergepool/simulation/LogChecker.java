@@ -3,7 +3,6 @@ package io.mergepool.simulation;
 import io.mergepool.protocol.LogSection;
 import io.mergepool.protocol.LogSegment;
 import io.mergepool.protocol.LogSlot;
-import io.mergepool.protocol.ShardCredit;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StreamRecord;
 import io.mergepool.shard.BucketLayout;
@@ -15,15 +14,15 @@ import java.util.HexFormat;
 import java.util.Map;
 import java.util.Set;
 
-/** Reads the committed slots of the first log stream in order, and checks that each direct append had credit. */
-final class CreditChecker implements SimulatedBucket.Listener {
+/** Reads the committed slots of the first log stream in order, checks that each direct append had credit, and that the stored record trims a slot before it is deleted. */
+final class LogChecker implements SimulatedBucket.Listener {
     private final Simulator simulator;
     private final Map<String, LogSlot> uncheckedSlotsByKey = new HashMap<>();
     private final Set<ShardId> shardsWithCredit = new HashSet<>();
     private StreamRecord previousRecord = StreamRecord.getDefaultInstance();
     private long nextSlot;
 
-    CreditChecker(Simulator simulator) {
+    LogChecker(Simulator simulator) {
         this.simulator = simulator;
     }
 
@@ -33,24 +32,40 @@ final class CreditChecker implements SimulatedBucket.Listener {
             uncheckedSlotsByKey.putIfAbsent(key, StoredMessages.decodeMessage(key, body, LogSlot.parser()));
         } else if (key.equals(LogDamage.RECORD_KEY)) {
             StreamRecord record = StoredMessages.decodeMessage(key, body, StreamRecord.parser());
+            if (findTerm(record, Long.MAX_VALUE) < findTerm(previousRecord, Long.MAX_VALUE)) {
+                // LogDamage has rolled the record back.
+                return;
+            }
             // A trim removes the segments of the slots that it reports as committed.
             for (; nextSlot < record.getCommittedEndSlot(); nextSlot++) {
-                checkSlot(uncheckedSlotsByKey.getOrDefault(getNextSlotKey(), LogSlot.getDefaultInstance()));
+                checkSlot(uncheckedSlotsByKey.getOrDefault(getSlotKey(nextSlot), LogSlot.getDefaultInstance()));
             }
             previousRecord = record;
         }
     }
 
     @Override
-    public void handleDelete(String key) {}
+    public void handleDelete(String key) {
+        if (key.startsWith(LogDamage.SLOT_PREFIX)) {
+            long slot = BucketLayout.parseSlot(key);
+            simulator.checkInvariant(
+                    slot < previousRecord.getStartSlot() || !key.equals(getSlotKey(slot)),
+                    Invariant.NO_LIVE_FILE_DELETED,
+                    () -> key);
+        }
+    }
 
-    private String getNextSlotKey() {
-        long term = previousRecord.getSegmentsList().stream()
-                .filter(segment -> segment.getFirstSlot() <= nextSlot)
+    private static long findTerm(StreamRecord record, long slot) {
+        return record.getSegmentsList().stream()
+                .filter(segment -> segment.getFirstSlot() <= slot)
                 .mapToLong(LogSegment::getTerm)
                 .max()
                 .orElse(0);
-        return BucketLayout.getSlotKey(LogDamage.SLOT_PREFIX + HexFormat.of().toHexDigits(term) + "-", nextSlot);
+    }
+
+    private String getSlotKey(long slot) {
+        return BucketLayout.getSlotKey(
+                LogDamage.SLOT_PREFIX + HexFormat.of().toHexDigits(findTerm(previousRecord, slot)) + "-", slot);
     }
 
     private void checkSlot(LogSlot slot) {
@@ -61,10 +76,10 @@ final class CreditChecker implements SimulatedBucket.Listener {
                     shardsWithCredit.contains(section.getShard())
                             || section.getEntriesList().stream().allMatch(entry -> entry.getAttachment() != 0),
                     Invariant.NO_APPEND_WITHOUT_CREDIT,
-                    this::getNextSlotKey);
+                    () -> getSlotKey(nextSlot));
         }
         slot.getCreditsList().stream()
-                .filter(ShardCredit::getIsExhausted)
+                .filter(credit -> credit.getRoom().getRowCount() == 0)
                 .forEach(credit -> shardsWithCredit.remove(credit.getShard()));
     }
 }

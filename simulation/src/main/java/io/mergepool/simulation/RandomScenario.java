@@ -49,7 +49,7 @@ final class RandomScenario {
         simulator = new Simulator(seed);
         TestTable table = TestTable.createTable(simulator.drawElement(List.of(TestTable.Layout.values())));
         cluster = new SimulatedCluster(simulator, table, drawConfiguration(simulator));
-        cluster.bucket.addListener(new CreditChecker(simulator));
+        cluster.bucket.addListener(new LogChecker(simulator));
         placement = new Placement(cluster, references);
     }
 
@@ -116,6 +116,7 @@ final class RandomScenario {
         }
         simulator.waitForResult(firstNode.host.stop());
         simulator.addInvariantCheck(this::checkAnswers);
+        simulator.addInvariantCheck(cluster.bucketChecker::checkLeases);
         IntStream.range(0, simulator.random.nextInt(2, 4)).forEach(index -> superviseNode("node" + index));
         IntStream.range(0, simulator.random.nextInt(1, 4)).forEach(index -> superviseExecutor("executor" + index));
         superviseProcess(() -> {

@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /** One process incarnation: an event loop with its own clocks that can be paused, suspended and killed. */
 final class SimulatedProcess implements EventLoop {
     /** Two clocks may differ by twice this rate, which the default lease and pin margins cover. */
-    private static final double MAX_CLOCK_DRIFT = 0.04;
+    static final double MAX_CLOCK_DRIFT = 0.04;
 
     private final Simulator simulator;
     private final String name;

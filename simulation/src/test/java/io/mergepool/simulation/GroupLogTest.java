@@ -285,23 +285,24 @@ class GroupLogTest {
         return rowCount;
     }
 
-    @Test
-    void acceptsNothingAfterLeaderChangeForSilentOwnerWithoutRoom() {
+    @ParameterizedTest
+    @ValueSource(ints = {500, 900, 1000})
+    void staysWithinBacklogBoundAfterLeaderChangeWithSilentOwner(int backlogRowCount) {
         followStream(second, 1);
-        script.upsertRows(1, LongStream.range(0, 1000).toArray());
+        script.upsertRows(1, LongStream.range(0, backlogRowCount).toArray());
         simulator.advanceTime(Duration.ofMillis(500));
 
         first.process.pause(false);
 
-        assertThat(appendManyRows(second)).isZero();
+        assertThat(backlogRowCount + appendManyRows(second)).isLessThanOrEqualTo(1000);
     }
 
     @Test
-    void overcommitsOneBoundAcrossLeaderChanges() {
+    void acceptsRoomOfSilentOwnerOnceAcrossLeaderChanges() {
         followStream(second, 1);
         appendRows(second, 1, 0);
         first.process.pause(false);
-        assertThat(appendManyRows(second)).isEqualTo(1000);
+        assertThat(appendManyRows(second)).isBetween(500L, 1000L);
 
         second.process.kill();
         SimulatedNode third = script.startNode("third");

@@ -92,7 +92,7 @@ final class SectionDelivery {
         shard.neededSlot = Math.max(shard.neededSlot, position.getNeededSlot());
         shard.sections.discardSections(position.getNextSlot());
         if (position.hasVolumeLimit()) {
-            shard.updateCredit(position.getVolumeLimit(), position.getHasCredit());
+            shard.updateCredit(position.getVolumeLimit(), position.getRoom());
             shard.lastCreditNanos = shard.lastFetchNanos;
         }
     }

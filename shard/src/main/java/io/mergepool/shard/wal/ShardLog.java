@@ -338,8 +338,7 @@ public final class ShardLog {
         if (includesCredit) {
             subscriber
                     .computeCredit()
-                    .ifPresent(credit -> position.setHasCredit(
-                                    credit.getRowCount() > 0 && credit.getExpandedBytes() > 0)
+                    .ifPresent(credit -> position.setRoom(credit)
                             .getVolumeLimitBuilder()
                             .setRowCount(receivedVolume.getRowCount() + (long) (creditFraction * credit.getRowCount()))
                             .setExpandedBytes(receivedVolume.getExpandedBytes()

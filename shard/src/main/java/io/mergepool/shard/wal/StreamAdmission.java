@@ -78,23 +78,27 @@ final class StreamAdmission {
         }
     }
 
-    /** Together, the shards of silent owners may exceed their credit by one node's row bound and about half its byte bound. */
     private boolean takeCredit(StreamShard shard, BatchPiece piece) {
-        if (shard.rowCount + piece.getRowCount() <= shard.volumeLimit.getRowCount()
-                && shard.expandedBytes + piece.getExpandedBytes() <= shard.volumeLimit.getExpandedBytes()) {
-            return true;
+        boolean hasCredit = shard.rowCount + piece.getRowCount() <= shard.volumeLimit.getRowCount()
+                && shard.expandedBytes + piece.getExpandedBytes() <= shard.volumeLimit.getExpandedBytes();
+        if (!isInOvercommitPeriod(shard)) {
+            return hasCredit;
         }
-        if (!shard.hasCredit
-                || !isInOvercommitPeriod(shard)
-                || overcommitRowCount + piece.getRowCount()
-                        > Math.min(bound.maxRowCount(), bound.maxBytes() / BOUND_BYTES_PER_OVERCOMMIT_ROW)
-                || overcommitBytes + piece.getExpandedBytes() > bound.maxBytes() / BOUND_BYTES_PER_OVERCOMMIT_BYTE) {
+        if (!hasCredit && !canOvercommit(shard, piece)) {
             return false;
         }
         overcommitRowCount += piece.getRowCount();
         overcommitBytes += piece.getExpandedBytes();
         shard.addOvercommit(piece);
         return true;
+    }
+
+    /** All that the shards of silent owners have accepted must fit in this shard's room, and in one node's memory. */
+    private boolean canOvercommit(StreamShard shard, BatchPiece piece) {
+        return overcommitRowCount + piece.getRowCount()
+                        <= Math.min(shard.room.getRowCount(), bound.maxBytes() / BOUND_BYTES_PER_OVERCOMMIT_ROW)
+                && overcommitBytes + piece.getExpandedBytes()
+                        <= Math.min(shard.room.getExpandedBytes(), bound.maxBytes() / BOUND_BYTES_PER_OVERCOMMIT_BYTE);
     }
 
     private boolean isInOvercommitPeriod(StreamShard shard) {

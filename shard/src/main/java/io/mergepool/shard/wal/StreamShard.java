@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class StreamShard {
     private record SlotError(long slot, long attachment, String message) {}
 
+    /** The stored room is below the reported one, so that a small change needs no slot. */
+    private static final double STORED_ROOM_FRACTION = 0.8;
+
     final ShardId id;
     final long generation;
     long attachment;
@@ -23,14 +26,14 @@ final class StreamShard {
     long endSlot;
     long rowCount;
     long expandedBytes;
-    boolean hasCredit;
+    LogVolume room = LogVolume.getDefaultInstance();
     long overcommitRowCount;
     long overcommitBytes;
 
     // Not stored.
     final SectionBuffer sections = new SectionBuffer();
     LogVolume volumeLimit = LogVolume.getDefaultInstance();
-    /** Whether the log lacks the current values of hasCredit and the overcommit. */
+    /** Whether the log lacks the current values of room and the overcommit. */
     boolean hasUnloggedCredit;
 
     long lastCreditNanos;
@@ -58,7 +61,6 @@ final class StreamShard {
             shard = new StreamShard(StreamShardState.newBuilder()
                     .setShard(id)
                     .setGeneration(entry.getGeneration())
-                    .setCredit(ShardCredit.newBuilder().setIsExhausted(true))
                     .build());
             shards.put(id, shard);
         }
@@ -83,29 +85,43 @@ final class StreamShard {
     }
 
     void restoreCredit(ShardCredit credit) {
-        hasCredit = !credit.getIsExhausted();
+        room = credit.getRoom();
         overcommitRowCount = credit.getOvercommit().getRowCount();
         overcommitBytes = credit.getOvercommit().getExpandedBytes();
     }
 
     ShardCredit.Builder createCredit() {
         return ShardCredit.newBuilder()
-                .setIsExhausted(!hasCredit)
+                .setRoom(room)
                 .setOvercommit(
                         LogVolume.newBuilder().setRowCount(overcommitRowCount).setExpandedBytes(overcommitBytes));
     }
 
     /** Rows that the owner has yet to fetch stay overcommitted, unless {@code limit} covers them. */
-    void updateCredit(LogVolume limit, boolean newHasCredit) {
+    void updateCredit(LogVolume limit, LogVolume reportedRoom) {
         long uncoveredRowCount = Math.clamp(rowCount - limit.getRowCount(), 0, overcommitRowCount);
         long uncoveredBytes = Math.clamp(expandedBytes - limit.getExpandedBytes(), 0, overcommitBytes);
-        hasUnloggedCredit |= newHasCredit != hasCredit
-                || uncoveredRowCount != overcommitRowCount
-                || uncoveredBytes != overcommitBytes;
+        if (isOutdated(room.getRowCount(), reportedRoom.getRowCount())
+                || isOutdated(room.getExpandedBytes(), reportedRoom.getExpandedBytes())) {
+            room = LogVolume.newBuilder()
+                    .setRowCount(reduceRoom(reportedRoom.getRowCount()))
+                    .setExpandedBytes(reduceRoom(reportedRoom.getExpandedBytes()))
+                    .build();
+            hasUnloggedCredit = true;
+        }
+        hasUnloggedCredit |= uncoveredRowCount != overcommitRowCount || uncoveredBytes != overcommitBytes;
         volumeLimit = limit;
-        hasCredit = newHasCredit;
+
         overcommitRowCount = uncoveredRowCount;
         overcommitBytes = uncoveredBytes;
+    }
+
+    private static long reduceRoom(long reportedAmount) {
+        return (long) (STORED_ROOM_FRACTION * reportedAmount);
+    }
+
+    private static boolean isOutdated(long storedAmount, long reportedAmount) {
+        return storedAmount > reportedAmount || storedAmount < reduceRoom(reduceRoom(reportedAmount));
     }
 
     void addOvercommit(BatchPiece piece) {
