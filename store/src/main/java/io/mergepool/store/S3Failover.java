@@ -22,9 +22,9 @@ final class S3Failover {
             "RequestTimeout",
             "BadDigest",
             "IncompleteBody",
-            "ExpiredToken");
+            "ExpiredToken",
+            "TokenRefreshRequired");
 
-    private static final int TOO_MANY_REQUESTS = 429;
     private static final int SERVICE_UNAVAILABLE = 503;
 
     private final S3Endpoints endpoints;
@@ -82,11 +82,10 @@ final class S3Failover {
     private MergepoolException convertError(String operation, String key, S3Endpoint endpoint, RuntimeException error) {
         // Amazon S3 asks for a lower rate with every 503, and its response to HEAD has no error code.
         boolean isThrottled = error instanceof S3Exception response
-                && (response.statusCode() == TOO_MANY_REQUESTS
-                        || getErrorCode(response).equals("SlowDown")
+                && (response.isThrottlingException()
                         || (response.statusCode() == SERVICE_UNAVAILABLE && endpoints.getEndpointCount() == 1));
         return new MergepoolException(
-                classifyError(error),
+                isThrottled ? ErrorCode.UNAVAILABLE : classifyError(error),
                 "Object store request failed: operation=%s, key=%s, endpoint=%s: %s%s"
                         .formatted(
                                 operation,
@@ -107,7 +106,10 @@ final class S3Failover {
             return ErrorCode.UNAVAILABLE;
         }
         return switch (statusCode) {
-            case 408, 409, 429 -> ErrorCode.UNAVAILABLE;
+            // Amazon S3 redirects requests while the name of a new bucket propagates.
+            case 307, 408, 409 -> ErrorCode.UNAVAILABLE;
+            // A response to HEAD has no error code that would tell an expired token from an invalid request.
+            case 400 -> getErrorCode(response).isEmpty() ? ErrorCode.UNAVAILABLE : ErrorCode.INVALID_ARGUMENT;
             case 401, 403 -> ErrorCode.PERMISSION_DENIED;
             default -> ErrorCode.INVALID_ARGUMENT;
         };

@@ -164,6 +164,21 @@ final class S3ObjectStoreTest {
     }
 
     @Test
+    void retriesTransientErrorsWithStatusBelow500() {
+        long startNanos = System.nanoTime();
+        addError(400, "ThrottlingException");
+        addError(400, "TokenRefreshRequired");
+        addError(307, "TemporaryRedirect");
+        addResponse(200, "");
+        assertThat(store.putIfAbsent("key", BODY).join()).isPresent();
+        assertThat(store.getHealth().isThrottled(startNanos)).isTrue();
+
+        addResponse(400, "");
+        addResponse(404, "");
+        assertThat(store.getAttributes("key").join()).isEmpty();
+    }
+
+    @Test
     void failsOverFromServerWithWrongClock() throws IOException {
         String skewedEndpoint = startServer(
                 exchange -> sendResponse(exchange, 403, "<Error><Code>RequestTimeTooSkewed</Code></Error>"));
