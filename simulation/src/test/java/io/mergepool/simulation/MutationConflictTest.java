@@ -56,10 +56,16 @@ class MutationConflictTest {
         script.upsertRows(1, 1);
         script.upsertRows(2, 2);
 
-        Stream.of(new Replacement(1, 2), new Replacement(2, 1))
+        // This statement closes the shard, which needs the log. The next two are evaluated while neither can be stored.
+        script.simulator.waitForResult(script.owner.host.mutate(SHARD, new Replacement(0, 0), false, null));
+        script.cluster.bucket.setFaultScript(
+                request -> request.key().contains("/slots/") ? SimulatedBucket.Fault.HOLD : SimulatedBucket.Fault.NONE);
+        List<CompletableFuture<RequestOutcome>> statements = Stream.of(new Replacement(1, 2), new Replacement(2, 1))
                 .map(mutation -> script.owner.host.mutate(SHARD, mutation, false, null))
-                .toList()
-                .forEach(script.simulator::waitForResult);
+                .toList();
+        script.simulator.advanceTime(Duration.ofMillis(200));
+        script.cluster.bucket.releaseHeldRequests();
+        statements.forEach(script.simulator::waitForResult);
 
         Map<Long, Row> rows = script.queryRows();
         assertThat(rows.get(1L)).isEqualTo(rows.get(2L));
