@@ -19,6 +19,10 @@
       <artifactId>mergepool-store</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.mergepool</groupId>
+      <artifactId>mergepool-test-support</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.arrow</groupId>
       <artifactId>flight-sql</artifactId>
     </dependency>

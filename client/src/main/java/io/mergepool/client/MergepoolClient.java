@@ -20,6 +20,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.apache.arrow.flight.impl.Flight;
@@ -52,6 +54,12 @@ public final class MergepoolClient implements AutoCloseable {
             Metadata.Key.of(FlightMessages.PRODUCER_ID_KEY, Metadata.ASCII_STRING_MARSHALLER);
     private static final Metadata.Key<String> BATCH_NUMBER_HEADER =
             Metadata.Key.of(FlightMessages.BATCH_NUMBER_KEY, Metadata.ASCII_STRING_MARSHALLER);
+
+    private static final Metadata.Key<String> ATTEMPT_NUMBER_HEADER =
+            Metadata.Key.of("attempt_number", Metadata.ASCII_STRING_MARSHALLER);
+
+    /** The time in microseconds, so that the attempts of a later process have higher numbers too. */
+    private static final AtomicLong LAST_ATTEMPT_NUMBER = new AtomicLong();
 
     /**
      * DoPut for a request whose messages are all at hand. The type is not sent; it makes gRPC write the headers, the
@@ -134,6 +142,10 @@ public final class MergepoolClient implements AutoCloseable {
             Metadata headers = BearerTokens.createHeaders(token);
             headers.put(PRODUCER_ID_HEADER, producerId);
             headers.put(BATCH_NUMBER_HEADER, Long.toString(batchNumber));
+            long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+            headers.put(
+                    ATTEMPT_NUMBER_HEADER,
+                    Long.toString(LAST_ATTEMPT_NUMBER.updateAndGet(last -> Math.max(last + 1, nowMicros))));
             return new QueryResult(
                     BlockingCall.start(
                             connection, FlightServiceGrpc.getDoGetMethod(), headers, List.of(ticket), responseTimeout),

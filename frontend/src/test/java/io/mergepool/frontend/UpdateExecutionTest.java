@@ -19,10 +19,12 @@ import io.mergepool.query.Warehouse;
 import io.mergepool.sql.bind.StatementPlanner;
 import io.mergepool.sql.parse.SqlParser;
 import io.mergepool.store.InMemoryObjectStore;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -37,12 +39,15 @@ class UpdateExecutionTest {
     private static final RequestId REQUEST_ID =
             RequestId.newBuilder().setProducerId("weekly").setBatchNumber(1).build();
 
+    private static final String DIVISION_SQL = "INSERT INTO t (k) SELECT 10 / n FROM t";
+
     /** Supplies the error that replaces the response to the next applied change. */
     private final AtomicReference<Supplier<MergepoolException>> nextError = new AtomicReference<>();
 
     private Instant now = Instant.parse("2027-01-01T00:00:00Z");
     private final StatementStore store = new StatementStore(new InMemoryObjectStore(), "statements/", () -> now);
     private SqlServerFixture server;
+    private boolean isCancelled;
 
     @BeforeEach
     void createTable() throws Exception {
@@ -68,12 +73,13 @@ class UpdateExecutionTest {
                     method.getName().matches("write|mutateShards") ? nextError.getAndSet(null) : null;
             return error == null ? result : CompletableFuture.failedFuture(error.get());
         });
-        Session session =
-                new Session(warehouse, server.queries, SqlLimits.createDefault(), server.memory, "acme", () -> false);
+        Session session = new Session(
+                warehouse, server.queries, SqlLimits.createDefault(), server.memory, "acme", () -> isCancelled);
         return new UpdateExecution(
                         session,
                         new UpdateServices(store, new ProducerPool()),
                         requestId,
+                        OptionalLong.empty(),
                         () -> new UpdateEvaluator(session, sql)
                                 .toPlannedUpdate(StatementPlanner.planStatement(
                                         SqlParser.parseStatement(sql),
@@ -139,5 +145,28 @@ class UpdateExecutionTest {
                         .toEpochMilli());
             }
         }
+    }
+
+    @Test
+    void abandonedAttemptWithoutNumberStaysAbortedIfItsCallIsCancelled() throws Exception {
+        failStatementAndRemoveTheCause();
+        isCancelled = true;
+
+        assertFails(ErrorCode.UNAVAILABLE, () -> executeUpdate(DIVISION_SQL, REQUEST_ID));
+
+        assertThat(server.queryText("SELECT count(*) FROM t")).isEqualTo("1");
+    }
+
+    @Test
+    @ExpectedFailure("Without attempt_number, a late attempt cannot be told from a request that is sent again")
+    void abandonedAttemptWithoutNumberStaysAborted() throws Exception {
+        failStatementAndRemoveTheCause();
+
+        assertFails(ErrorCode.INVALID_ARGUMENT, () -> executeUpdate(DIVISION_SQL, REQUEST_ID));
+    }
+
+    private void failStatementAndRemoveTheCause() throws Exception {
+        assertFails(ErrorCode.INVALID_ARGUMENT, () -> executeUpdate(DIVISION_SQL, REQUEST_ID));
+        server.executeUpdate("UPDATE t SET n = 1");
     }
 }

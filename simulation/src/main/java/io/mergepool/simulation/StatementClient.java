@@ -27,6 +27,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -298,6 +299,7 @@ final class StatementClient implements Client {
                         session,
                         new UpdateServices(store, new ProducerPool()),
                         requestId,
+                        OptionalLong.empty(),
                         () -> planner.apply(warehouse, getTable()))
                 .executeUpdate();
     }

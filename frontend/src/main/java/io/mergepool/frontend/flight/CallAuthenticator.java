@@ -19,6 +19,7 @@ import io.mergepool.protocol.RequestId;
 import io.mergepool.query.TenantAccess;
 import io.mergepool.query.Warehouse;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Authenticates each call by its bearer token, or by a Basic password that is the token, and keeps its headers. */
@@ -33,11 +34,27 @@ public final class CallAuthenticator implements ServerInterceptor {
     private static final Metadata.Key<String> BATCH_NUMBER_KEY =
             Metadata.Key.of(BATCH_NUMBER, Metadata.ASCII_STRING_MARSHALLER);
 
+    private static final Metadata.Key<String> ATTEMPT_NUMBER_KEY =
+            Metadata.Key.of("attempt_number", Metadata.ASCII_STRING_MARSHALLER);
+
     private final Warehouse warehouse;
 
     record Caller(TenantAccess access, Metadata headers) {
         String tenantName() {
             return access.getTenantName();
+        }
+
+        /** Returns the number by which the client orders the attempts of a statement. */
+        OptionalLong findAttemptNumber() {
+            String text = headers.get(ATTEMPT_NUMBER_KEY);
+            if (text == null) {
+                return OptionalLong.empty();
+            }
+            Long number = Longs.tryParse(text);
+            if (number == null || number < 0) {
+                throw createInvalidArgument("Expected an integer of 0 or more: attempt_number=" + text);
+            }
+            return OptionalLong.of(number);
         }
 
         /** Returns the request id in {@code options} or else in the headers, or null if there is none. */

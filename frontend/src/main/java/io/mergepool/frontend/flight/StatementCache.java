@@ -222,6 +222,7 @@ public final class StatementCache {
                                         requestId == null
                                                 ? null
                                                 : Fingerprints.identifyStatement(requestId, sql, parameterRows),
+                                        CallAuthenticator.getCaller().findAttemptNumber(),
                                         () -> new UpdateEvaluator(session, sql)
                                                 .toPlannedUpdate(planStatement(session, sql, parameterRows)))
                                 .executeUpdate()));

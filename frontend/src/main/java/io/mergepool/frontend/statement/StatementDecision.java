@@ -6,6 +6,7 @@ import io.mergepool.frontend.statement.StatementStore.StoredRecord;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.StatementRecord;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,28 +27,39 @@ final class StatementDecision {
     private final StatementStore store;
     private final String tenantName;
     private final @Nullable RequestId requestId;
+    private final OptionalLong attemptNumber;
     private @Nullable CompletableFuture<Optional<StoredRecord>> read;
     private @Nullable StoredRecord stored;
     /** Whether this attempt may replace {@link #stored} by another evaluation. */
     private boolean isReplaceable;
 
     /** Starts reading the record. */
-    StatementDecision(StatementStore store, String tenantName, @Nullable RequestId requestId) {
+    StatementDecision(
+            StatementStore store, String tenantName, @Nullable RequestId requestId, OptionalLong attemptNumber) {
         this.store = store;
         this.tenantName = tenantName;
         this.requestId = requestId;
+        this.attemptNumber = attemptNumber;
         this.read = this.requestId == null ? null : store.startRead(store.getRecordKey(tenantName, this.requestId));
     }
 
-    /** Returns the record that an earlier attempt committed, or null. */
+    /** Returns the record that an earlier attempt committed, the abort of a later attempt, or null. */
     @Nullable
     StatementRecord findCommitted() {
         if (read != null) {
             stored = StatementStore.awaitResponse(read).orElse(null);
             read = null;
-            isReplaceable = stored != null && (stored.record().hasAbort() || store.isExpired(stored.record()));
+            isReplaceable = stored != null
+                    && (store.isExpired(stored.record())
+                            || (stored.record().hasAbort() && !isCoveredByFailure(stored.record())));
         }
         return stored == null || isReplaceable ? null : stored.record();
+    }
+
+    private boolean isCoveredByFailure(StatementRecord record) {
+        return attemptNumber.isPresent()
+                && record.hasFailedAttemptNumber()
+                && attemptNumber.getAsLong() <= record.getFailedAttemptNumber();
     }
 
     /** Allows another evaluation, because the committed one can change nothing more. */
@@ -75,16 +87,34 @@ final class StatementDecision {
     StatementRecord commitRecord(StatementRecord.Builder proposal) {
         StatementRecord winner = findCommitted();
         if (winner == null) {
-            winner = replaceRecord(
-                    proposal.setFingerprintOffset(computeOffset(proposal)).build());
+            if (stored != null && stored.record().hasFailedAttemptNumber() && !store.isExpired(stored.record())) {
+                proposal.setFailedAttemptNumber(stored.record().getFailedAttemptNumber());
+            }
+            winner = replaceRecord(addFailedAttempt(proposal.setFingerprintOffset(computeOffset(proposal))));
         }
         if (!winner.getAttemptId().equals(proposal.getAttemptId())) {
             store.deleteParts(proposal.getChanges());
         }
-        if (winner.hasAbort()) {
-            throw decodeError(winner.getAbort());
+        return checkNotAborted(winner);
+    }
+
+    /** Returns {@code record} or a later one, or throws the error of an abort once it covers this attempt. */
+    StatementRecord checkNotAborted(StatementRecord record) {
+        StatementRecord current = record;
+        while (current.hasAbort()) {
+            if (attemptNumber.isEmpty() || isCoveredByFailure(current)) {
+                throw decodeError(current.getAbort());
+            }
+            current = replaceRecord(addFailedAttempt(current.toBuilder()));
         }
-        return winner;
+        return current;
+    }
+
+    private StatementRecord addFailedAttempt(StatementRecord.Builder record) {
+        if (record.hasAbort() && attemptNumber.isPresent()) {
+            record.setFailedAttemptNumber(Math.max(record.getFailedAttemptNumber(), attemptNumber.getAsLong()));
+        }
+        return record.build();
     }
 
     /** Throws {@code error} once no running attempt can commit any more, or returns the record that one has committed. */

@@ -1,5 +1,7 @@
 package io.mergepool.frontend.statement;
 
+import static java.util.Objects.requireNonNull;
+
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
@@ -7,6 +9,7 @@ import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.StatementRecord;
 import io.mergepool.query.Session;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -43,14 +46,21 @@ public final class UpdateExecution {
     private String proposedAttemptId = "";
     private int conflictCount;
 
-    /** @param requestId has the statement's fingerprint */
+    /**
+     * @param requestId has the statement's fingerprint
+     * @param attemptNumber higher for each attempt that the client sends later
+     */
     public UpdateExecution(
-            Session session, UpdateServices services, @Nullable RequestId requestId, Supplier<PlannedUpdate> planner) {
+            Session session,
+            UpdateServices services,
+            @Nullable RequestId requestId,
+            OptionalLong attemptNumber,
+            Supplier<PlannedUpdate> planner) {
         this.session = session;
         this.services = services;
         this.requestId = requestId;
         this.planner = planner;
-        this.decision = new StatementDecision(services.store(), session.tenantName(), requestId);
+        this.decision = new StatementDecision(services.store(), session.tenantName(), requestId, attemptNumber);
         this.evaluator = new RecordEvaluator(session, services.store(), requestId, decision);
         this.producerNumbers = requestId == null
                 ? null
@@ -90,9 +100,8 @@ public final class UpdateExecution {
                     // This reads the catalog while the record is being read.
                     evaluator.confirmTable(insert.table());
                 }
-                StatementRecord committed = decision.findCommitted();
-                if (committed != null) {
-                    return committed;
+                if (decision.findCommitted() != null) {
+                    break;
                 }
                 proposal = evaluator.evaluateUpdate(
                         update,
@@ -108,8 +117,14 @@ public final class UpdateExecution {
                 }
                 return decision.abortStatement(error);
             }
+            // An attempt that its client has abandoned must not replace the abort of a later one.
+            if (requestId != null && session.cancellationCheck().getAsBoolean()) {
+                services.store().deleteParts(proposal.getChanges());
+                session.checkNotCancelled();
+            }
             return commitProposal(update, proposal);
         }
+        return decision.checkNotAborted(requireNonNull(decision.findCommitted()));
     }
 
     private StatementRecord commitProposal(PlannedUpdate update, StatementRecord.Builder proposal) {

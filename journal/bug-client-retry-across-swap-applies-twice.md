@@ -1,0 +1,21 @@
+# The Java client's retry applied an UPDATE twice across a table swap
+
+Found by an independent model tester of the cross-cutting area. `UPDATE accounts SET balance = balance + 10` lost its
+response, another client swapped in a copy of the table, and the retry turned 110 into 120.
+
+**Cause.** A statement whose attempts were thought to agree had no record. Only the ledgers of the table that its name
+resolved to remembered it, and each attempt resolved the name, the schema, its size and the time anew.
+
+**Fix.** Every statement with a request id is committed in a record before it is applied, and the record is replaced by the
+row count afterwards. A repeat of a completed statement therefore needs neither its table nor its names. Every `UPDATE` and
+`DELETE` is checked first, so that its errors stay final. A statement of 0.2.0 that has no record is still recognized,
+because the first evaluations after an upgrade use its identity in the ledgers.
+
+Remembering in the catalog which tables a name has had would cost no request, but would not have fixed the repeats after `ADD
+COLUMN` or with `now()`. It was not built.
+
+**Cost.** A statement with a request id that had no record takes two more GETs and three more PUTs, and an `INSERT` a read of
+the catalog. An `UPDATE` or `DELETE` that was applied directly scans its rows twice. Bulk ingest is unchanged. LATENCY
+
+**Test.** `StatementRecordsTest.repeatAfterTableSwapChangesNothing`, and the promise checker's `table-swaps`. It fails
+without the fix.

@@ -1,0 +1,16 @@
+# One UPDATE incremented rows twice when its table was rebuilt meanwhile
+
+Found by an independent model tester of the cross-cutting area. All 1,000 rows that were copied to the new table after the
+first part had n = 2.
+
+**Cause.** `NOT_FOUND` from the application led to a new plan, on the assumption that nobody had seen the changes of a
+dropped table.
+
+**Fix.** Only the evaluation and the check lead to a new plan. Every `UPDATE` and `DELETE` is checked, so a node with an
+outdated catalog still finds the new table. An `INSERT` of constants without a request id is still planned again, like an
+ingest, because writing it twice has the same result.
+
+**Cost.** A statement whose table is dropped after its check fails with `NOT_FOUND`.
+
+**Test.** `UpdateExecutionTest.statementIsNotPlannedAgainAfterItsChange`, which uses the new constructor and was not run
+without the fix, and `StatementRecordsTest.statementWhoseTableIsDroppedAfterItsCheckLeavesTheNewTableAlone`.
