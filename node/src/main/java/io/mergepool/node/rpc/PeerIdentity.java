@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.grpc.ClientInterceptor;
 import io.grpc.Context;
-import io.grpc.ForwardingServerCallListener;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
@@ -14,8 +13,12 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.netty.util.internal.ThreadExecutorMap;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Admits a call between storage nodes only if it names this incarnation as its recipient, and its sender has a lease in this
@@ -76,26 +79,50 @@ public final class PeerIdentity implements ServerInterceptor {
         return GrpcErrors.refuseCall(call, new MergepoolException(ErrorCode.UNAVAILABLE, message));
     }
 
-    /** No message arrives before the handler has started and requested it, but the end of an empty stream may. */
-    private static final class DeferredListener<Q> extends ForwardingServerCallListener<Q> {
-        private ServerCall.Listener<Q> delegate = new ServerCall.Listener<>() {
-            @Override
-            public void onHalfClose() {
-                isHalfClosed = true;
-            }
-        };
-        private boolean isHalfClosed;
-
-        @Override
-        protected ServerCall.Listener<Q> delegate() {
-            return delegate;
-        }
+    /** Holds a call's events until its handler has started. The handler's request for a message may deliver that at once. */
+    private static final class DeferredListener<Q> extends ServerCall.Listener<Q> {
+        private final Queue<Consumer<ServerCall.Listener<Q>>> pendingEvents = new ArrayDeque<>();
+        private ServerCall.@Nullable Listener<Q> delegate;
 
         void setDelegate(ServerCall.Listener<Q> listener) {
-            delegate = listener;
-            if (isHalfClosed) {
-                listener.onHalfClose();
+            // An event may cause further ones, which must follow those that are pending.
+            while (!pendingEvents.isEmpty()) {
+                pendingEvents.remove().accept(listener);
             }
+            delegate = listener;
+        }
+
+        private void deliverEvent(Consumer<ServerCall.Listener<Q>> event) {
+            if (delegate == null) {
+                pendingEvents.add(event);
+            } else {
+                event.accept(delegate);
+            }
+        }
+
+        @Override
+        public void onMessage(Q message) {
+            deliverEvent(listener -> listener.onMessage(message));
+        }
+
+        @Override
+        public void onHalfClose() {
+            deliverEvent(ServerCall.Listener::onHalfClose);
+        }
+
+        @Override
+        public void onCancel() {
+            deliverEvent(ServerCall.Listener::onCancel);
+        }
+
+        @Override
+        public void onComplete() {
+            deliverEvent(ServerCall.Listener::onComplete);
+        }
+
+        @Override
+        public void onReady() {
+            deliverEvent(ServerCall.Listener::onReady);
         }
     }
 }
