@@ -12,4 +12,4 @@
 
 **Cost:** One flag for each file in the manifest, and one log entry and manifest write an hour for an idle versioned shard with a retention in progress.
 
-**Test:** `OutputFilesTest.keepsOnlyKeyAndVersionOfTombstone`, `MergePolicyTest.fullCompactionRewritesRetainedTombstonesThatMayHaveValues` and `VersionColumnTest.endsTombstoneRetentionWithoutFurtherWrites`. They were not run without the fix.
+**Test:** `OutputFilesTest.keepsOnlyKeyAndVersionOfTombstone`, `MergePolicyTest.fullCompactionRewritesRetainedTombstonesThatMayHaveValues` and `VersionColumnTest.endsTombstoneRetentionWithoutFurtherWrites`. They were not run without the fix. The reproduction passes.

@@ -10,4 +10,4 @@
 
 **Cost:** A released shard's collector stays in memory for a minute. A shard that moves between nodes every few seconds still collects nothing until it rests.
 
-**Test:** `PartitionDropTest.deletesFilesWhileTruncationsRepeat` and `keepsInputsOfAttemptThroughTruncation`. The simulation has a removal for each of the two kinds of pin.
+**Test:** `PartitionDropTest.deletesFilesWhileTruncationsRepeat` and `keepsInputsOfAttemptThroughTruncation`. The simulation has a removal for each of the two kinds of pin. The reproduction passes, with only the last of 25 files left.

@@ -67,6 +67,25 @@ class PartitionDropTest {
     }
 
     @Test
+    void deletesDeltaFilesOfOnlyDroppedRowsWithoutAMerge() {
+        script.upsertRows(1, 1, 2);
+        script.requestCompaction(false);
+        script.upsertRows(1, 3, 17);
+        script.requestCompaction(false);
+        String mixedName = script.getLiveNames().getLast();
+        script.upsertRows(2, 3, 4);
+        expectDrop(id -> id < TestTable.IDS_PER_DAY);
+
+        dropPartitions(firstDay);
+
+        script.simulator.advanceTime(ScriptedCluster.COLLECTION_DURATION);
+        assertThat(script.listStoredFiles()).containsExactly(mixedName);
+        assertThat(script.owner.getStatus().getBacklogRowCount()).isEqualTo(2);
+        script.upsertRows(3, 4);
+        script.verifyRows();
+    }
+
+    @Test
     void deletesFilesWhileTruncationsRepeat() {
         ShardSnapshot snapshot = null;
         List<String> pinnedNames = List.of();

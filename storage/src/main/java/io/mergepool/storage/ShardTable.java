@@ -114,7 +114,7 @@ public final class ShardTable implements AutoCloseable {
      * Opens {@code files}, which are those of this closed table after a drop of {@code range}, with this table's in-memory
      * rows instead of a replay. Call it at most once.
      *
-     * @return nothing if those rows are not exactly the delta files', or if a base file has newer ones
+     * @return nothing if those lack a row of the delta files, or if a base file has a newer row
      */
     public Optional<ShardTable> reopenAfterDrop(
             PartitionRange range, List<FileMetadata> files, FileMetadata checkpoint) {
@@ -122,11 +122,13 @@ public final class ShardTable implements AutoCloseable {
             Preconditions.checkState(isClosed, "The table is still open");
         }
         Memtable rows = state.memoryRows();
-        if (rows.sequences.getRangeCount() == 0
-                || !rows.sequences.hasSameSequences(SequenceRanges.fromDeltaFiles(files))
-                || files.stream()
-                        .anyMatch(file -> file.getKind() != FileKind.DELTA
-                                && file.getMaxSequence() > rows.sequences.getStart(0))) {
+        SequenceRanges sequences = SequenceRanges.fromDeltaFiles(files);
+        boolean isReusable = sequences.getRangeCount() > 0
+                && files.stream()
+                        .allMatch(file -> file.getKind() == FileKind.DELTA
+                                ? rows.sequences.containsRange(file.getMinSequence(), file.getMaxSequence() + 1)
+                                : file.getMaxSequence() < sequences.getStart(0));
+        if (!isReusable) {
             return Optional.empty();
         }
         return Optional.of(open(
@@ -134,7 +136,8 @@ public final class ShardTable implements AutoCloseable {
                 files,
                 checkpoint,
                 cache,
-                (table, _) -> table.adoptRows(rows.dropPartitions(range, DroppedPartitions.fromFiles(schema, files)))));
+                (table, _) -> table.adoptRows(rows.dropPartitions(range, DroppedPartitions.fromFiles(schema, files))
+                        .retainRows(sequences))));
     }
 
     private void adoptRows(Memtable rows) {
@@ -143,6 +146,7 @@ public final class ShardTable implements AutoCloseable {
             long[] sequences = rows.listUnsupersededSequences();
             unsearchedWrites.addWrites(sequences, sequences.length, rows, runs);
         }
+        rows.hashIndex.removeOtherRows(rows);
         hiddenRowLog.markIncomplete(rows.lastSequence + 1);
         state = new ShardState(state.fileSet(), rows, state.lastChange());
     }

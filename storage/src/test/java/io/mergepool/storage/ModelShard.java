@@ -8,11 +8,14 @@ import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.format.key.PartitionRanges;
 import io.mergepool.format.parquet.BaseFiles;
 import io.mergepool.format.vector.Values;
+import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.PartitionTombstone;
 import io.mergepool.protocol.ScalarValue;
 import io.mergepool.storage.cache.InMemoryFileCache;
+import io.mergepool.storage.visibility.PartitionVisibility;
+import io.mergepool.storage.visibility.SequenceRanges;
 import io.mergepool.storage.visibility.VisibilityCheckpoints;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -149,6 +152,12 @@ public final class ModelShard implements AutoCloseable {
                 .setMaxSequence(nextSequence - 1)
                 .build();
         expectedRows.values().removeIf(isDropped);
+        try (ShardSnapshot snapshot = table.acquireSnapshot()) {
+            SequenceRanges dropped =
+                    PartitionVisibility.findDroppedDeltas(snapshot, liveFiles, nextSequence - 1, range);
+            liveFiles.removeIf(file -> file.getKind() == FileKind.DELTA
+                    && dropped.containsRange(file.getMinSequence(), file.getMaxSequence() + 1));
+        }
         liveFiles.replaceAll(
                 file -> file.toBuilder().addDroppedPartitions(tombstone).build());
         liveFiles.forEach(file -> fileContents.compute(

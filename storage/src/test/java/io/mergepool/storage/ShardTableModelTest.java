@@ -267,13 +267,17 @@ final class ShardTableModelTest {
                 owner.runOperation();
             }
             owner.finishPendingOperations();
+            // The drop usually leaves nothing of this delta file.
+            int droppedId = owner.random.nextInt(owner.keyCount);
+            shard.flushRows();
+            shard.writeDeltaFile(IntStream.of(round % 2 == 0 ? 0 : droppedId), round % 3 == 0);
             if (owner.random.nextBoolean()) {
                 owner.clusterRows(() -> {});
             }
             OpenSnapshot before = owner.acquireSnapshot();
             owner.verifyRandomScan(new OpenSnapshot(before.snapshot.duplicate(), before.expectedRows), owner.random);
 
-            reuseCount += shard.dropPartitions(owner.random.nextInt(owner.keyCount), round % 2 == 0) ? 1 : 0;
+            reuseCount += shard.dropPartitions(droppedId, round % 2 == 0) ? 1 : 0;
 
             OpenSnapshot after = owner.acquireSnapshot();
             shard.publishWrite(shard.prepareWrite(owner.random.ints(1 + owner.keyCount / 8, 0, owner.keyCount), 0.2));

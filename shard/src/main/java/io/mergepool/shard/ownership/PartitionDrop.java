@@ -4,6 +4,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.key.PartitionRanges;
 import io.mergepool.format.key.PartitionRanges.Overlap;
+import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.PartitionRange;
@@ -15,6 +16,7 @@ import io.mergepool.shard.ledger.RequestLookup;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.ShardTable;
 import io.mergepool.storage.visibility.PartitionVisibility;
+import io.mergepool.storage.visibility.SequenceRanges;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +27,16 @@ import java.util.concurrent.CompletableFuture;
  * statement that read the rows is in flight, and all jobs are fenced, so nothing can bring a row back.
  */
 final class PartitionDrop {
+    /** @param droppedSequences a delta file within these has only dropped rows */
+    private record FileOverlaps(Map<String, Overlap> overlapsByBaseName, SequenceRanges droppedSequences) {
+        Overlap getOverlap(FileMetadata file) {
+            return file.getKind() == FileKind.DELTA
+                            && droppedSequences.containsRange(file.getMinSequence(), file.getMaxSequence() + 1)
+                    ? Overlap.ALL
+                    : overlapsByBaseName.getOrDefault(file.getName(), Overlap.SOME);
+        }
+    }
+
     private final HostContext context;
     private final OwnedShard shard;
     private final PartitionRange range;
@@ -55,7 +67,8 @@ final class PartitionDrop {
                     ErrorCode.UNAVAILABLE,
                     "The shard's rows must be flushed first, but the object store refuses writes: " + cause);
         });
-        return context.continueOnLoop(context.computeInBackground(this::computeOverlaps))
+        Manifest current = shard.getManifest();
+        return context.continueOnLoop(context.computeInBackground(() -> computeOverlaps(current)))
                 .thenCompose(overlaps -> shard.releaseWithEdit(manifest -> removeRows(manifest, overlaps)));
     }
 
@@ -73,16 +86,19 @@ final class PartitionDrop {
                 : CompletableFuture.completedFuture(Optional.empty());
     }
 
-    private Map<String, Overlap> computeOverlaps() {
+    private FileOverlaps computeOverlaps(Manifest manifest) {
         if (isTruncation || !shard.isLoaded()) {
-            return Map.of();
+            return new FileOverlaps(Map.of(), SequenceRanges.EMPTY);
         }
         try (ShardSnapshot snapshot = shard.acquireSnapshot()) {
-            return PartitionVisibility.computeFileOverlaps(snapshot, range);
+            return new FileOverlaps(
+                    PartitionVisibility.computeFileOverlaps(snapshot, range),
+                    PartitionVisibility.findDroppedDeltas(
+                            snapshot, manifest.getFilesList(), manifest.getFlushedSequence(), range));
         }
     }
 
-    private Manifest removeRows(Manifest manifest, Map<String, Overlap> overlaps) {
+    private Manifest removeRows(Manifest manifest, FileOverlaps overlaps) {
         isInManifest = true;
         PartitionTombstone tombstone = PartitionTombstone.newBuilder()
                 .setPartitions(range)
@@ -90,7 +106,7 @@ final class PartitionDrop {
                 .build();
         Manifest.Builder result = manifest.toBuilder().clearFiles();
         for (FileMetadata file : manifest.getFilesList()) {
-            Overlap overlap = isTruncation ? Overlap.ALL : overlaps.getOrDefault(file.getName(), Overlap.SOME);
+            Overlap overlap = isTruncation ? Overlap.ALL : overlaps.getOverlap(file);
             boolean isCovered = file.getDroppedPartitionsList().stream()
                     .anyMatch(earlier -> PartitionRanges.containsRange(earlier.getPartitions(), range));
             if (overlap != Overlap.ALL) {

@@ -1,5 +1,6 @@
 package io.mergepool.storage.cache;
 
+import com.google.common.base.Throwables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -191,6 +192,7 @@ final class BlockFetcher {
         var _ = CompletableFuture.completedFuture(download.file.metadata.getName())
                 .thenCompose(name -> store.getRange(
                         name, offset, download.length, purpose.isFill ? this::acquireBuffer : byte[]::new))
+                .exceptionallyCompose(error -> CompletableFuture.failedFuture(convertRangeError(download, error)))
                 .whenComplete((data, error) -> {
                     if (error == null) {
                         download.setBuffer(data);
@@ -212,6 +214,20 @@ final class BlockFetcher {
                         var _ = CompletableFuture.runAsync(() -> finishDownload(purpose, download, false));
                     }
                 });
+    }
+
+    /** Every requested range is within the file's stated size, so the store rejects one only if the object is truncated. */
+    private static Throwable convertRangeError(BlockDownload download, Throwable error) {
+        return MergepoolException.hasCode(error, ErrorCode.INVALID_ARGUMENT)
+                ? new MergepoolException(
+                        ErrorCode.CORRUPT_DATA,
+                        "Cannot read the %d bytes of file %s: %s"
+                                .formatted(
+                                        download.file.metadata.getSizeBytes(),
+                                        download.file.metadata.getName(),
+                                        Throwables.getRootCause(error).getMessage()),
+                        error)
+                : error;
     }
 
     private byte[] acquireBuffer(int length) {

@@ -9,15 +9,20 @@ import io.mergepool.format.parquet.ColumnStatistics;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
+import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.PartitionRange;
+import io.mergepool.protocol.PartitionTombstone;
 import io.mergepool.protocol.Versioning;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.file.BaseFile;
+import io.mergepool.storage.memtable.MemoryChunk;
+import io.mergepool.storage.memtable.Memtable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -74,6 +79,51 @@ public final class PartitionVisibility {
         }
         LongVector values = new LongVector(file.readLongPage(columnIndex, pageIndex), null);
         return rowIndex -> dropped.containsRow(values, rowIndex, file.metadata.getMaxSequence());
+    }
+
+    /**
+     * Returns the sequences of those delta files of {@code files} that have no row left once {@code range} is dropped too. The
+     * rows of {@code snapshot} after {@code flushedSequence} count as one more file.
+     */
+    public static SequenceRanges findDroppedDeltas(
+            ShardSnapshot snapshot, List<FileMetadata> files, long flushedSequence, PartitionRange range) {
+        Memtable rows = snapshot.memoryRows;
+        List<FileMetadata> deltas = new ArrayList<>(SequenceRanges.sortDeltaFiles(files));
+        if (rows.lastSequence > flushedSequence) {
+            deltas.add(FileMetadata.newBuilder()
+                    .setMinSequence(flushedSequence + 1)
+                    .setMaxSequence(rows.lastSequence)
+                    .build());
+        }
+        SequenceRanges droppedSequences = SequenceRanges.EMPTY;
+        for (FileMetadata delta : deltas) {
+            FileMetadata marked = delta.toBuilder()
+                    .addDroppedPartitions(
+                            PartitionTombstone.newBuilder().setPartitions(range).setMaxSequence(delta.getMaxSequence()))
+                    .build();
+            if (hasOnlyDroppedRows(snapshot, marked)) {
+                droppedSequences = droppedSequences.appendRange(delta.getMinSequence(), delta.getMaxSequence() + 1);
+            }
+        }
+        return droppedSequences;
+    }
+
+    /** Starts at the newest row, because the oldest partitions are usually dropped first. */
+    private static boolean hasOnlyDroppedRows(ShardSnapshot snapshot, FileMetadata delta) {
+        if (!snapshot.memoryRows.sequences.containsRange(delta.getMinSequence(), delta.getMaxSequence() + 1)) {
+            return false;
+        }
+        DroppedPartitions dropped =
+                Objects.requireNonNull(DroppedPartitions.fromFiles(snapshot.schema, List.of(delta)));
+        for (long sequence = delta.getMaxSequence(); sequence >= delta.getMinSequence(); sequence--) {
+            MemoryChunk chunk = snapshot.memoryRows.getChunk(sequence);
+            int rowIndex = MemoryChunk.getRowIndex(sequence);
+            if (!dropped.containsKey(
+                    chunk.keyData, chunk.getKeyStart(rowIndex), chunk.getKeyStart(rowIndex + 1), sequence)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns, by name, how each base file of {@code snapshot} overlaps {@code range}. */

@@ -69,8 +69,9 @@ public final class SequenceRanges {
         return new SequenceRanges(Arrays.copyOf(newBounds, boundCount));
     }
 
-    public boolean hasSameSequences(SequenceRanges other) {
-        return Arrays.equals(bounds, other.bounds);
+    /** Returns whether every sequence in [start, end) is in this set. */
+    public boolean containsRange(long start, long end) {
+        return intersectRange(start, end).countSequences() == end - start;
     }
 
     public boolean containsSequence(long sequence) {

@@ -498,6 +498,17 @@ final class BlockCacheTest {
     }
 
     @Test
+    void reportsTruncatedObjectAsCorrupt() {
+        FileMetadata file = storeFile("truncated", 2, 0);
+        CachedFile source = cache.openFile(file);
+        bucket.put(file.getName(), ByteBuffer.allocate(100)).join();
+
+        assertThatThrownBy(() -> source.read(BLOCK_BYTES, new byte[1], 0, 1))
+                .hasMessageContaining(file.getName())
+                .matches(error -> MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA));
+    }
+
+    @Test
     void answersAScanAfterBlocksAreDamagedWhileInUse() throws IOException {
         ModelShard shard = new ModelShard(RandomTable.INTEGER_KEY, new SplittableRandom(1));
         FileMetadata delta = shard.writeDeltaFile(IntStream.range(0, 15_000), false);
