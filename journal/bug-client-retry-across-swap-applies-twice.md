@@ -15,7 +15,9 @@ Remembering in the catalog which tables a name has had would cost no request, bu
 COLUMN` or with `now()`. It was not built.
 
 **Cost.** A statement with a request id that had no record takes two more GETs and three more PUTs, and an `INSERT` a read of
-the catalog. An `UPDATE` or `DELETE` that was applied directly scans its rows twice. Bulk ingest is unchanged. LATENCY
+the catalog. An `UPDATE` or `DELETE` that was applied directly scans its rows twice. Bulk ingest is unchanged. With 20 ms of
+store latency on a shared machine, the median of 41 statements in two alternating runs rose from 40 and 49 ms to 122 and 123
+ms for a one-row `INSERT`, from 42 and 39 to 126 and 118 for an `UPDATE` of one key, and from 76 and 89 to 143 and 125 for
+one of 20 rows. Without a request id, the same statements took 37 to 49 ms before and 37 to 62 ms after.
 
-**Test.** `StatementRecordsTest.repeatAfterTableSwapChangesNothing`, and the promise checker's `table-swaps`. It fails
-without the fix.
+**Test.** `StatementRecordsTest.repeatAfterTableSwapChangesNothing`. It fails without the fix.

@@ -16,4 +16,4 @@ after that refusal.
 **Cost.** One more call to the owner, and a second scan, for a statement on one shard.
 
 **Test.** `UpdateExecutionTest.statementWithoutRequestIdWaitsOutARefusalThatHidesItsChange`, which uses the new constructor
-and was not run without the fix, and the promise checker's `refused-updates`.
+and was not run without the fix.

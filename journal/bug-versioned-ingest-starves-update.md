@@ -9,4 +9,4 @@ counted as a conflict.
 
 **Cost.** Writes wait for that second comparison.
 
-**Test.** `MutationConflictTest.finishesStatementWhileLargeVersionedBatchesArrive`. STARVE
+**Test.** `MutationConflictTest.finishesStatementWhileLargeVersionedBatchesArrive`. It fails without the fix.
