@@ -3,6 +3,7 @@ package io.mergepool.simulation;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +76,21 @@ class FailoverTest {
         waitForRevocation(true);
 
         assertSuccessorServesAllRows();
+    }
+
+    @Test
+    void retainsNoPrefetchedTableAfterItsDrop() {
+        script.upsertRows(1, 1, 2, 3);
+        simulator.waitForResult(script.owner.host.releaseShard(SHARD));
+        prefetchShard();
+        simulator.waitForResult(successor.host.acquireShard(SHARD));
+        WeakReference<?> table = new WeakReference<>(successor.host.listTables().getFirst());
+
+        simulator.waitForResult(successor.host.dropShard(SHARD));
+        simulator.advanceTime(Duration.ofSeconds(1));
+        System.gc();
+
+        assertThat(table.get()).isNull();
     }
 
     @Test

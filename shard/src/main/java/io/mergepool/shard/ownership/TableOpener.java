@@ -15,6 +15,7 @@ import io.mergepool.shard.compaction.KeyRanges;
 import io.mergepool.shard.write.ShardBacklog;
 import io.mergepool.shard.write.ShardFlusher;
 import io.mergepool.storage.ShardTable;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -77,14 +78,18 @@ final class TableOpener {
                     return Optional.empty();
                 });
         prefetches.put(id, prefetch);
-        context.handleResult(
-                prefetch,
-                _ -> context.scheduleTask(PREFETCH_RETENTION, () -> {
-                    if (prefetches.remove(id, prefetch)) {
-                        discardPrefetch(prefetch);
-                    }
-                }));
+        context.handleResult(prefetch, _ -> scheduleExpiry(id, new WeakReference<>(prefetch)));
         return prefetch;
+    }
+
+    /** The timer must not retain a table that has been claimed and released again, because no reservation covers it. */
+    private void scheduleExpiry(ShardId id, WeakReference<CompletableFuture<Optional<Prefetch>>> reference) {
+        context.scheduleTask(PREFETCH_RETENTION, () -> {
+            CompletableFuture<Optional<Prefetch>> prefetch = reference.get();
+            if (prefetch != null && prefetches.remove(id, prefetch)) {
+                discardPrefetch(prefetch);
+            }
+        });
     }
 
     private CompletableFuture<Optional<Prefetch>> readIfMemoryIsFree(Manifest manifest) {
