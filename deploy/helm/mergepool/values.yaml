@@ -40,7 +40,7 @@ storageNode:
   groups:
     default: 3
   cacheGiB: 100
-  javaOptions: -Xms9g -Xmx9g -XX:+AlwaysPreTouch -XX:MaxDirectMemorySize=2g
+  javaOptions: -Xms10g -Xmx10g -XX:+AlwaysPreTouch -XX:MaxDirectMemorySize=2g
   resources:
     requests: {cpu: "4", memory: 16Gi, ephemeral-storage: 110Gi}
     limits: {memory: 16Gi}
