@@ -31,5 +31,9 @@
       <artifactId>mergepool-client</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.mergepool</groupId>
+      <artifactId>mergepool-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

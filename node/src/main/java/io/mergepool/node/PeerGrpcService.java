@@ -15,6 +15,7 @@ import io.mergepool.protocol.JobControl;
 import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.OperationScope;
 import io.mergepool.protocol.PeerServiceGrpc;
+import io.mergepool.protocol.ShardBacklogSizes;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.ShardOperations;
 import io.mergepool.protocol.ShardResults;
@@ -94,6 +95,11 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
     @Override
     public void getStatus(Empty request, StreamObserver<NodeStatus> observer) {
         Futures.respondLater(observer, host::readStatus);
+    }
+
+    @Override
+    public void getShardBacklogs(Empty request, StreamObserver<ShardBacklogSizes> observer) {
+        Futures.respondLater(observer, host::readShardBacklogs);
     }
 
     @Override

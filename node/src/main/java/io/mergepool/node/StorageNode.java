@@ -184,6 +184,7 @@ final class StorageNode implements Incarnation {
 
         RunningOperations operations = new RunningOperations();
         CatalogBarrier barrier = new CatalogBarrier(catalog, peers, host, operations, this::selectQueries);
+        catalog.addChangeListener(barrier::confirmInLease);
         Tenants tenants = new Tenants(catalog, peers, barrier);
         Tables tables = new Tables(catalog, peers, host, barrier);
         tables.reserveSchemas(memory);

@@ -65,6 +65,16 @@ class DrainTest {
         assertThatThrownBy(() -> group.drainNode("a")).hasMessageContaining("only member");
     }
 
+    @Test
+    void drainsEveryProcessWithTheName() throws Exception {
+        StorageNode olderNode = group.startNode("b");
+        StorageNode newerNode = group.startNode("b");
+
+        group.drainNode("b");
+
+        assertThat(List.of(olderNode, newerNode)).allMatch(StorageNode::isDrained);
+    }
+
     private NodeStatus readStatus(StorageNode node) {
         return group.connect(node, group.secrets.adminToken())
                 .callAdmin(AdminServiceGrpc.getGetNodeStatusMethod(), Empty.getDefaultInstance());

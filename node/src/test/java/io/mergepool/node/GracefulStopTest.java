@@ -35,6 +35,9 @@ class GracefulStopTest {
                 }
             }
 
+            String otherToken = group.createTenant("other");
+            group.connect(secondNode, otherToken).execute("CREATE TABLE orders (id BIGINT PRIMARY KEY)");
+
             FutureTask<Void> stop = new FutureTask<>(() -> {
                 firstNode.stopGracefully(Duration.ofMinutes(2));
                 return null;
@@ -45,6 +48,8 @@ class GracefulStopTest {
                 while (acceptsConnections(firstNode)) {
                     Thread.sleep(10);
                 }
+                MergepoolClient otherTenant = group.connect(secondNode, otherToken);
+                otherTenant.execute("ALTER TABLE orders ADD COLUMN note VARCHAR");
                 assertThat(result.readRows().size()).isEqualTo(ROW_COUNT);
                 assertThat(remoteResult.readRows().size()).isEqualTo(ROW_COUNT);
                 assertThat(firstNode.isReady()).isFalse();

@@ -167,6 +167,25 @@ class NodeGroupTest {
     }
 
     @Test
+    @Timeout(180)
+    void altersTableWhileNodeIsUnreachableAndReportsThatNodeAsNotReady() throws Exception {
+        insertRows(24);
+        StorageNode isolatedNode = group.startNode(
+                "c", CommandLine.populateCommand(new ListenerOptions(), "--advertised-host=127.0.0.2"), 1_000_000);
+        while (!listOwners().contains("c")) {
+            Thread.sleep(20);
+        }
+        while (listOwners().contains("c")) {
+            Thread.sleep(20);
+        }
+
+        client.execute("ALTER TABLE items RENAME TO old_items");
+
+        assertThat(client.queryRows("SELECT count(*) FROM old_items")).containsExactly(List.of(24L));
+        assertThat(isolatedNode.isReady()).isFalse();
+    }
+
+    @Test
     void takesOverTheUnflushedRowsOfACrashedNode() {
         insertRows(24);
         client.execute("DELETE FROM items WHERE id >= 20");

@@ -98,7 +98,8 @@ final class TestGroup implements AutoCloseable {
                 Duration.ofHours(1),
                 LogConfiguration.DEFAULT.putsPerSecond(),
                 SqlLimits.createDefault());
-        BlockCache fileCache = new BlockCache(store, directory.resolve(name), 1 << 28, 1 << 30);
+        BlockCache fileCache =
+                new BlockCache(store, directory.resolve(name + "-" + resources.size()), 1 << 28, 1 << 30);
         resources.add(fileCache);
         StorageNode node = new StorageNode(
                 settings,

@@ -15,6 +15,7 @@ import io.mergepool.protocol.RenewAttemptResponse;
 import io.mergepool.protocol.ReportAttemptRequest;
 import io.mergepool.protocol.ReportAttemptResponse;
 import io.mergepool.protocol.RequestId;
+import io.mergepool.protocol.ShardBacklogSizes;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.SyntheticJobs;
 import io.mergepool.shard.compaction.ShardCompaction;
@@ -66,6 +67,9 @@ public interface ShardHost {
 
     /** Stores in this node's lease whether it is draining. It is advice to placement and moves no shard. */
     CompletableFuture<Void> setDraining(boolean isDraining);
+
+    /** Publishes {@code version} as {@link NodeMember#confirmedCatalogVersion} with the next renewal, unless it is older. */
+    void confirmCatalogVersion(long version);
 
     /** Returns the shards that are being served. */
     Set<ShardId> getOwnedShards();
@@ -181,6 +185,9 @@ public interface ShardHost {
 
     /** Returns the current figures. */
     CompletableFuture<NodeStatus> readStatus();
+
+    /** Returns what each served shard adds to the backlog in {@link #readStatus}. */
+    CompletableFuture<ShardBacklogSizes> readShardBacklogs();
 
     /** Returns figures that are at most about a second old. */
     NodeStatus getStatus();

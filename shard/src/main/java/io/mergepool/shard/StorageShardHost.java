@@ -18,6 +18,7 @@ import io.mergepool.protocol.RenewAttemptResponse;
 import io.mergepool.protocol.ReportAttemptRequest;
 import io.mergepool.protocol.ReportAttemptResponse;
 import io.mergepool.protocol.RequestId;
+import io.mergepool.protocol.ShardBacklogSizes;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.SyntheticJobs;
 import io.mergepool.shard.compaction.ShardCompaction;
@@ -217,6 +218,11 @@ public final class StorageShardHost implements ShardHost {
     @Override
     public CompletableFuture<Void> setDraining(boolean isDraining) {
         return callAsync(() -> shards.lease.setDraining(isDraining || isStopping));
+    }
+
+    @Override
+    public void confirmCatalogVersion(long version) {
+        context.executeOnLoop(() -> shards.lease.confirmCatalogVersion(version));
     }
 
     /** Returns the tables of the shards that are open. Thread-safe. */
@@ -451,13 +457,22 @@ public final class StorageShardHost implements ShardHost {
 
     @Override
     public CompletableFuture<NodeStatus> readStatus() {
+        return callAfterFetch(this::createStatus);
+    }
+
+    @Override
+    public CompletableFuture<ShardBacklogSizes> readShardBacklogs() {
+        return callAfterFetch(shards::listBacklogSizes);
+    }
+
+    private <T> CompletableFuture<T> callAfterFetch(Supplier<T> call) {
         return callAsync(() -> {
             // The backlog includes acknowledged rows that this node has yet to fetch.
             CompletableFuture<Void> fetch = new CompletableFuture<>();
             context.scheduleTask(STATUS_FETCH_TIMEOUT, () -> fetch.complete(null));
             context.handleResult(
                     ShardLog.awaitFetch(shards.listServingLogs(), false), fetch::complete, _ -> fetch.complete(null));
-            return fetch.thenApply(_ -> createStatus());
+            return fetch.thenApply(_ -> call.get());
         });
     }
 

@@ -10,7 +10,6 @@ import io.mergepool.node.catalog.Tables;
 import io.mergepool.node.catalog.Tenants;
 import io.mergepool.node.query.GroupQueries;
 import io.mergepool.node.routing.Peers;
-import io.mergepool.node.routing.RemoteShardOwner;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.node.rpc.TenantCallLimiter;
 import io.mergepool.protocol.AdminServiceGrpc;
@@ -218,14 +217,18 @@ public final class AdminGrpcService extends AdminServiceGrpc.AdminServiceImplBas
         Futures.respondLater(
                 observer,
                 () -> host.refreshLiveNodes().thenCompose(liveNodes -> {
-                    RemoteShardOwner peer = liveNodes.stream()
+                    // Of two processes with one name, the other would join in place of a drained one.
+                    List<CompletableFuture<Empty>> drains = liveNodes.stream()
                             .filter(liveNode -> liveNode.nodeName().equals(node.getNodeName()))
                             .map(liveNode -> peers.getConnection(liveNode.nodeId(), liveNode.address()))
-                            .findFirst()
-                            .orElseThrow(() -> new MergepoolException(
-                                    ErrorCode.NOT_FOUND, "No running node is named " + node.getNodeName()));
-                    return Futures.startCall(
-                            response -> peer.createStub(DRAIN_TIMEOUT).drain(EMPTY, response));
+                            .map(peer -> Futures.<Empty>startCall(
+                                    response -> peer.createStub(DRAIN_TIMEOUT).drain(EMPTY, response)))
+                            .toList();
+                    if (drains.isEmpty()) {
+                        throw new MergepoolException(
+                                ErrorCode.NOT_FOUND, "No running node is named " + node.getNodeName());
+                    }
+                    return Futures.collectResults(drains).thenApply(_ -> EMPTY);
                 }));
     }
 

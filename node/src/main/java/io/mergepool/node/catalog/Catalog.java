@@ -146,7 +146,7 @@ public final class Catalog implements AutoCloseable {
     }
 
     /**
-     * Applies {@code change} exactly once to the current catalog, rebalances the shards and stores the result. Once the future
+     * Applies {@code change} exactly once to the current catalog, assigns the shards without an owner and stores the result. Once the future
      * is cancelled, no further attempt starts, and the one in flight cannot overwrite a later update.
      *
      * @param change runs on the event loop, once per attempt; an exception from it fails the update
@@ -207,13 +207,13 @@ public final class Catalog implements AutoCloseable {
         CatalogSnapshot base = snapshot;
         GroupCatalog.Builder builder = base.getMessage().toBuilder();
         update.change.accept(base, builder);
-        Placement.rebalanceOneStep(builder);
+        Placement.assignOwnerlessShards(builder);
         if (builder.build().equals(base.getMessage())) {
             return CompletableFuture.completedFuture(base);
         }
         long updateId = ThreadLocalRandom.current().nextLong();
         List<Long> updateIds = base.getMessage().getUpdateIdsList();
-        GroupCatalog updated = builder.setVersion(builder.getVersion() + 1)
+        GroupCatalog updated = builder.setVersion(base.getMessage().getVersion() + 1)
                 .clearUpdateIds()
                 .addAllUpdateIds(
                         updateIds.subList(Math.max(0, updateIds.size() + 1 - RETAINED_UPDATE_COUNT), updateIds.size()))

@@ -6,6 +6,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.node.routing.Peers;
 import io.mergepool.node.rpc.Futures;
+import io.mergepool.protocol.CatalogTenant;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.OperationScope;
 import io.mergepool.protocol.QuerySelection;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -45,14 +47,19 @@ public final class CatalogBarrier {
         this.queryCanceller = queryCanceller;
     }
 
-    /** Blocks until each node, also a draining one, has completed {@link #confirmCatalog} or lost its lease. */
+    /**
+     * Blocks until each node, also a draining one, has completed {@link #confirmCatalog} or lost its lease. A node that takes
+     * no calls, because it is stopping or cut off, confirms in its lease a version that is newer than this call.
+     */
     void awaitConfirmations(OperationScope scope) {
         long deadlineNanos = System.nanoTime() + Futures.REQUEST_TIMEOUT.toNanos();
         Set<String> confirmedNodeIds = new HashSet<>();
+        AtomicLong leaseVersion = new AtomicLong(Long.MAX_VALUE);
         for (int roundIndex = 0; ; roundIndex++) {
             Duration timeout = CALL_TIMEOUTS.computeLimit(roundIndex);
             List<NodeMember> nodes = Futures.awaitResult(host.refreshLiveNodes(), "read the leases").stream()
-                    .filter(node -> !confirmedNodeIds.contains(node.nodeId()))
+                    .filter(node -> !confirmedNodeIds.contains(node.nodeId())
+                            && node.confirmedCatalogVersion() < leaseVersion.get())
                     .toList();
             List<Boolean> confirmations = Futures.collectResults(nodes.stream()
                             .map(node -> requestConfirmation(node, scope, timeout))
@@ -71,6 +78,11 @@ public final class CatalogBarrier {
             IntStream.range(0, nodes.size())
                     .filter(confirmations::get)
                     .forEach(index -> confirmedNodeIds.add(nodes.get(index).nodeId()));
+            if (roundIndex == 0) {
+                leaseVersion.set(catalog.applyUpdate(null, (_, builder) -> builder.setVersion(builder.getVersion() + 1))
+                        .getMessage()
+                        .getVersion());
+            }
             Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
         }
     }
@@ -90,13 +102,26 @@ public final class CatalogBarrier {
      */
     public CompletableFuture<Void> confirmCatalog(OperationScope scope) {
         return catalog.refreshSnapshot().thenCompose(snapshot -> {
-            snapshot.findTenant(scope.getTenantName())
-                    .filter(tenant -> tenant.getIsDeleting())
-                    .ifPresent(_ -> queryCanceller.accept(QuerySelection.newBuilder()
-                            .setTenantName(scope.getTenantName())
-                            .setCancels(true)
-                            .build()));
-            return operations.awaitOutdatedOperations(scope, snapshot);
+            snapshot.findTenant(scope.getTenantName()).ifPresent(this::cancelQueriesIfDeleting);
+            return operations.awaitOutdatedOperations(scope::equals, snapshot);
         });
+    }
+
+    /** Does for all scopes what {@link #confirmCatalog} does for one, and then publishes the version in this node's lease. */
+    public void confirmInLease(CatalogSnapshot snapshot) {
+        snapshot.getMessage().getTenantsList().forEach(this::cancelQueriesIfDeleting);
+        long version = snapshot.getMessage().getVersion();
+        var _ = operations
+                .awaitOutdatedOperations(_ -> true, snapshot)
+                .thenRun(() -> host.confirmCatalogVersion(version));
+    }
+
+    private void cancelQueriesIfDeleting(CatalogTenant tenant) {
+        if (tenant.getIsDeleting()) {
+            queryCanceller.accept(QuerySelection.newBuilder()
+                    .setTenantName(tenant.getPolicy().getTenantName())
+                    .setCancels(true)
+                    .build());
+        }
     }
 }

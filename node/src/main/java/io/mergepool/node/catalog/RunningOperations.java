@@ -45,10 +45,11 @@ public final class RunningOperations {
                 () -> owner.executeOperations(request));
     }
 
-    /** Completes when the operations in {@code scope} whose condition is false in {@code snapshot} have ended. */
-    public CompletableFuture<Void> awaitOutdatedOperations(OperationScope scope, CatalogSnapshot snapshot) {
+    /** Completes when the operations of the selected scopes whose condition is false in {@code snapshot} have ended. */
+    public CompletableFuture<Void> awaitOutdatedOperations(
+            Predicate<OperationScope> isSelected, CatalogSnapshot snapshot) {
         return CompletableFuture.allOf(operations.stream()
-                .filter(operation -> operation.scope.equals(scope) && !operation.condition.test(snapshot))
+                .filter(operation -> isSelected.test(operation.scope) && !operation.condition.test(snapshot))
                 .map(Operation::end)
                 .toArray(CompletableFuture[]::new));
     }

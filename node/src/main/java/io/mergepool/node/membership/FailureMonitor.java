@@ -66,7 +66,8 @@ final class FailureMonitor {
     private void prefetchShards(String failedNodeId) {
         GroupCatalog.Builder next = catalog.getSnapshot().getMessage().toBuilder();
         Membership.removeMembers(next, member -> member.getNodeId().equals(failedNodeId));
-        for (ShardId shard : Placement.listGainedShards(next.build(), host.getNodeId())) {
+        for (ShardId shard :
+                Placement.assignOwnerlessShards(next).get(host.getStatus().getNodeName())) {
             var _ = host.prefetchShard(shard);
         }
     }

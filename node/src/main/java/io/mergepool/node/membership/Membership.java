@@ -20,7 +20,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,8 +31,6 @@ public final class Membership implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
     private static final Duration CATALOG_POLL_INTERVAL = Duration.ofSeconds(1);
     private static final Duration MARK_TIMEOUT = Duration.ofSeconds(10);
-    private static final Duration MAX_STEP_DURATION = Duration.ofSeconds(1);
-    private static final int PAUSE_PER_STEP_DURATION = 2;
     private static final long RECONCILED_INTERVAL_MILLIS = 200;
     private static final long RECONCILING_INTERVAL_MILLIS = 40;
 
@@ -42,6 +39,7 @@ public final class Membership implements AutoCloseable {
     private final Peers peers;
     private final ShardHost host;
     private final ShardReconciler reconciler;
+    private final ShardBalancer balancer;
     private final LinkMonitor linkMonitor;
     private final FailureMonitor failureMonitor;
     private final IsolationDebouncer isolationDebouncer = new IsolationDebouncer();
@@ -54,15 +52,9 @@ public final class Membership implements AutoCloseable {
             Thread.ofPlatform().name("membership").daemon().unstarted(this::runLoop);
     private volatile boolean hasLeft;
     private volatile boolean isReady;
-    private GroupCatalog evaluatedCatalog = GroupCatalog.getDefaultInstance();
     private CompletableFuture<?> removal = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> linkUpdate = CompletableFuture.completedFuture(null);
-    private boolean willGainShards;
-    /** Reads the shards of the next step while their owners still serve them. */
-    private @Nullable CompletableFuture<?> prefetch;
 
-    private long lastStepNanos;
-    private long nextStepNanos;
     private long nextProbeNanos = System.nanoTime();
 
     public Membership(GroupMember self, Catalog catalog, Peers peers, ShardHost host) {
@@ -71,6 +63,7 @@ public final class Membership implements AutoCloseable {
         this.peers = peers;
         this.host = host;
         this.reconciler = new ShardReconciler(catalog, peers, host);
+        this.balancer = new ShardBalancer(self, catalog, peers, host, wakeUps::release);
         this.linkMonitor = new LinkMonitor(peers::sendProbe);
         this.failureMonitor = new FailureMonitor(catalog, peers, host, linkMonitor);
     }
@@ -89,7 +82,6 @@ public final class Membership implements AutoCloseable {
             });
             wakeUps.release();
         });
-        lastStepNanos = System.nanoTime();
         if (isDrained) {
             hasLeft = true;
             markDraining();
@@ -103,9 +95,9 @@ public final class Membership implements AutoCloseable {
         return hasLeft;
     }
 
-    /** Returns whether the node has served its whole share of the shards since it joined. */
+    /** Returns whether the node has served its share of the shards since it joined, and is not isolated now. */
     public boolean isReady() {
-        return isReady;
+        return isReady && !catalog.getSnapshot().getBrokenLinks().isIsolated(self.getNodeId());
     }
 
     /**
@@ -171,7 +163,7 @@ public final class Membership implements AutoCloseable {
                 reportBrokenLinks();
                 peers.pruneConnections();
                 isReconciled = reconciler.reconcileShards();
-                if (isReconciled && !requestShards()) {
+                if (isReconciled && !balancer.takeShards()) {
                     isReady = true;
                 }
                 if (isRemoved && isReconciled) {
@@ -228,34 +220,6 @@ public final class Membership implements AutoCloseable {
             // Not awaited, so that the takeover starts as soon as any node's update is seen.
             removal = peers.startUpdate((_, builder) -> removeMembers(builder, deadMembers::contains));
         }
-    }
-
-    /**
-     * Returns whether this node has yet to gain shards, and starts the next step if it is due. The caller has opened the
-     * shards of the last step. The pause after a step is a multiple of that time, so a busy node takes its share slowly.
-     */
-    private boolean requestShards() {
-        GroupCatalog current = catalog.getSnapshot().getMessage();
-        if (!current.equals(evaluatedCatalog)) {
-            evaluatedCatalog = current;
-            prefetch = null;
-            willGainShards = Placement.willGainShards(current, self.getNodeName());
-            long stepNanos = Math.min(System.nanoTime() - lastStepNanos, MAX_STEP_DURATION.toNanos());
-            nextStepNanos = System.nanoTime() + PAUSE_PER_STEP_DURATION * stepNanos;
-        }
-        if (willGainShards && System.nanoTime() - nextStepNanos >= 0) {
-            if (prefetch == null) {
-                lastStepNanos = System.nanoTime();
-                prefetch = Futures.collectResults(Placement.listGainedShards(current, self.getNodeId()).stream()
-                        .map(host::prefetchShard)
-                        .toList());
-                var _ = prefetch.whenComplete((_, _) -> wakeUps.release());
-            } else if (prefetch.isDone()) {
-                prefetch = null;
-                peers.publishUpdate((_, _) -> {});
-            }
-        }
-        return willGainShards;
     }
 
     private void reportBrokenLinks() {

@@ -1,5 +1,12 @@
 package io.mergepool.node.membership;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import io.mergepool.node.catalog.CatalogSnapshot;
 import io.mergepool.protocol.CatalogTable;
 import io.mergepool.protocol.GroupCatalog;
@@ -9,15 +16,18 @@ import io.mergepool.shard.wal.GroupLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Assigns shards to members of a group that all reach each other. Afterwards the shard counts of any two of them differ
- * by at most one, both for each table and in total. A balanced catalog is left unchanged.
+ * Assigns shards to members of a group that all reach each other. A shard without such a member gets one in the same
+ * update of the catalog. Any other shard moves only when its receiver takes it. Once no member has a move left, the shard
+ * counts of any two differ by at most one, both for each table and in total.
  */
 public final class Placement {
     /** A member that joins receives its share in about this many steps. */
@@ -26,42 +36,87 @@ public final class Placement {
     private static final int NODES_PER_STREAM = 8;
 
     private final List<String> nodeNames;
-    private final Map<String, Integer> totalCounts = new TreeMap<>();
-    private final Comparator<String> byTotalCount = Comparator.comparingInt(name -> totalCounts.getOrDefault(name, 0));
+    private final List<CatalogTable.Builder> tables;
+    private final Multiset<String> totalCounts = HashMultiset.create();
 
-    private Placement(List<String> nodeNames) {
-        this.nodeNames = nodeNames;
+    private Placement(GroupCatalog.Builder catalog) {
+        nodeNames = catalog.getMembersCount() == 0
+                ? new ArrayList<>()
+                : new BrokenLinks(catalog)
+                        .listConnectedMembers().stream()
+                                .map(GroupMember::getNodeName)
+                                .collect(Collectors.toCollection(ArrayList::new));
+        tables = catalog.getTablesBuilderList();
+        tables.forEach(table -> totalCounts.addAll(table.getNodeNamesList()));
+    }
+
+    /** Gives each shard whose node is not a connected member to the member with the fewest. Returns those shards. */
+    public static ListMultimap<String, ShardId> assignOwnerlessShards(GroupCatalog.Builder catalog) {
+        Placement placement = new Placement(catalog);
+        ListMultimap<String, ShardId> shardsByNodeName = ArrayListMultimap.create();
+        if (!placement.nodeNames.isEmpty()) {
+            placement.tables.forEach(table -> placement.assignOwnerlessShards(table, shardsByNodeName));
+        }
+        return shardsByNodeName;
+    }
+
+    private void assignOwnerlessShards(CatalogTable.Builder table, ListMultimap<String, ShardId> shardsByNodeName) {
+        Multiset<String> counts = countShards(table);
+        for (int shardIndex = 0; shardIndex < table.getNodeNamesCount(); shardIndex++) {
+            if (!nodeNames.contains(table.getNodeNames(shardIndex))) {
+                String target = Collections.min(nodeNames, compareLoad(counts));
+                counts.add(target);
+                shardsByNodeName.put(target, moveShard(table, shardIndex, target));
+            }
+        }
     }
 
     /**
-     * Like {@link #rebalanceShards}, but while every shard has an owner, each member gains only a part of its share. A
-     * process that has just started is slow, and its whole share at once would stall requests for seconds. Tables with
-     * few shards move first, because the first moves are the slowest and a slow shard delays all writers of its table.
+     * Returns the shards that {@code target} should take from other members. Tables with few shards come first, because a
+     * new process is slowest in its first moves and a slow shard delays all requests of its table.
      */
-    public static void rebalanceOneStep(GroupCatalog.Builder catalog) {
-        GroupCatalog previous = catalog.build();
-        rebalanceShards(catalog);
-        List<String> nodeNames = listNodeNames(catalog);
-        List<String> previousNames = previous.getTablesList().stream()
-                .flatMap(table -> table.getNodeNamesList().stream())
-                .toList();
-        if (previousNames.isEmpty() || !Set.copyOf(nodeNames).containsAll(previousNames)) {
-            return;
+    static List<ShardId> planMoves(GroupCatalog catalog, String target) {
+        Placement placement = new Placement(catalog.toBuilder());
+        List<ShardId> shards = new ArrayList<>();
+        if (placement.nodeNames.contains(target)) {
+            List<CatalogTable.Builder> tables = new ArrayList<>(placement.tables);
+            tables.removeIf(CatalogTable.Builder::getIsDropping);
+            // Members that join together would otherwise all prefetch the same shards.
+            Random random = new Random(target.hashCode());
+            Collections.shuffle(tables, random);
+            Collections.shuffle(placement.nodeNames, random);
+            tables.forEach(table -> placement.balanceTable(table, target, shards));
+            placement.balanceTotals(tables, target, shards);
         }
-        int maxGainedCount = Math.ceilDiv(previousNames.size(), nodeNames.size() * STEP_COUNT);
-        Map<String, Integer> gainedCounts = new TreeMap<>();
-        List<Integer> tableIndexes = IntStream.range(0, previous.getTablesCount())
-                .boxed()
-                .sorted(Comparator.comparingInt(
-                        index -> previous.getTables(index).getNodeNamesCount()))
-                .toList();
-        for (int tableIndex : tableIndexes) {
-            CatalogTable.Builder table = catalog.getTablesBuilder(tableIndex);
-            for (int shardIndex = 0; shardIndex < table.getNodeNamesCount(); shardIndex++) {
-                String previousName = previous.getTables(tableIndex).getNodeNames(shardIndex);
-                String name = table.getNodeNames(shardIndex);
-                if (!name.equals(previousName) && gainedCounts.merge(name, 1, Integer::sum) > maxGainedCount) {
-                    table.setNodeNames(shardIndex, previousName);
+        Map<Long, CatalogTable> tablesById = Maps.uniqueIndex(catalog.getTablesList(), CatalogTable::getTableId);
+        shards.sort(Comparator.comparingInt(
+                shard -> requireNonNull(tablesById.get(shard.getTableId())).getNodeNamesCount()));
+        return shards;
+    }
+
+    /** Returns how many shards a member takes at once. */
+    static int computeStepSize(GroupCatalog catalog) {
+        int shardCount = catalog.getTablesList().stream()
+                .mapToInt(CatalogTable::getNodeNamesCount)
+                .sum();
+        return Math.ceilDiv(shardCount, catalog.getMembersCount() * STEP_COUNT);
+    }
+
+    /**
+     * Gives {@code target} those of {@code shards} that have not moved since the catalog was {@code planned}, and whose
+     * move still improves the balance. So moves cannot form a cycle.
+     */
+    static void takeShards(GroupCatalog.Builder catalog, GroupCatalog planned, String target, List<ShardId> shards) {
+        Map<Long, CatalogTable> plannedTables = Maps.uniqueIndex(planned.getTablesList(), CatalogTable::getTableId);
+        Placement placement = new Placement(catalog);
+        for (CatalogTable.Builder table : placement.tables) {
+            for (ShardId shard : shards) {
+                String source =
+                        requireNonNull(plannedTables.get(shard.getTableId())).getNodeNames(shard.getShardIndex());
+                if (shard.getTableId() == table.getTableId()
+                        && table.getNodeNames(shard.getShardIndex()).equals(source)
+                        && placement.improvesBalance(table, source, target)) {
+                    var _ = placement.moveShard(table, shard.getShardIndex(), target);
                 }
             }
         }
@@ -82,99 +137,65 @@ public final class Placement {
                         .orElseThrow());
     }
 
-    /** Returns whether further steps will move a shard to {@code nodeName}. */
-    static boolean willGainShards(GroupCatalog catalog, String nodeName) {
-        GroupCatalog.Builder balanced = catalog.toBuilder();
-        rebalanceShards(balanced);
-        return IntStream.range(0, catalog.getTablesCount())
-                .anyMatch(tableIndex -> countShards(balanced.getTablesBuilder(tableIndex), nodeName)
-                        > countShards(catalog.getTables(tableIndex).toBuilder(), nodeName));
-    }
-
-    /** Returns the shards that the next update of {@code catalog} will move to the member {@code nodeId}. */
-    static List<ShardId> listGainedShards(GroupCatalog catalog, String nodeId) {
-        List<String> ownNames = catalog.getMembersList().stream()
-                .filter(member -> member.getNodeId().equals(nodeId))
-                .map(GroupMember::getNodeName)
-                .toList();
-        GroupCatalog.Builder next = catalog.toBuilder();
-        rebalanceOneStep(next);
-        List<ShardId> shards = new ArrayList<>();
-        for (int tableIndex = 0; tableIndex < catalog.getTablesCount(); tableIndex++) {
-            CatalogTable table = catalog.getTables(tableIndex);
-            CatalogTable nextTable = next.getTables(tableIndex);
-            for (int shardIndex = 0; shardIndex < table.getNodeNamesCount(); shardIndex++) {
-                if (ownNames.contains(nextTable.getNodeNames(shardIndex))
-                        && !ownNames.contains(table.getNodeNames(shardIndex))) {
-                    shards.add(CatalogSnapshot.createShardId(table.getTableId(), shardIndex));
-                }
-            }
+    private void balanceTable(CatalogTable.Builder table, String target, List<ShardId> movedShards) {
+        Multiset<String> counts = countShards(table);
+        while (isUnderloaded(counts, target)) {
+            String source = Collections.max(nodeNames, compareLoad(counts));
+            counts.remove(source);
+            counts.add(target);
+            movedShards.add(moveShard(table, selectShard(table, source, target), target));
         }
-        return shards;
     }
 
-    private static List<String> listNodeNames(GroupCatalog.Builder catalog) {
-        return catalog.getMembersCount() == 0
-                ? List.of()
-                : new BrokenLinks(catalog)
-                        .listConnectedMembers().stream()
-                                .map(GroupMember::getNodeName)
-                                .toList();
-    }
-
-    /** Changes nothing if the group has no member. */
-    static void rebalanceShards(GroupCatalog.Builder catalog) {
-        if (catalog.getMembersCount() == 0) {
-            return;
-        }
-        Placement placement = new Placement(listNodeNames(catalog));
-        List<CatalogTable.Builder> tables = catalog.getTablesBuilderList();
-        tables.forEach(
-                table -> table.getNodeNamesList().forEach(name -> placement.totalCounts.merge(name, 1, Integer::sum)));
-        tables.forEach(placement::balanceTable);
-        placement.balanceTotals(tables);
-    }
-
-    private void balanceTable(CatalogTable.Builder table) {
-        Comparator<String> byLoad = Comparator.<String>comparingInt(name -> countShards(table, name))
-                .thenComparing(byTotalCount);
-        for (String nodeName : List.copyOf(table.getNodeNamesList())) {
-            if (!nodeNames.contains(nodeName)) {
-                moveShard(table, nodeName, Collections.min(nodeNames, byLoad));
-            }
-        }
-        while (true) {
-            String source = Collections.max(nodeNames, byLoad);
-            String target = Collections.min(nodeNames, byLoad);
-            if (countShards(table, source) - countShards(table, target) <= 1) {
+    private void balanceTotals(List<CatalogTable.Builder> movableTables, String target, List<ShardId> movedShards) {
+        while (isUnderloaded(totalCounts, target)) {
+            String source = Collections.max(nodeNames, compareLoad(totalCounts));
+            Optional<CatalogTable.Builder> table = movableTables.stream()
+                    .filter(candidate -> improvesBalance(candidate, source, target))
+                    .findFirst();
+            if (table.isEmpty()) {
                 return;
             }
-            moveShard(table, source, target);
+            movedShards.add(moveShard(table.get(), selectShard(table.get(), source, target), target));
         }
     }
 
-    private void balanceTotals(List<CatalogTable.Builder> tables) {
-        while (true) {
-            String source = Collections.max(nodeNames, byTotalCount);
-            String target = Collections.min(nodeNames, byTotalCount);
-            if (totalCounts.getOrDefault(source, 0) - totalCounts.getOrDefault(target, 0) <= 1) {
-                return;
-            }
-            CatalogTable.Builder table = tables.stream()
-                    .filter(candidate -> countShards(candidate, source) > countShards(candidate, target))
-                    .findFirst()
-                    .orElseThrow();
-            moveShard(table, source, target);
-        }
+    /** Different targets tend to select different shards. */
+    private static int selectShard(CatalogTable.Builder table, String source, String target) {
+        int[] shardIndexes = IntStream.range(0, table.getNodeNamesCount())
+                .filter(index -> table.getNodeNames(index).equals(source))
+                .toArray();
+        return shardIndexes[Math.floorMod(target.hashCode(), shardIndexes.length)];
     }
 
-    private void moveShard(CatalogTable.Builder table, String source, String target) {
-        table.setNodeNames(table.getNodeNamesList().indexOf(source), target);
-        totalCounts.merge(source, -1, Integer::sum);
-        totalCounts.merge(target, 1, Integer::sum);
+    /** A member that has the mean, rounded down, leaves further shards to those that have fewer. */
+    private boolean isUnderloaded(Multiset<String> counts, String nodeName) {
+        IntSummaryStatistics statistics =
+                nodeNames.stream().mapToInt(counts::count).summaryStatistics();
+        int count = counts.count(nodeName);
+        return statistics.getMax() - count > 1
+                && (count == statistics.getMin() || count < (int) statistics.getAverage());
     }
 
-    private static int countShards(CatalogTable.Builder table, String nodeName) {
-        return Collections.frequency(table.getNodeNamesList(), nodeName);
+    private boolean improvesBalance(CatalogTable.Builder table, String source, String target) {
+        Multiset<String> counts = countShards(table);
+        int difference = counts.count(source) - counts.count(target);
+        return nodeNames.contains(target)
+                && (difference > 1 || (difference == 1 && totalCounts.count(source) - totalCounts.count(target) > 1));
+    }
+
+    private Comparator<String> compareLoad(Multiset<String> counts) {
+        return Comparator.<String>comparingInt(counts::count).thenComparingInt(totalCounts::count);
+    }
+
+    private ShardId moveShard(CatalogTable.Builder table, int shardIndex, String target) {
+        totalCounts.remove(table.getNodeNames(shardIndex));
+        totalCounts.add(target);
+        table.setNodeNames(shardIndex, target);
+        return CatalogSnapshot.createShardId(table.getTableId(), shardIndex);
+    }
+
+    private static Multiset<String> countShards(CatalogTable.Builder table) {
+        return HashMultiset.create(table.getNodeNamesList());
     }
 }

@@ -35,12 +35,12 @@ class PlacementTest {
                     }
                 }
             }
-            Placement.rebalanceShards(catalog);
+            balanceShards(catalog);
 
             catalog.getTablesList().forEach(table -> assertBalanced(catalog, table.getNodeNamesList()));
             assertBalanced(catalog, listAssignments(catalog));
             GroupCatalog expected = catalog.build();
-            Placement.rebalanceShards(catalog);
+            balanceShards(catalog);
             assertThat(catalog.build()).isEqualTo(expected);
         }
     }
@@ -52,55 +52,38 @@ class PlacementTest {
             GroupCatalog.Builder catalog = GroupCatalog.newBuilder();
             IntStream.range(0, 1 + random.nextInt(5)).forEach(index -> addMember(catalog, "old-" + index));
             IntStream.range(0, 1 + random.nextInt(12)).forEach(_ -> addTable(catalog, 1 + random.nextInt(24)));
-            Placement.rebalanceOneStep(catalog);
+            Placement.assignOwnerlessShards(catalog);
             assertBalanced(catalog, listAssignments(catalog));
             IntStream.range(0, 1 + random.nextInt(3)).forEach(index -> addMember(catalog, "new-" + index));
             int maxGainedCount = Math.ceilDiv(listAssignments(catalog).size(), 16 * catalog.getMembersCount());
-
-            for (int stepCount = 1;
-                    catalog.getMembersList().stream()
-                            .anyMatch(member -> Placement.willGainShards(catalog.build(), member.getNodeName()));
-                    stepCount++) {
-                Placement.rebalanceOneStep(catalog);
+            for (int stepCount = 1; runStep(catalog); stepCount++) {
                 assertThat(Collections.frequency(listAssignments(catalog), "new-0"))
                         .isLessThanOrEqualTo(stepCount * maxGainedCount);
                 assertThat(stepCount).as("seed %d", seed).isLessThanOrEqualTo(20);
             }
-
             catalog.getTablesList().forEach(table -> assertBalanced(catalog, table.getNodeNamesList()));
             assertBalanced(catalog, listAssignments(catalog));
         }
     }
 
     @Test
-    void predictsShardsThatNextStepMoves() {
+    void updateMovesOnlyTheShardsOfAMemberThatLeft() {
         GroupCatalog.Builder catalog = GroupCatalog.newBuilder();
         List.of("a", "b", "c").forEach(name -> addMember(catalog, name));
         addTable(catalog, 12);
-        Placement.rebalanceOneStep(catalog);
+        Placement.assignOwnerlessShards(catalog);
         List<String> before = listAssignments(catalog);
         catalog.removeMembers(0);
 
-        List<ShardId> predicted = Placement.listGainedShards(catalog.build(), "b");
+        List<ShardId> gainedShards = Placement.assignOwnerlessShards(catalog).get("b");
+        addMember(catalog, "d");
 
-        Placement.rebalanceOneStep(catalog);
-        assertThat(predicted)
+        assertThat(Placement.assignOwnerlessShards(catalog).values()).isEmpty();
+        assertThat(listAssignments(catalog)).containsOnly("b", "c");
+        assertThat(gainedShards)
                 .hasSize(2)
                 .allMatch(shard -> before.get(shard.getShardIndex()).equals("a")
                         && listAssignments(catalog).get(shard.getShardIndex()).equals("b"));
-    }
-
-    @Test
-    void oneStepMovesEveryShardOfAMemberThatLeft() {
-        GroupCatalog.Builder catalog = GroupCatalog.newBuilder();
-        List.of("a", "b").forEach(name -> addMember(catalog, name));
-        addTable(catalog, 12);
-        Placement.rebalanceOneStep(catalog);
-
-        catalog.removeMembers(0);
-        Placement.rebalanceOneStep(catalog);
-
-        assertThat(listAssignments(catalog)).containsOnly("b");
     }
 
     @Test
@@ -109,11 +92,11 @@ class PlacementTest {
         List.of("a", "b", "c").forEach(name -> addMember(catalog, name));
         addTable(catalog, 12);
         addTable(catalog, 4);
-        Placement.rebalanceShards(catalog);
+        balanceShards(catalog);
         List<String> before = listAssignments(catalog);
 
         addMember(catalog, "d");
-        Placement.rebalanceShards(catalog);
+        balanceShards(catalog);
 
         List<String> after = listAssignments(catalog);
         assertThat(Collections.frequency(after, "d")).isEqualTo(4);
@@ -145,7 +128,7 @@ class PlacementTest {
             BrokenLinks.replaceReport(catalog, report.substring(0, 1), unreachableNodeIds);
         }
         BrokenLinks.updateIsolatedNodes(catalog);
-        Placement.rebalanceShards(catalog);
+        balanceShards(catalog);
 
         assertThat(String.join("", new TreeSet<>(listAssignments(catalog)))).isEqualTo(expectedOwners);
     }
@@ -170,12 +153,49 @@ class PlacementTest {
             if (debouncer.runRound(catalog.build())) {
                 BrokenLinks.updateIsolatedNodes(catalog);
             }
-            Placement.rebalanceShards(catalog);
+            balanceShards(catalog);
             ownerSets.add(String.join("", new TreeSet<>(listAssignments(catalog))));
         }
 
         assertThat(ownerSets).containsExactly("abcdef", "abc");
         assertThat(listAssignments(catalog)).contains("d", "e", "f");
+    }
+
+    /** Lets each member take one step. Returns whether any had a move. */
+    private static boolean runStep(GroupCatalog.Builder catalog) {
+        GroupCatalog previous = catalog.build();
+        for (GroupMember member : previous.getMembersList()) {
+            List<ShardId> shards = Placement.planMoves(catalog.build(), member.getNodeName());
+            Placement.takeShards(
+                    catalog,
+                    catalog.build(),
+                    member.getNodeName(),
+                    shards.stream().limit(Placement.computeStepSize(previous)).toList());
+        }
+        return !catalog.build().equals(previous);
+    }
+
+    @Test
+    void movesNoShardTwiceForMembersThatPlannedOnTheSameCatalog() {
+        GroupCatalog.Builder catalog = GroupCatalog.newBuilder();
+        addMember(catalog, "a");
+        addTable(catalog, 6);
+        Placement.assignOwnerlessShards(catalog);
+        List.of("b", "c").forEach(name -> addMember(catalog, name));
+        GroupCatalog planned = catalog.build();
+
+        List<ShardId> shards = Placement.planMoves(planned, "b");
+
+        List.of("b", "c").forEach(name -> Placement.takeShards(catalog, planned, name, shards));
+
+        assertThat(listAssignments(catalog)).containsExactlyInAnyOrder("a", "a", "a", "a", "b", "b");
+    }
+
+    private static void balanceShards(GroupCatalog.Builder catalog) {
+        Placement.assignOwnerlessShards(catalog);
+        for (int stepCount = 0; runStep(catalog); stepCount++) {
+            assertThat(stepCount).isLessThan(100);
+        }
     }
 
     private static void assertBalanced(GroupCatalog.Builder catalog, List<String> assignments) {
@@ -197,6 +217,8 @@ class PlacementTest {
     }
 
     private static void addTable(GroupCatalog.Builder catalog, int shardCount) {
-        catalog.addTables(CatalogTable.newBuilder().addAllNodeNames(Collections.nCopies(shardCount, "")));
+        catalog.addTables(CatalogTable.newBuilder()
+                .setTableId(catalog.getTablesCount())
+                .addAllNodeNames(Collections.nCopies(shardCount, "")));
     }
 }

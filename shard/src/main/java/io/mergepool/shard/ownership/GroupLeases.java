@@ -250,6 +250,7 @@ public final class GroupLeases {
                                 * context.configuration
                                         .lease()
                                         .renewalInterval()
-                                        .toNanos());
+                                        .toNanos(),
+                lease.getNode().getConfirmedCatalogVersion());
     }
 }

@@ -8,6 +8,7 @@ import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.ProducerState;
+import io.mergepool.protocol.ShardBacklogSizes;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
@@ -395,6 +396,15 @@ public final class ShardSet {
         orderedShards.forEach(shard -> shard.abandonShard(error));
         tableOpener.discardPrefetches();
         jobDirectory.getSyntheticJobs().removeAllJobs();
+    }
+
+    public ShardBacklogSizes listBacklogSizes() {
+        ShardBacklogSizes.Builder sizes = ShardBacklogSizes.newBuilder();
+        orderedShards.stream()
+                .filter(OwnedShard::isServing)
+                .forEach(shard ->
+                        shard.getBacklog().fillSize(sizes.addShardsBuilder().setShard(shard.getId())));
+        return sizes.build();
     }
 
     public void fillStatus(NodeStatus.Builder status) {

@@ -10,6 +10,7 @@ import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.LogVolume;
 import io.mergepool.protocol.Manifest;
+import io.mergepool.protocol.ShardBacklogSize;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.compaction.KeyRanges;
 import io.mergepool.storage.file.BaseFile;
@@ -213,6 +214,10 @@ public final class ShardBacklog implements AutoCloseable {
         measuredDeltaBytes = size.usedBytes() / 2;
         measuredSize = size;
         updateSize();
+    }
+
+    public void fillSize(ShardBacklogSize.Builder size) {
+        size.setRowCount(countedSize.rowCount()).setBytes(countedSize.bytes()).setFileCount(countedSize.fileCount());
     }
 
     private void updateSize() {

@@ -1,0 +1,180 @@
+package io.mergepool.node.membership;
+
+import io.mergepool.node.catalog.Catalog;
+import io.mergepool.node.catalog.CatalogSnapshot;
+import io.mergepool.node.routing.Peers;
+import io.mergepool.node.rpc.Futures;
+import io.mergepool.protocol.Empty;
+import io.mergepool.protocol.GroupMember;
+import io.mergepool.protocol.NodeStatus;
+import io.mergepool.protocol.ShardBacklogSize;
+import io.mergepool.protocol.ShardBacklogSizes;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.shard.ShardHost;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes this node's share of the shards from the other members, in steps. A step selects shards whose backlog fits within
+ * this node's bound, opens them while their owners still serve them, and only then changes the placement. For one thread
+ * at a time.
+ */
+final class ShardBalancer {
+    private enum Outcome {
+        MOVED,
+        NO_CAPACITY,
+        /** An owner has not answered, or does not serve its shard yet. */
+        UNKNOWN
+    }
+
+    private record Selection(List<ShardId> shards, Outcome outcome) {}
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardBalancer.class);
+    private static final Duration MAX_PAUSE = Duration.ofSeconds(2);
+    private static final int PAUSE_PER_STEP_DURATION = 2;
+    /** A shard that its owner cannot open must not keep this node from becoming ready. */
+    private static final Duration OWNER_TIMEOUT = Duration.ofSeconds(20);
+
+    private final GroupMember self;
+    private final Catalog catalog;
+    private final Peers peers;
+    private final ShardHost host;
+    private final Runnable stepListener;
+
+    private CatalogSnapshot plannedSnapshot = CatalogSnapshot.EMPTY;
+    private List<ShardId> plannedShards = List.of();
+    private @Nullable CompletableFuture<Outcome> step;
+    private boolean isBlocked;
+    private long stepStartNanos;
+    private long nextStepNanos = System.nanoTime();
+    private long lastProgressNanos = nextStepNanos;
+
+    /** @param stepListener runs on any thread when a step has ended */
+    ShardBalancer(GroupMember self, Catalog catalog, Peers peers, ShardHost host, Runnable stepListener) {
+        this.self = self;
+        this.catalog = catalog;
+        this.peers = peers;
+        this.host = host;
+        this.stepListener = stepListener;
+    }
+
+    /**
+     * Starts the next step if it is due, and returns whether this node has shards left that it can take. Call it while the
+     * node serves all of its shards. Does not block.
+     */
+    boolean takeShards() {
+        long nowNanos = System.nanoTime();
+        if (step != null) {
+            if (step.isDone()) {
+                finishStep(step.join(), nowNanos);
+            }
+            return true;
+        }
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+        if (!snapshot.equals(plannedSnapshot)) {
+            plannedSnapshot = snapshot;
+            plannedShards = snapshot.getMessage().getMembersList().stream()
+                            .anyMatch(member -> member.getNodeId().equals(self.getNodeId()))
+                    ? Placement.planMoves(snapshot.getMessage(), self.getNodeName())
+                    : List.of();
+        }
+        if (plannedShards.isEmpty()) {
+            lastProgressNanos = nowNanos;
+            return false;
+        }
+        if (nowNanos - nextStepNanos >= 0) {
+            stepStartNanos = nowNanos;
+            step = runStep(snapshot).exceptionally(error -> {
+                LOGGER.warn("Cannot take shards: node={}", self.getNodeName(), error);
+                return Outcome.UNKNOWN;
+            });
+            var _ = step.thenRun(stepListener);
+        }
+        return !isBlocked;
+    }
+
+    /** The pause after a step is a multiple of its duration, so a busy node takes its share slowly. */
+    private void finishStep(Outcome outcome, long nowNanos) {
+        step = null;
+        if (outcome == Outcome.MOVED) {
+            lastProgressNanos = nowNanos;
+        }
+        isBlocked = outcome == Outcome.NO_CAPACITY || nowNanos - lastProgressNanos > OWNER_TIMEOUT.toNanos();
+        long pauseNanos = PAUSE_PER_STEP_DURATION * (nowNanos - Math.min(stepStartNanos, lastProgressNanos));
+        nextStepNanos = nowNanos + (isBlocked ? MAX_PAUSE.toNanos() : Math.min(MAX_PAUSE.toNanos(), pauseNanos));
+    }
+
+    /** The backlogs are read again after the prefetch, which may take long. */
+    private CompletableFuture<Outcome> runStep(CatalogSnapshot snapshot) {
+        return selectShards(snapshot, plannedShards)
+                .thenCompose(first -> first.shards().isEmpty()
+                        ? CompletableFuture.completedFuture(first.outcome())
+                        : Futures.collectResults(first.shards().stream()
+                                        .map(host::prefetchShard)
+                                        .toList())
+                                .thenCompose(_ -> selectShards(snapshot, first.shards()))
+                                .thenCompose(second -> peers.startUpdate((_, builder) -> Placement.takeShards(
+                                                builder, snapshot.getMessage(), self.getNodeName(), second.shards()))
+                                        .thenApply(_ -> second.outcome())));
+    }
+
+    private CompletableFuture<Selection> selectShards(CatalogSnapshot snapshot, List<ShardId> candidates) {
+        int maxCount = Placement.computeStepSize(snapshot.getMessage());
+        return readBacklogs(snapshot, candidates)
+                .thenCombine(
+                        host.readStatus(), (sizes, status) -> selectWithinBound(candidates, sizes, status, maxCount));
+    }
+
+    private static Selection selectWithinBound(
+            List<ShardId> candidates, Map<ShardId, ShardBacklogSize> sizes, NodeStatus status, int maxCount) {
+        long freeRowCount = Math.max(0, status.getMaxBacklogRowCount() - status.getBacklogRowCount());
+        long freeBytes = Math.max(0, status.getMaxBacklogBytes() - status.getBacklogBytes());
+        long freeFileCount = Math.max(0, status.getMaxBacklogFileCount() - status.getBacklogFileCount());
+        List<ShardId> shards = new ArrayList<>();
+        for (ShardId shard : candidates) {
+            ShardBacklogSize size = sizes.get(shard);
+            if (size != null
+                    && shards.size() < maxCount
+                    && size.getRowCount() <= freeRowCount
+                    && size.getBytes() <= freeBytes
+                    && size.getFileCount() <= freeFileCount) {
+                freeRowCount -= size.getRowCount();
+                freeBytes -= size.getBytes();
+                freeFileCount -= size.getFileCount();
+                shards.add(shard);
+            }
+        }
+        if (!shards.isEmpty()) {
+            return new Selection(shards, Outcome.MOVED);
+        }
+        return new Selection(shards, sizes.keySet().containsAll(candidates) ? Outcome.NO_CAPACITY : Outcome.UNKNOWN);
+    }
+
+    /** Asks the owners of {@code shards}. The result lacks the shards of one that fails. */
+    private CompletableFuture<Map<ShardId, ShardBacklogSize>> readBacklogs(
+            CatalogSnapshot snapshot, List<ShardId> shards) {
+        return Futures.collectResults(shards.stream()
+                        .flatMap(shard -> snapshot
+                                .findTable(shard.getTableId())
+                                .flatMap(table ->
+                                        snapshot.findMember(table.entry().getNodeNames(shard.getShardIndex())))
+                                .stream())
+                        .distinct()
+                        .map(owner -> Futures.<ShardBacklogSizes>startCall(
+                                        observer -> peers.getConnection(owner.getNodeId(), owner.getAddress())
+                                                .createStub(Peers.CALL_TIMEOUT)
+                                                .getShardBacklogs(Empty.getDefaultInstance(), observer))
+                                .exceptionally(_ -> ShardBacklogSizes.getDefaultInstance()))
+                        .toList())
+                .thenApply(responses -> responses.stream()
+                        .flatMap(response -> response.getShardsList().stream())
+                        .collect(Collectors.toMap(ShardBacklogSize::getShard, size -> size, (first, _) -> first)));
+    }
+}
