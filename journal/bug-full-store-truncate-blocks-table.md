@@ -12,6 +12,9 @@ it. `DROP PARTITION`, retention, `ADD COLUMN` and a move use the same release.
 does. It then omits the removal of rows, which assumes that all are in files. A repeat is refused with the cause, without another
 release. A cancelled flush also no longer counts as waiting rows of the node, which it did for good after a drop.
 
+**Failed attempt:** With only that, the reproduction still failed. The truncation also waited for an admitted write that the log
+could not store. That wait now ends after 8 s, with a release that removes no row.
+
 **Rejected:** A truncation without a flush. Its swap would have to carry the request ids of the unflushed rows, whose checkpoint
 may need the store too.
 

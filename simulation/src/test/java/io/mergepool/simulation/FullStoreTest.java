@@ -3,10 +3,13 @@ package io.mergepool.simulation;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.SimulatedBucket.Fault;
+import io.mergepool.simulation.SimulatedBucket.Operation;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class FullStoreTest {
@@ -37,6 +40,23 @@ class FullStoreTest {
         assertThat(script.getManifest().getEpoch()).isEqualTo(epoch);
         assertThat(script.queryRows()).isEqualTo(script.expectedRows);
         script.simulator.waitForResult(script.owner.host.dropShard(SHARD));
+    }
+
+    @Test
+    void servesAgainAfterTruncationThatWaitsForUnstorableWrite() {
+        script.upsertRows(1, 1);
+        script.cluster.bucket.setFaultScript(request ->
+                request.operation() == Operation.PUT && request.key().contains("/slots/") ? Fault.HOLD : Fault.NONE);
+        CompletableFuture<Void> write =
+                script.owner.host.write(SHARD, BatchCodec.encode(script.createUpserts(1, 1)), null);
+        CompletableFuture<Void> truncation = script.owner.host.dropPartitions(
+                SHARD, PartitionRange.getDefaultInstance(), ScriptedCluster.createRequestId("p", 1));
+
+        script.waitUntil(write::isCompletedExceptionally);
+        script.cluster.bucket.releaseHeldRequests();
+
+        script.waitUntil(truncation::isCompletedExceptionally);
+        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
     }
 
     @Test

@@ -45,6 +45,9 @@ public final class OwnedShard {
     /** How long a release waits for its flush while the store refuses writes. The rows then stay in the log. */
     private static final Duration REFUSED_FLUSH_TIMEOUT = Duration.ofSeconds(1);
 
+    /** How long a partition drop waits for the admitted writes, while the shard is not served. */
+    private static final Duration ADMITTED_WRITE_TIMEOUT = Duration.ofSeconds(8);
+
     private final HostContext context;
     private final ShardSet shardSet;
     private final ShardBacklog backlog;
@@ -73,6 +76,7 @@ public final class OwnedShard {
     private volatile int streamIndex;
     private boolean isReleasing;
     private long releaseStartNanos;
+    private long editRequestNanos;
     private UnaryOperator<Manifest> finalEdit = UnaryOperator.identity();
 
     OwnedShard(HostContext context, ShardSet shardSet, StoredManifest claimed, ShardTable table, ShardBacklog backlog) {
@@ -255,8 +259,8 @@ public final class OwnedShard {
         ledgerCheckpoints.handleTick();
         checkpointer.handleTick();
 
-        if ((isServing() && backlog.isReadyToLoad()) || (!isServing() && shardSet.log.isIsolated())) {
-            // An isolated node cannot end a wait for the log. Placement opens the shard again.
+        if ((isServing() && backlog.isReadyToLoad()) || (!isServing() && shouldStopWaitingForLog())) {
+            // Placement opens the shard again.
             var _ = releaseShard();
         }
         if (isReleasing
@@ -274,6 +278,12 @@ public final class OwnedShard {
                 flusher.getMemoryBytes(),
                 table.estimateFileMetadataBytes(),
                 table.getHiddenRowLogBytes());
+    }
+
+    /** The waits are a replay, and that of {@link #releaseWithEdit}. A full store never takes the writes in flight. */
+    private boolean shouldStopWaitingForLog() {
+        return shardSet.log.isIsolated()
+                || (hasStoppedServing && context.hasElapsed(editRequestNanos, ADMITTED_WRITE_TIMEOUT));
     }
 
     void handleManifestChange() {
@@ -357,6 +367,7 @@ public final class OwnedShard {
      */
     CompletableFuture<Void> releaseWithEdit(UnaryOperator<Manifest> edit) {
         hasStoppedServing = true;
+        editRequestNanos = context.loop.getNanoTime();
         context.handleResult(
                 writer.completeAfterWrites(edit),
                 confirmedEdit -> {
