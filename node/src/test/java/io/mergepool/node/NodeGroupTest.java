@@ -153,11 +153,10 @@ class NodeGroupTest {
     }
 
     @Test
-    void movesShardsOffANodeThatHoldsItsLeaseButIsUnreachable() throws IOException {
+    @Timeout(180)
+    void movesShardsOffANodeThatHoldsItsLeaseButIsUnreachable() throws Exception {
         insertRows(24);
-        // The node listens on 127.0.0.1 only.
-        StorageNode isolatedNode = group.startNode(
-                "c", CommandLine.populateCommand(new ListenerOptions(), "--advertised-host=127.0.0.2"), 1_000_000);
+        StorageNode isolatedNode = startUnreachableOwner();
 
         assertThat(client.execute("UPDATE items SET amount = 1")).isEqualTo(24);
 
@@ -170,11 +169,7 @@ class NodeGroupTest {
     @Timeout(180)
     void altersTableWhileNodeIsUnreachableAndReportsThatNodeAsNotReady() throws Exception {
         insertRows(24);
-        StorageNode isolatedNode = group.startNode(
-                "c", CommandLine.populateCommand(new ListenerOptions(), "--advertised-host=127.0.0.2"), 1_000_000);
-        while (!listOwners().contains("c")) {
-            Thread.sleep(20);
-        }
+        StorageNode isolatedNode = startUnreachableOwner();
         while (listOwners().contains("c")) {
             Thread.sleep(20);
         }
@@ -321,6 +316,16 @@ class NodeGroupTest {
         for (long id = 0; id < rowCount; id++) {
             client.execute("INSERT INTO items VALUES (?, 0)", id);
         }
+    }
+
+    /** Returns node c once it owns a shard. It listens on 127.0.0.1 only. */
+    private StorageNode startUnreachableOwner() throws IOException, InterruptedException {
+        StorageNode node = group.startNode(
+                "c", CommandLine.populateCommand(new ListenerOptions(), "--advertised-host=127.0.0.2"), 1_000_000);
+        while (!listOwners().contains("c")) {
+            Thread.sleep(20);
+        }
+        return node;
     }
 
     private List<ManifestSummary> listManifests() {
