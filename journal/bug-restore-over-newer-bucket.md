@@ -8,7 +8,8 @@
 
 **Fix.** A slot of a later term than the record's last segment is `CORRUPT_DATA`: no node starts, and no leader serves. Skipping to an unused
 term was rejected, because this state cannot be told from a record that alone is outdated, where that would drop acknowledged
-rows. docs/operations.md now has a restore procedure.
+rows. docs/operations.md now has a restore procedure. Its commands were run as written, with the AWS CLI against a blob
+server; the first draft failed on the default checksum of that tool.
 
 **Cost.** 16 GETs at a node's start, and a listing and a GET for each stream that exists.
 

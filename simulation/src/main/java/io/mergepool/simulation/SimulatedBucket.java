@@ -53,7 +53,8 @@ final class SimulatedBucket {
         REFUSE
     }
 
-    record Request(String processName, Operation operation, String key) {}
+    /** @param newObjectBytes 0 unless the request is a PUT without If-Match */
+    record Request(String processName, Operation operation, String key, int newObjectBytes) {}
 
     /** Sees each change in the task that applies it. */
     interface Listener {
@@ -158,11 +159,20 @@ final class SimulatedBucket {
                     : faultScript.apply(request);
         }
 
+        private <T> CompletableFuture<T> sendRequest(
+                Operation operation, String key, Supplier<CompletableFuture<T>> effect) {
+            return sendRequest(operation, key, 0, effect, null);
+        }
+
         /** @param conflictResponse null unless the request is a conditional write */
         private <T> CompletableFuture<T> sendRequest(
-                Operation operation, String key, Supplier<CompletableFuture<T>> effect, @Nullable T conflictResponse) {
+                Operation operation,
+                String key,
+                int newObjectBytes,
+                Supplier<CompletableFuture<T>> effect,
+                @Nullable T conflictResponse) {
             CompletableFuture<T> result = new CompletableFuture<>();
-            Fault fault = chooseFault(new Request(process.getName(), operation, key));
+            Fault fault = chooseFault(new Request(process.getName(), operation, key, newObjectBytes));
             if (fault != Fault.NONE) {
                 simulator.recordEvent("store fault " + fault, key);
             }
@@ -214,10 +224,11 @@ final class SimulatedBucket {
         }
 
         private CompletableFuture<Optional<String>> putConditionally(
-                String key, ByteBuffer body, Supplier<CompletableFuture<Optional<String>>> write) {
+                String key, ByteBuffer body, int newObjectBytes, Supplier<CompletableFuture<Optional<String>>> write) {
             return sendRequest(
                     Operation.PUT,
                     key,
+                    newObjectBytes,
                     () -> {
                         CompletableFuture<Optional<String>> etag = write.get();
                         etag.join().ifPresent(_ -> notifyWrite(key, body));
@@ -231,6 +242,7 @@ final class SimulatedBucket {
             return sendRequest(
                     Operation.PUT,
                     key,
+                    body.remaining(),
                     () -> {
                         CompletableFuture<Void> response = contents.put(key, body);
                         notifyWrite(key, body);
@@ -241,47 +253,43 @@ final class SimulatedBucket {
 
         @Override
         public CompletableFuture<Optional<String>> putIfAbsent(String key, ByteBuffer body) {
-            return putConditionally(key, body, () -> contents.putIfAbsent(key, body));
+            return putConditionally(key, body, body.remaining(), () -> contents.putIfAbsent(key, body));
         }
 
         @Override
         public CompletableFuture<Optional<String>> putIfMatch(String key, ByteBuffer body, String expectedEtag) {
-            return putConditionally(key, body, () -> contents.putIfMatch(key, body, expectedEtag));
+            return putConditionally(key, body, 0, () -> contents.putIfMatch(key, body, expectedEtag));
         }
 
         @Override
         public CompletableFuture<Optional<StoredObject>> get(String key) {
-            return sendRequest(Operation.GET, key, () -> contents.get(key), null);
+            return sendRequest(Operation.GET, key, () -> contents.get(key));
         }
 
         @Override
         public CompletableFuture<byte[]> getRange(String key, long offset, int length) {
-            return sendRequest(Operation.GET, key, () -> contents.getRange(key, offset, length), null);
+            return sendRequest(Operation.GET, key, () -> contents.getRange(key, offset, length));
         }
 
         @Override
         public CompletableFuture<Optional<ObjectAttributes>> getAttributes(String key) {
-            return sendRequest(Operation.GET, key, () -> contents.getAttributes(key), null);
+            return sendRequest(Operation.GET, key, () -> contents.getAttributes(key));
         }
 
         @Override
         public CompletableFuture<List<ObjectSummary>> list(String prefix) {
-            return sendRequest(Operation.LIST, prefix, () -> contents.list(prefix), null);
+            return sendRequest(Operation.LIST, prefix, () -> contents.list(prefix));
         }
 
         @Override
         public CompletableFuture<Void> delete(List<String> keys) {
-            return sendRequest(
-                    Operation.DELETE,
-                    keys.getFirst(),
-                    () -> {
-                        for (String key : keys) {
-                            simulator.recordEvent("delete", key);
-                            listeners.forEach(listener -> listener.handleDelete(key));
-                        }
-                        return contents.delete(keys);
-                    },
-                    null);
+            return sendRequest(Operation.DELETE, keys.getFirst(), () -> {
+                for (String key : keys) {
+                    simulator.recordEvent("delete", key);
+                    listeners.forEach(listener -> listener.handleDelete(key));
+                }
+                return contents.delete(keys);
+            });
         }
     }
 }

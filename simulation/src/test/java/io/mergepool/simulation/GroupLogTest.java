@@ -18,11 +18,14 @@ import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
 import io.mergepool.store.StoredMessages;
+import io.mergepool.store.TransferClass;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -354,5 +357,34 @@ class GroupLogTest {
         large.cluster.network.setLatency(Duration.ZERO);
         large.cluster.network.unblockAllLinks();
         writes.forEach(large.simulator::waitForResult);
+    }
+
+    @Test
+    void takesOverAndDropsManyShardsInFullStoreAndResumesWrites() {
+        List<ShardId> shards = IntStream.range(0, 600)
+                .mapToObj(index -> SHARD.toBuilder().setShardIndex(index).build())
+                .toList();
+        callForShards(shards, shard -> first.host.createShard(shard, "tenant", "table", script.cluster.table.schema()));
+        callForShards(shards, first.host::acquireShard);
+        script.cluster.bucket.setFaultScript(
+                request -> request.newObjectBytes() > TransferClass.MAX_CONTROL_BYTES ? Fault.REFUSE : Fault.NONE);
+        first.process.kill();
+        script.waitUntil(() -> script.cluster.bucketChecker.isRevoked(first.host.getNodeId()));
+        script.owner = second;
+
+        callForShards(shards, second.host::acquireShard);
+        simulator.advanceTime(ScriptedCluster.COLLECTION_DURATION);
+        callForShards(shards.subList(1, 400), second.host::dropShard);
+        assertReadHasAllRows();
+
+        script.cluster.bucket.releaseHeldRequests();
+        simulator.advanceTime(Duration.ofSeconds(6));
+        appendRows(second, 1, 1);
+        assertReadHasAllRows();
+        assertThat(script.cluster.bucket.listKeys("")).noneMatch(key -> key.endsWith("space-check"));
+    }
+
+    private void callForShards(List<ShardId> shards, Function<ShardId, CompletableFuture<Void>> call) {
+        shards.stream().map(call).toList().forEach(simulator::waitForResult);
     }
 }

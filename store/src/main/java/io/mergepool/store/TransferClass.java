@@ -11,8 +11,9 @@ public enum TransferClass {
     /** The next version of a lease, manifest or catalog. */
     REPLACEMENT;
 
+    public static final int MAX_CONTROL_BYTES = 4 << 10;
+
     private static final int MAX_SMALL_BYTES = 256 << 10;
-    private static final int MAX_CONTROL_BYTES = 4 << 10;
 
     public static TransferClass classifyUpload(boolean hasIfMatch, boolean hasIfNoneMatch, long sizeBytes) {
         if (hasIfMatch) {

@@ -8,7 +8,10 @@ import io.mergepool.protocol.StreamRecord;
 import io.mergepool.shard.HostContext;
 import io.mergepool.store.RetryingStore;
 import io.mergepool.store.StoredMessages;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -61,6 +64,26 @@ final class LeaderTerm {
             });
         });
         return lastEdit;
+    }
+
+    /** Returns the cause while the store refuses this node's writes, or may still refuse a slot as it did in an earlier term. */
+    Optional<String> findRefusal() {
+        return store.findRefusal()
+                .or(() -> Optional.of("The object store has refused a log slot because it is full or denies access")
+                        .filter(_ -> stream.record().getRefusedSlotBytes() > 0));
+    }
+
+    /** A refused slot blocks all later ones, so another object tests whether the store accepts one of that size again. */
+    void clearRefusalWhenWritable() {
+        int sizeBytes = stream.record().getRefusedSlotBytes();
+        if (sizeBytes > 0) {
+            String key = stream.prefix() + "space-check";
+            handleResult(
+                    store.put(key, ByteBuffer.allocate(sizeBytes))
+                            .thenCompose(_ -> editRecord(StreamRecord.Builder::clearRefusedSlotBytes))
+                            .thenCompose(_ -> store.delete(List.of(key))),
+                    _ -> {});
+        }
     }
 
     /** Fails with CORRUPT_DATA if the slot is damaged or missing. A later leader may have trimmed it. */

@@ -8,12 +8,14 @@ import io.mergepool.protocol.LogSection;
 import io.mergepool.protocol.LogSlot;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.store.StoredMessages;
+import io.mergepool.store.TransferClass;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -35,6 +37,7 @@ final class SlotPipeline {
         /** For a slot with a checkpoint: the lowest slot that a leader who recovers from it may read. */
         long neededSlot;
 
+        int encodedBytes;
         long sendNanos;
         boolean isStored;
 
@@ -46,6 +49,9 @@ final class SlotPipeline {
     private static final Logger LOGGER = LoggerFactory.getLogger(SlotPipeline.class);
     /** A larger object takes noticeably longer to store. */
     private static final long TARGET_SLOT_BYTES = 2L << 20;
+
+    /** A full blob service still accepts small objects, which takeovers and drops need. */
+    private static final long FULL_STORE_SLOT_BYTES = TransferClass.MAX_CONTROL_BYTES * 3 / 4;
 
     private static final long MAX_UNCOMMITTED_BYTES = 64L << 20;
     /** Bounds the memory that an entry takes beyond its rows. */
@@ -119,10 +125,14 @@ final class SlotPipeline {
         return trimmableEndSlot;
     }
 
-    /** Returns whether a slot with rows has waited for the store for {@code timeoutCount} leader timeouts. */
-    boolean hasStalledRows(double timeoutCount) {
+    /** Returns the size of a slot that has waited for {@code timeoutCount} leader timeouts, unless a small one would wait too. */
+    OptionalInt findStalledSlotBytes(double timeoutCount) {
         Slot oldest = sentSlots.peek();
-        return oldest != null && term.hasElapsed(oldest.sendNanos, timeoutCount) && oldest.rowCount > 0;
+        return oldest != null
+                        && term.hasElapsed(oldest.sendNanos, timeoutCount)
+                        && (oldest.rowCount > 0 || oldest.encodedBytes > TransferClass.MAX_CONTROL_BYTES)
+                ? OptionalInt.of((int) Math.min(oldest.encodedBytes, TARGET_SLOT_BYTES))
+                : OptionalInt.empty();
     }
 
     boolean isFull() {
@@ -156,7 +166,7 @@ final class SlotPipeline {
     void logCredits() {
         if (openSlot.sections.isEmpty()
                 && sentSlots.isEmpty()
-                && term.store.findRefusal().isEmpty()
+                && term.findRefusal().isEmpty()
                 && shards.values().stream().anyMatch(shard -> shard.hasUnloggedCredit)) {
             hasUntrimmableEntries = true;
             sealSlot(isCheckpointDue());
@@ -166,16 +176,26 @@ final class SlotPipeline {
 
     /** Only a checkpoint lets flushed rows be deleted, and an idle or slow stream has too few slots for a regular one. */
     void checkpointIfFlushed() {
+        if (term.findRefusal().isPresent()
+                && openSlot.sizeBytes + createCheckpoint().getSerializedSize() > FULL_STORE_SLOT_BYTES) {
+            return;
+        }
         OptionalLong neededSlot = findNeededSlot();
         if (neededSlot.isEmpty()
                 ? hasUntrimmableEntries
                 : neededSlot.getAsLong() > lastCheckpointNeededSlot
-                        && term.hasElapsed(lastCheckpointNanos, MAX_CHECKPOINT_AGE)
-                        && term.store.findRefusal().isEmpty()) {
+                        && term.hasElapsed(lastCheckpointNanos, MAX_CHECKPOINT_AGE)) {
             hasUntrimmableEntries = neededSlot.isPresent();
             sealSlot(true);
             advanceSlots();
         }
+    }
+
+    private LogCheckpoint createCheckpoint() {
+        return LogCheckpoint.newBuilder()
+                .addAllShards(
+                        shards.values().stream().map(StreamShard::toMessage).toList())
+                .build();
     }
 
     private OptionalLong findNeededSlot() {
@@ -186,7 +206,10 @@ final class SlotPipeline {
     }
 
     private void advanceSlots() {
-        if (openSlot.sizeBytes >= TARGET_SLOT_BYTES) {
+        if (openSlot.sizeBytes >= TARGET_SLOT_BYTES
+                || (openSlot.sizeBytes >= FULL_STORE_SLOT_BYTES
+                        && openSlot.rowCount == 0
+                        && term.findRefusal().isPresent())) {
             sealSlot(isCheckpointDue());
         }
         int maxInFlightCount = term.configuration.maxInFlightSlotCount();
@@ -207,7 +230,7 @@ final class SlotPipeline {
     }
 
     private boolean isCheckpointDue() {
-        if (term.store.findRefusal().isPresent()) {
+        if (term.findRefusal().isPresent()) {
             return false;
         }
         long slotCount = openSlot.number - lastCheckpointSlot;
@@ -225,17 +248,12 @@ final class SlotPipeline {
         slot.sections.forEach((id, section) -> content.addSections(section.setShard(id)
                 .setSlot(slot.number)
                 .setVolume(requireNonNull(shards.get(id)).getVolume())));
-        for (StreamShard shard : shards.values()) {
-            if (shard.hasUnloggedCredit) {
-                shard.hasUnloggedCredit = false;
-                content.addCredits(shard.createCredit().setShard(shard.id));
-            }
+        if (slot.rowCount > 0 || term.findRefusal().isEmpty()) {
+            addCredits(content);
         }
         bytesSinceCheckpoint += slot.sizeBytes;
         if (hasCheckpoint) {
-            content.setCheckpoint(LogCheckpoint.newBuilder()
-                    .addAllShards(
-                            shards.values().stream().map(StreamShard::toMessage).toList()));
+            content.setCheckpoint(createCheckpoint());
             slot.neededSlot = findNeededSlot().orElse(slot.number);
             lastCheckpointNeededSlot = slot.neededSlot;
             lastCheckpointNanos = term.loop.getNanoTime();
@@ -247,9 +265,19 @@ final class SlotPipeline {
         unsentSlots.add(slot);
     }
 
+    private void addCredits(LogSlot.Builder content) {
+        for (StreamShard shard : shards.values()) {
+            if (shard.hasUnloggedCredit) {
+                shard.hasUnloggedCredit = false;
+                content.addCredits(shard.createCredit().setShard(shard.id));
+            }
+        }
+    }
+
     private void sendSlot(Slot slot) {
         byte[] body = StoredMessages.encodeMessage(
                 slot.content.toBuilder().setCommittedEndSlot(committedEndSlot).build());
+        slot.encodedBytes = body.length;
         sentSlots.add(slot);
         double load = SlotBudget.computeLoad(body.length, slot.rowCount, slot.commitHandlers.size());
         slot.sendNanos = term.loop.getNanoTime();

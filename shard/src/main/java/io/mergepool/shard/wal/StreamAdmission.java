@@ -53,7 +53,7 @@ final class StreamAdmission {
         LogResponse.Builder response = LogResponse.newBuilder();
         ShardId.Builder id = ShardId.newBuilder().setTableId(append.getTableId());
         LogEntry.Builder entryBuilder = LogEntry.newBuilder().setProducer(append.getProducer());
-        term.store.findRefusal().ifPresent(response::setStoreRefusal);
+        term.findRefusal().ifPresent(response::setStoreRefusal);
         boolean isFull = pipeline.isFull() || !response.getStoreRefusal().isEmpty();
         for (BatchPiece piece : append.getPiecesList()) {
             StreamShard shard =
@@ -157,7 +157,7 @@ final class StreamAdmission {
             refuseAppend(append, "too many bytes are waiting for the store", result);
             return;
         }
-        if (term.store.findRefusal().isPresent()
+        if (term.findRefusal().isPresent()
                 && append.getEntriesList().stream().anyMatch(entry -> entry.getRowCount() > 0)) {
             refuseAppend(append, "the store refuses writes", result);
             return;

@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,7 @@ final class StreamLeader {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(StreamLeader.class);
     /** In leader timeouts. */
-    private static final double REFUSED_SLOT_TIMEOUT = 6;
+    private static final int REFUSED_SLOT_TIMEOUT = 6;
 
     private static final Duration RECOVERY_RETRY_INTERVAL = Duration.ofSeconds(2);
 
@@ -76,6 +77,7 @@ final class StreamLeader {
             term.scheduleTask(wait, () -> expiry.complete(null));
             lease.recordResponse(claimNanos);
             recoverStream(expiry);
+            term.clearRefusalWhenWritable();
             handleTick();
         });
         return claim.handle((_, _) -> term.getStream().record());
@@ -132,11 +134,15 @@ final class StreamLeader {
     }
 
     private void handleTick() {
-        if (parts != null
-                && term.store.findRefusal().isPresent()
-                && parts.pipeline().hasStalledRows(REFUSED_SLOT_TIMEOUT)) {
+        OptionalInt refusedBytes = parts == null || term.store.findRefusal().isEmpty()
+                ? OptionalInt.empty()
+                : parts.pipeline().findStalledSlotBytes(REFUSED_SLOT_TIMEOUT);
+        if (refusedBytes.isPresent()) {
             // The next term fences the slot. A full store may still take the small slots that a drop or takeover needs.
-            term.endTerm();
+            term.handleResult(
+                    term.editRecord(record -> record.setRefusedSlotBytes(refusedBytes.getAsInt())),
+                    _ -> term.endTerm());
+            term.scheduleTask(term.configuration.leaderTimeout().multipliedBy(REFUSED_SLOT_TIMEOUT), term::endTerm);
             return;
         }
         lease.handleTick();
