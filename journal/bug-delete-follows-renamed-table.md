@@ -15,7 +15,9 @@ fails with PARTLY_APPLIED.
 Two simpler designs were rejected on paper. Waiting without the mark lets a third client write under the new name before a
 running TRUNCATE ends. Refusing at the owners leaves a small INSERT partly applied, and misses direct appends.
 
-**Cost.** A rename takes two catalog updates and three rounds of confirmations instead of one of each.
+**Cost.** A rename takes two catalog updates and three rounds of confirmations instead of one of each. On two nodes with a
+store latency of 60 ms, the median of 15 rose from 452 to 1,186 ms. It does not start while a node is unreachable, but a
+partition that begins during it blocks the table until the partition or that node's lease ends.
 
 **Test.** `NameChangeTest.renameAndWritesUnderNewNameWaitForRunningTruncate` and
 `statementDoesNotFollowRenameAfterItsEvaluation`. They were not run on the unfixed code; the tester's script fails there.

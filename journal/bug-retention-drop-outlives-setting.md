@@ -11,7 +11,8 @@ setting did not wait for it.
 every node has read it and ended its drops under another setting. A shard is now also checked when the setting changes and
 returns to its old value within one pass.
 
-**Cost.** The statement needs every node with a lease, as other ALTER TABLE statements do.
+**Cost.** The statement needs every node with a lease, as other ALTER TABLE statements do. On two nodes with a store latency
+of 60 ms, the median of 15 rose from 311 to 441 ms.
 
 **Test.** `NameChangeTest.changeOfRetentionWaitsForRunningDrop`. It was not run on the unfixed code; the tester's script
 fails there.

@@ -15,7 +15,8 @@ accept 32 KiB of headers.
 
 Not covered: a caller with a valid token can still make refused calls hold their windows.
 
-**Cost.** A query changes threads once more, and each call hashes its token once more.
+**Cost.** A query changes threads once more, and each call hashes its token once more. The median of 5,000 `SELECT 1` from
+Python was 1.06 ms before and 1.08 ms after, in one run each on a loaded machine.
 
 **Test.** `RequestSizeTest.discardsUnknownFields` and `reservesAndLimitsFieldsOfTicket`, and
 `GrpcListenerTest.boundsTheBytesOfCallsWithoutKnownToken`. They were not run on the unfixed code; the tester's script fails

@@ -19,4 +19,5 @@ stopped for some days.
 **Cost.** After a real forward step, such as the end of a suspend, retention lags for 24 hours or until the node restarts.
 
 **Test.** `RetentionEnforcerTest.ignoresForwardStepOfClockForOneDay` and `S3ObjectStoreTest.reportsTimeOfLatestResponse` test
-the two new sources. No test runs a cluster with a wrong clock.
+the two new sources. In one run each on real processes, with a preloaded library that stepped every wall clock by 20 days,
+release 0.2.0 dropped the current day's row and this build kept it.
