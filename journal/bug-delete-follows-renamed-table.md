@@ -20,4 +20,4 @@ store latency of 60 ms, the median of 15 rose from 452 to 1,186 ms. It does not 
 partition that begins during it blocks the table until the partition or that node's lease ends.
 
 **Test.** `NameChangeTest.renameAndWritesUnderNewNameWaitForRunningTruncate` and
-`statementDoesNotFollowRenameAfterItsEvaluation`. They were not run on the unfixed code; the tester's script fails there.
+`statementDoesNotFollowRenameAfterItsEvaluation`. With the fixes' checks taken out together, both failed.

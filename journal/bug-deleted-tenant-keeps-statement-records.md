@@ -12,5 +12,5 @@ the tenant's queries and confirm only when those statements have ended. The reco
 
 **Cost.** `tenant delete` waits for the tenant's statements. After 30 s it fails with UNAVAILABLE and is repeated.
 
-**Test.** `TenantLifecycleTest.deletionWaitsForRunningStatementAndRemovesItsRecord`. It was not run on the unfixed code; the
-tester's script fails there.
+**Test.** `TenantLifecycleTest.deletionWaitsForRunningStatementAndRemovesItsRecord`. With the fixes' checks taken out
+together, it failed.

@@ -14,5 +14,5 @@ check it at each message, and so do the admin calls that take a tenant's token.
 
 **Cost.** A hash lookup for each check; not measured.
 
-**Test.** `TenantLifecycleTest.openIngestOfDeletedTenantDoesNotReachSuccessor`. It was not run on the unfixed code; the
-tester's script fails there.
+**Test.** `TenantLifecycleTest.openIngestOfDeletedTenantDoesNotReachSuccessor`. With the fixes' checks taken out together, it
+failed.

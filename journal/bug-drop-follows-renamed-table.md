@@ -12,5 +12,5 @@ and RENAME COLUMN had the same gap and check the column's name. For TRUNCATE see
 
 **Cost.** Of two statements that race, one now fails with NOT_FOUND, unless it has IF EXISTS.
 
-**Test.** `NameChangeTest.statementDoesNotFollowRenameAfterItsEvaluation`. It was not run on the unfixed code; the tester's
-script fails there.
+**Test.** `NameChangeTest.statementDoesNotFollowRenameAfterItsEvaluation`. With the fixes' checks taken out together, it
+failed.

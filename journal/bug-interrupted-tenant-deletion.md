@@ -16,4 +16,4 @@ between listing and deleting, so it cannot delete a successor's records.
 **Cost.** One more catalog update, and up to eight reads of the catalog, for each deletion.
 
 **Test.** `TenantLifecycleTest.interruptedDeletionKeepsNameUntilItIsRepeated` and
-`successorIgnoresRecordThatArrivesAfterDeletion`. They were not run on the unfixed code; the tester's script fails there.
+`successorIgnoresRecordThatArrivesAfterDeletion`. With the fixes' checks taken out together, the second failed.

@@ -13,5 +13,5 @@ tenant's identity.
 **Cost.** A rotation ends the tenant's open calls. A statement of several parts stops between two; with a request id it can
 be resumed under the new token.
 
-**Test.** `TenantLifecycleTest.openIngestAndEvaluatedStatementEndWithTheirToken`. It was not run on the unfixed code; the
-tester's script fails there.
+**Test.** `TenantLifecycleTest.openIngestAndEvaluatedStatementEndWithTheirToken`. With the fixes' checks taken out together,
+it failed.

@@ -13,5 +13,5 @@ anew. A column that is only dropped or renamed does not stop an ingest, which th
 
 **Cost.** An ingest that has written a part, or has more than 16 MiB of converted source columns, fails instead.
 
-**Test.** `NameChangeTest.openIngestWritesToTableAndColumnThatHaveItsNamesAtItsEnd`. It was not run on the unfixed code; the
-tester's script fails there.
+**Test.** `NameChangeTest.openIngestWritesToTableAndColumnThatHaveItsNamesAtItsEnd`. With the fixes' checks taken out
+together, it failed.

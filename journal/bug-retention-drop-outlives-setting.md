@@ -14,5 +14,4 @@ returns to its old value within one pass.
 **Cost.** The statement needs every node with a lease, as other ALTER TABLE statements do. On two nodes with a store latency
 of 60 ms, the median of 15 rose from 311 to 441 ms.
 
-**Test.** `NameChangeTest.changeOfRetentionWaitsForRunningDrop`. It was not run on the unfixed code; the tester's script
-fails there.
+**Test.** `NameChangeTest.changeOfRetentionWaitsForRunningDrop`. With the fixes' checks taken out together, it failed.

@@ -16,4 +16,4 @@ generates the token and sends its hash, which makes rotation and creation idempo
 **Cost.** One ListTenants call before each change.
 
 **Test.** `TenantLifecycleTest.delayedAttemptsReplaceNeitherTokenNorPolicy` and `creationSucceedsWhenRepeatedWithItsToken`,
-and `CatalogTest` for the cancellation. They were not run on the unfixed code; the tester's script fails there.
+and `CatalogTest` for the cancellation. With the fixes' checks taken out together, the first failed.
