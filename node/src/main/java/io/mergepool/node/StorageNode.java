@@ -21,6 +21,7 @@ import io.mergepool.node.admin.AdminGrpcService;
 import io.mergepool.node.admin.TableMaintenance;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogBarrier;
+import io.mergepool.node.catalog.RenameFence;
 import io.mergepool.node.catalog.RunningOperations;
 import io.mergepool.node.catalog.Tables;
 import io.mergepool.node.catalog.Tenants;
@@ -188,8 +189,8 @@ final class StorageNode implements Incarnation {
         Tenants tenants = new Tenants(catalog, peers, barrier);
         Tables tables = new Tables(catalog, peers, host, barrier);
         tables.reserveSchemas(memory);
-        ShardOwner localOwner =
-                operations.trackOwner(new LocalShardOwner(host, catalog, this::decodeMutation, memory, requestThreads));
+        ShardOwner localOwner = new RenameFence(
+                new LocalShardOwner(host, catalog, this::decodeMutation, memory, requestThreads), catalog, operations);
         ShardRouter router = new ShardRouter(catalog, peers, host.getNodeId(), localOwner, requestThreads);
         queryEngine = new GroupQueryCluster(
                         address,

@@ -1,6 +1,5 @@
 package io.mergepool.node.catalog;
 
-import io.mergepool.node.routing.ShardOwner;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.OperationScope;
 import java.util.Set;
@@ -35,14 +34,6 @@ public final class RunningOperations {
             operations.remove(operation);
             operation.end.complete(null);
         });
-    }
-
-    /** Returns {@code owner} with its operations registered, so that a rename also waits for those whose sender has failed. */
-    public ShardOwner trackOwner(ShardOwner owner) {
-        return request -> runOperation(
-                selectTable(request.getTableId()),
-                snapshot -> !snapshot.hasPendingRename(request.getTableId()),
-                () -> owner.executeOperations(request));
     }
 
     /** Completes when the operations of the selected scopes whose condition is false in {@code snapshot} have ended. */
