@@ -172,7 +172,7 @@ class Checker:
                 self.add_violation(event["name"], event, f"expected={event['expected']}, actual={event['actual']}")
             return
         if kind == "duplicate" and "the producer's last before the upgrade" in event.get("message", ""):
-            self.counts["duplicates_refused_after_upgrade"] += 1
+            self.add_violation("duplicate_refused_after_upgrade", event, "the batch was already acknowledged")
             return
         self.check_outcome(event)
         is_success = event["outcome"] == "ok"

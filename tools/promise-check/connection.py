@@ -1,5 +1,8 @@
 """A Flight SQL client that sends each request once, to one storage node."""
 
+import contextlib
+import io
+import time
 from collections.abc import Iterator
 
 import pyarrow
@@ -11,6 +14,7 @@ APPEND_TO_EXISTING_TABLE = b"\x08\x02\x10\x02"
 REQUEST_ERRORS = (flight.FlightError, pyarrow.ArrowException, OSError)
 
 RequestId = tuple[str, int]
+Upload = tuple[flight.FlightStreamWriter, flight.FlightMetadataReader]
 
 
 def encode_field(field_number: int, value: bytes) -> bytes:
@@ -24,18 +28,65 @@ def encode_field(field_number: int, value: bytes) -> bytes:
     return bytes(prefix) + value
 
 
+def decode_field(message: bytes, field_number: int) -> bytes:
+    """Returns a field of a protobuf message whose fields are all length-delimited and have numbers below 16."""
+    stream = io.BytesIO(message)
+    while tag := stream.read(1):
+        length, shift = 0, 0
+        while (byte := stream.read(1)[0]) >= 0x80:
+            length, shift = length | (byte & 0x7F) << shift, shift + 7
+        value = stream.read(length | byte << shift)
+        if tag[0] >> 3 == field_number:
+            return value
+    raise ValueError(f"The message has no field with field_number={field_number}")
+
+
+def pack_message(type_name: str, message: bytes) -> bytes:
+    type_url = f"type.googleapis.com/arrow.flight.protocol.sql.{type_name}"
+    return encode_field(1, type_url.encode()) + encode_field(2, message)
+
+
 def create_descriptor(command_name: str, command: bytes) -> flight.FlightDescriptor:
-    type_url = f"type.googleapis.com/arrow.flight.protocol.sql.{command_name}"
-    return flight.FlightDescriptor.for_command(encode_field(1, type_url.encode()) + encode_field(2, command))
+    return flight.FlightDescriptor.for_command(pack_message(command_name, command))
+
+
+def finish_upload(upload: Upload, rows: pyarrow.Table) -> bytes:
+    """Sends rows, ends the stream and returns the server's result message."""
+    writer, reader = upload
+    with writer:
+        writer.write_table(rows)
+        writer.done_writing()
+        acknowledgement = reader.read()
+    if acknowledgement is None:
+        raise flight.FlightUnavailableError("The upload stream ended without a result")
+    return acknowledgement.to_pybytes()
+
+
+@contextlib.contextmanager
+def convert_late_cancellation(timeout_seconds: float) -> Iterator[None]:
+    """Raises CANCELLED as a timeout once timeout_seconds have passed.
+
+    The server resets a stream at its deadline, and gRPC reports CANCELLED if the reset precedes the client's timer.
+    """
+    deadline = time.monotonic() + timeout_seconds
+    try:
+        yield
+    except flight.FlightCancelledError as error:
+        if time.monotonic() < deadline:
+            raise
+        raise flight.FlightTimedOutError(f"Cancelled after timeout_seconds={timeout_seconds}") from error
 
 
 def classify_error(error: Exception) -> str:
-    """Returns refused, unavailable, not_found, unauthenticated or unexpected."""
+    """Returns refused, unavailable, partly_applied, not_found, unauthenticated or unexpected, as for CANCELLED."""
     # pyarrow raises ArrowInvalid for gRPC's RESOURCE_EXHAUSTED.
     if "resource exhausted" in str(error).lower():
         return "refused"
     if isinstance(error, flight.FlightUnavailableError | flight.FlightTimedOutError):
         return "unavailable"
+    # pyarrow has no exception class for gRPC's ABORTED.
+    if "gRPC returned aborted error" in str(error):
+        return "partly_applied"
     if isinstance(error, pyarrow.ArrowKeyError):
         return "not_found"
     if isinstance(error, flight.FlightUnauthenticatedError | flight.FlightUnauthorizedError):
@@ -64,9 +115,10 @@ class Connection:
     ) -> Iterator[pyarrow.RecordBatch]:
         options = self.create_options(timeout_seconds, request_id)
         descriptor = create_descriptor("CommandStatementQuery", encode_field(1, sql.encode()))
-        ticket = self.client.get_flight_info(descriptor, options).endpoints[0].ticket
-        for chunk in self.client.do_get(ticket, options):
-            yield chunk.data
+        with convert_late_cancellation(timeout_seconds):
+            ticket = self.client.get_flight_info(descriptor, options).endpoints[0].ticket
+            for chunk in self.client.do_get(ticket, options):
+                yield chunk.data
 
     def run_statement(self, sql: str, timeout_seconds: float, request_id: RequestId | None = None) -> list[list]:
         batches = self.stream_batches(sql, timeout_seconds, request_id)
@@ -75,16 +127,54 @@ class Connection:
     def get_last_batch_numbers(self, producer_id: str, table_name: str, timeout_seconds: float) -> list[list]:
         """Returns one row with the producer's highest number, or none."""
         reference = encode_field(1, producer_id.encode()) + encode_field(2, table_name.encode())
-        results = self.client.do_action(("GetLastBatchNumber", reference), self.create_options(timeout_seconds, None))
-        return [[int(result.body.to_pybytes())] for result in results]
+        with convert_late_cancellation(timeout_seconds):
+            results = self.client.do_action(
+                ("GetLastBatchNumber", reference), self.create_options(timeout_seconds, None)
+            )
+            return [[int(result.body.to_pybytes())] for result in results]
 
-    def ingest_rows(self, table_name: str, rows: pyarrow.Table, timeout_seconds: float, request_id: RequestId) -> None:
+    def open_ingest(
+        self, table_name: str, schema: pyarrow.Schema, timeout_seconds: float, request_id: RequestId | None = None
+    ) -> Upload:
         command = encode_field(1, APPEND_TO_EXISTING_TABLE) + encode_field(2, table_name.encode())
         descriptor = create_descriptor("CommandStatementIngest", command)
-        writer, reader = self.client.do_put(descriptor, rows.schema, self.create_options(timeout_seconds, request_id))
-        with writer:
-            writer.write_table(rows)
-            writer.done_writing()
-            acknowledgement = reader.read()
-        if acknowledgement is None:
-            raise flight.FlightUnavailableError("The ingest stream ended without a result")
+        return self.client.do_put(descriptor, schema, self.create_options(timeout_seconds, request_id))
+
+    def ingest_rows(
+        self, table_name: str, rows: pyarrow.Table, timeout_seconds: float, request_id: RequestId | None
+    ) -> None:
+        with convert_late_cancellation(timeout_seconds):
+            finish_upload(self.open_ingest(table_name, rows.schema, timeout_seconds, request_id), rows)
+
+    def prepare_statement(self, sql: str, timeout_seconds: float) -> bytes:
+        """Returns the handle of the prepared statement."""
+        request = pack_message("ActionCreatePreparedStatementRequest", encode_field(1, sql.encode()))
+        options = self.create_options(timeout_seconds, None)
+        with convert_late_cancellation(timeout_seconds):
+            (result,) = self.client.do_action(("CreatePreparedStatement", request), options)
+        return decode_field(decode_field(result.body.to_pybytes(), 2), 1)
+
+    def open_prepared_update(
+        self, handle: bytes, schema: pyarrow.Schema, timeout_seconds: float, request_id: RequestId | None = None
+    ) -> Upload:
+        descriptor = create_descriptor("CommandPreparedStatementUpdate", encode_field(1, handle))
+        return self.client.do_put(descriptor, schema, self.create_options(timeout_seconds, request_id))
+
+    def run_prepared_update(
+        self, sql: str, parameters: pyarrow.Table, timeout_seconds: float, request_id: RequestId
+    ) -> None:
+        handle = self.prepare_statement(sql, timeout_seconds)
+        with convert_late_cancellation(timeout_seconds):
+            finish_upload(self.open_prepared_update(handle, parameters.schema, timeout_seconds, request_id), parameters)
+
+    def open_prepared_query(
+        self, handle: bytes, parameters: pyarrow.Table, timeout_seconds: float
+    ) -> flight.FlightStreamReader:
+        """Returns the results of all rows of parameters, one after another."""
+        options = self.create_options(timeout_seconds, None)
+        descriptor = create_descriptor("CommandPreparedStatementQuery", encode_field(1, handle))
+        bound_handle = decode_field(
+            finish_upload(self.client.do_put(descriptor, parameters.schema, options), parameters), 1
+        )
+        descriptor = create_descriptor("CommandPreparedStatementQuery", encode_field(1, bound_handle))
+        return self.client.do_get(self.client.get_flight_info(descriptor, options).endpoints[0].ticket, options)

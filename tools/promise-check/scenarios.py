@@ -6,7 +6,6 @@ import itertools
 import random
 import threading
 import time
-import uuid
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
@@ -16,16 +15,12 @@ from model import Event
 from recorder import (
     LONG_WRITE_TIMEOUT_SECONDS,
     RETRY_TIMEOUT_SECONDS,
-    Recorder,
     repeat_action,
     run_request,
 )
-from reference_scenario import check_definitions, check_writes
-from statement_client import StatementClient, ViolationError
+from statement_client import StatementClient
 
 PRODUCER_COUNT = 21_000
-
-Scenario = Callable[[StatementClient, threading.Event], None]
 
 
 @contextlib.contextmanager
@@ -281,24 +276,3 @@ def check_versions(client: StatementClient, is_stopped: threading.Event) -> None
                 client.execute_statement(f"ALTER TABLE {table} ADD COLUMN added_{step} VARCHAR")
             rows = [(*key, version, version) for key, (version, is_deleted) in states.items() if not is_deleted]
             client.check_query("version_column", f"SELECT part, id, revision, amount FROM {table}", rows)
-
-
-SCENARIOS: dict[str, Scenario] = {
-    "writes": check_writes,
-    "time-keys": check_time_keys,
-    "anonymous-updates": check_anonymous_updates,
-    "many-producers": check_many_producers,
-    "large-statements": check_large_statements,
-    "definitions": check_definitions,
-    "concurrent-removal": check_concurrent_removal,
-    "concurrent-alteration": check_concurrent_alteration,
-    "reused-names": check_reused_names,
-    "versions": check_versions,
-    "retention": check_retention,
-}
-
-
-def repeat_scenario(scenario: Scenario, recorder: Recorder, is_stopped: threading.Event) -> None:
-    while not is_stopped.wait(1):
-        with contextlib.suppress(ViolationError):
-            scenario(StatementClient(recorder, recorder.connections, uuid.uuid4().hex[:8]), is_stopped)

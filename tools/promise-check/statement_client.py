@@ -73,6 +73,17 @@ class StatementClient:
     def send_attempt(self, request: Request) -> Event:
         return run_request(random.choice(self.connections), lambda node: request(node, draw_timeout_seconds()))
 
+    def send_once(self, description: str, request: Request, timeout_seconds: float) -> Event:
+        """Returns the only attempt of a request, which is not repeated after any error."""
+        attempt = run_request(random.choice(self.connections), lambda node: request(node, timeout_seconds))
+        self.recorder.record_event({"kind": "attempts", "outcomes": {attempt["outcome"]: 1}})
+        self.recent_requests.append(f"{time.time():.3f} {description[:250]} {attempt}")
+        return attempt
+
+    def check_outcome(self, attempt: Event, allowed_outcomes: Sequence[str]) -> None:
+        if attempt["outcome"] not in allowed_outcomes:
+            self.check_value("unexpected_error", list(allowed_outcomes), attempt.get("message", "ok"))
+
     def send_request(self, description: str, request: Request, concurrency: int = 1) -> list[Event]:
         """Sends concurrency attempts at a time until one succeeds or has a final error, and returns those that did."""
         start, attempts, final_attempts = time.time(), [], []
