@@ -1,0 +1,156 @@
+"""One group's roles as separate processes, in a network namespace of their own."""
+
+import contextlib
+import http.client
+import os
+import re
+import signal
+import subprocess
+import time
+from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
+
+FIRST_PORT = 11000
+# nftables selects a process's connections by its group id.
+FIRST_GROUP_ID = 5000
+HEALTH_TIMEOUT_SECONDS = 180
+STOP_TIMEOUT_SECONDS = 60
+# Each JVM sizes itself as on a machine with this much memory. The storage nodes' size is a parameter.
+MEMORY_MIB_BY_ROLE = {"blob-server": 2048, "scheduler": 1024, "executor": 8192}
+
+
+def create_names(role: str, count: int) -> list[str]:
+    return [f"{role}-{index + 1}" for index in range(count)]
+
+
+class LocalCluster:
+    """Needs root, ip and nft. It moves the calling thread, and so its later child processes, to a new namespace."""
+
+    def __init__(
+        self, executable: Path, directory: Path, node_count: int, node_memory_mib: int, node_flags: Sequence[str]
+    ) -> None:
+        os.unshare(os.CLONE_NEWNET)
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        self.executable = executable
+        self.directory = directory
+        self.node_flags = node_flags
+        self.memory_mib_by_role = MEMORY_MIB_BY_ROLE | {"storage-node": node_memory_mib}
+        self.blob_servers = create_names("blob-server", 3)
+        self.schedulers = create_names("scheduler", 2)
+        self.executors = create_names("executor", 2)
+        self.nodes = create_names("storage-node", node_count)
+        self.names = self.blob_servers + self.schedulers + self.executors + self.nodes
+        # A process has its service port, then its status port, then its replication port.
+        self.ports = {name: FIRST_PORT + 3 * index for index, name in enumerate(self.names)}
+        self.address_options = [f"--address=127.0.0.1:{self.ports[name]}" for name in self.nodes]
+        self.store_endpoints = [f"http://127.0.0.1:{self.ports[name]}" for name in self.blob_servers]
+        self.processes: dict[str, subprocess.Popen] = {}
+        self.secrets_file = directory / "secrets.json"
+        self.admin_token_file = directory / "admin.token"
+        self.run_command("secrets", "generate", self.secrets_file)
+        self.admin_token_file.write_text(self.run_command("secrets", "admin-token", self.secrets_file))
+        self.drop_packets([])
+
+    def run_command(self, *arguments: str | Path) -> str:
+        return subprocess.run([self.executable, *arguments], stdout=subprocess.PIPE, text=True, check=True).stdout
+
+    def run_admin_command(self, *arguments: str) -> str:
+        options = [f"--token-file={self.admin_token_file}", "--retry-seconds=300", *self.address_options]
+        return self.run_command(*arguments, *options)
+
+    def create_flags(self, role: str, name: str) -> list[str]:
+        port, directory = f"--port={self.ports[name]}", f"--data-directory={self.directory / name}"
+        stores = [f"--store-endpoint={endpoint}" for endpoint in self.store_endpoints]
+        schedulers = [f"--scheduler=127.0.0.1:{self.ports[each]}" for each in self.schedulers]
+        peers = [f"--peer={each}=127.0.0.1:{self.ports[each] + 2}" for each in self.blob_servers]
+        return {
+            "blob-server": [port, directory, *peers],
+            "scheduler": [port, *stores],
+            "executor": [*schedulers, f"--spill-directory={self.directory}"],
+            "storage-node": [port, directory, *stores, *schedulers, *self.node_flags],
+        }[role]
+
+    def start_processes(self, names: Iterable[str]) -> None:
+        for name in names:
+            role = name.rpartition("-")[0]
+            command = [self.executable, role, f"--name={name}", f"--status-port={self.ports[name] + 1}"]
+            command += [f"--secrets-file={self.secrets_file}", *self.create_flags(role, name)]
+            java_options = f"-XX:MaxRAM={self.memory_mib_by_role[role]}m -XX:ActiveProcessorCount=2"
+            with (self.directory / f"{name}.log").open("ab") as log_file:
+                self.processes[name] = subprocess.Popen(
+                    command,
+                    stdout=log_file,
+                    stderr=log_file,
+                    env=os.environ | {"MERGEPOOL_JAVA_OPTIONS": java_options},
+                    group=FIRST_GROUP_ID + self.names.index(name),
+                )
+
+    def send_signal(self, names: Iterable[str], signal_number: int) -> None:
+        for name in names:
+            self.processes[name].send_signal(signal_number)
+
+    def stop_processes(self, names: Sequence[str], signal_number: int = signal.SIGKILL) -> None:
+        self.send_signal(names, signal_number)
+        for name in names:
+            self.processes[name].wait(STOP_TIMEOUT_SECONDS)
+            del self.processes[name]
+
+    def restart_exited_processes(self) -> list[str]:
+        """Acts as the supervisor. Returns a message for each process that had exited by itself."""
+        names = [name for name, process in self.processes.items() if process.poll() is not None]
+        failures = [f"name={name} exited with exit_code={self.processes[name].returncode}" for name in names]
+        self.start_processes(names)
+        return failures
+
+    def read_status_page(self, name: str, path: str) -> str | None:
+        """Returns the body of a response with status 200, and otherwise None."""
+        connection = http.client.HTTPConnection("127.0.0.1", self.ports[name] + 1, timeout=5)
+        with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
+            connection.request("GET", path)
+            response = connection.getresponse()
+            return response.read().decode() if response.status == 200 else None
+        return None
+
+    def find_leader(self, names: Sequence[str], metric_name: str) -> str:
+        """Returns the first of names with the highest value of the metric."""
+
+        def get_value(name: str) -> float:
+            text = self.read_status_page(name, "/metrics") or ""
+            return sum(map(float, re.findall(rf"^{metric_name}(?:{{.*}})? (\S+)", text, re.MULTILINE)))
+
+        return max(names, key=get_value)
+
+    def wait_for_health(self, names: Sequence[str]) -> None:
+        """Also returns for a process that has exited, which restart_exited_processes reports."""
+        deadline = time.monotonic() + HEALTH_TIMEOUT_SECONDS
+        for name in names:
+            while self.processes[name].poll() is None and self.read_status_page(name, "/health") is None:
+                if time.monotonic() > deadline:
+                    raise TimeoutError(f"name={name} is not healthy after {HEALTH_TIMEOUT_SECONDS} s")
+                time.sleep(0.2)
+
+    def drop_packets(self, links: Iterable[tuple[str, str]]) -> None:
+        """Replaces the packet filter. It drops both directions of the connections that a link's first process opens."""
+        marks = [
+            f"ct direction original meta skgid {FIRST_GROUP_ID + index} ct mark set {index + 1}"
+            for index in range(len(self.names))
+        ]
+        drops = [
+            f"ct mark {self.names.index(source) + 1} meta l4proto tcp"
+            f" ct original proto-dst {{ {self.ports[target]}, {self.ports[target] + 2} }} drop"
+            for source, target in links
+        ]
+        lines = ["flush ruleset", "table inet faults {"]
+        lines += ["chain marks {", "type filter hook output priority 0;", *marks, "}"]
+        lines += ["chain drops {", "type filter hook input priority 0;", *drops, "}", "}"]
+        subprocess.run(["nft", "-f", "-"], input="\n".join(lines) + "\n", text=True, check=True)
+
+    @contextlib.contextmanager
+    def run_processes(self) -> Iterator[None]:
+        try:
+            for names in (self.blob_servers, self.schedulers + self.executors + self.nodes):
+                self.start_processes(names)
+                self.wait_for_health(names)
+            yield
+        finally:
+            self.stop_processes(list(self.processes))
