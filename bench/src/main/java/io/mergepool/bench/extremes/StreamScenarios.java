@@ -11,6 +11,7 @@ import io.grpc.StatusRuntimeException;
 import io.mergepool.bench.extremes.ScenarioContext.Table;
 import io.mergepool.common.GrpcErrors;
 import java.io.IOException;
+import java.time.Duration;
 import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.flight.impl.FlightServiceGrpc;
 import org.apache.arrow.flight.sql.impl.FlightSql.ActionCreatePreparedStatementRequest;
@@ -27,6 +28,12 @@ import org.apache.arrow.vector.ipc.message.ArrowRecordBatch;
 /** The {@link Scenario}s that send many batches in one call. */
 final class StreamScenarios {
     private static final int MAX_VALUE_LENGTH = 1_000_000;
+
+    /** Outlasts the restart of a killed node. */
+    private static final Duration PREPARE_TIMEOUT = Duration.ofMinutes(1);
+
+    /** The streams to a killed node fail at once. */
+    private static final Duration STREAM_INTERVAL = Duration.ofMillis(200);
 
     private StreamScenarios() {}
 
@@ -90,8 +97,11 @@ final class StreamScenarios {
                         .toByteString())
                 .build();
         try {
-            Flight.Result result =
-                    FlightServiceGrpc.newBlockingStub(channel).doAction(action).next();
+            Flight.Result result = FlightServiceGrpc.newBlockingStub(channel)
+                    .withWaitForReady()
+                    .withDeadlineAfter(PREPARE_TIMEOUT)
+                    .doAction(action)
+                    .next();
             return Any.parseFrom(result.getBody())
                     .unpack(ActionCreatePreparedStatementResult.class)
                     .getPreparedStatementHandle();
@@ -111,6 +121,7 @@ final class StreamScenarios {
                             index < batchCount && context.isRunning() && call.sendBatch(batch, batch);
                             index++) {}
                     call.completeStream();
+                    Thread.sleep(STREAM_INTERVAL);
                 }
             });
         }
