@@ -16,4 +16,4 @@ catalog. It becomes ready when nothing that fits is left, or when an owner has n
 The stall was not measured again.
 
 **Test:** `BalancingTest.takesOnlyShardsThatFitWithinItsBound`. `PlacementTest` now balances through the steps of the receivers,
-with the same limits.
+with the same limits. The first fails without the check of the rows.

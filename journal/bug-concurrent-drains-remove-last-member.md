@@ -11,4 +11,5 @@ condition.
 
 **Cost:** None known.
 
-**Test:** `DrainTest.refusesDrainThatAnotherDrainHasMadeTheLast` holds the first drain in its wait for capacity.
+**Test:** `DrainTest.refusesDrainThatAnotherDrainHasMadeTheLast` holds the first drain in its wait for capacity. It fails without
+the fix. The reproduction passes.

@@ -11,3 +11,4 @@
 **Cost:** None known.
 
 **Test:** `IncarnationLoopTest.keepsNodeDrainedAfterRevocation` and `DrainTest.startsIncarnationOfDrainedNodeOutsideMemberList`.
+The reproduction passes.

@@ -11,4 +11,4 @@ lease stayed valid, so no other node could take the claim.
 
 **Cost:** One more manifest write in that case.
 
-**Test:** `IsolatedNodeTest.leavesDropToConnectedNode`, in simulation.
+**Test:** `IsolatedNodeTest.leavesDropToConnectedNode`, in simulation. It fails without the fix. The reproduction passes.

@@ -21,4 +21,4 @@ may need the store too.
 **Cost:** In a full store, `TRUNCATE` and `DROP PARTITION` fail with `UNAVAILABLE` for a shard with unflushed rows. `DROP TABLE`
 works.
 
-**Test:** `FullStoreTest`, in simulation.
+**Test:** `FullStoreTest`, in simulation. It fails without the fix. The reproduction passes.

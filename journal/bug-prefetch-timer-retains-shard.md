@@ -12,4 +12,4 @@ dropped or released. Its reservation had gone to queries by then.
 
 **Cost:** None known.
 
-**Test:** `FailoverTest.retainsNoPrefetchedTableAfterItsDrop`.
+**Test:** `FailoverTest.retainsNoPrefetchedTableAfterItsDrop`. It fails without the fix.

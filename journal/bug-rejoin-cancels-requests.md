@@ -12,4 +12,5 @@ unexpected.
 
 **Cost:** None known.
 
-**Test:** `OpenStreamTest.failsStreamAsUnavailableAtEndOfIncarnation`.
+**Test:** `OpenStreamTest.failsOpenScanWithoutCancellingItAtEndOfIncarnation`. With the old order of closing, its scan was reset
+in 10 of 20 runs. A first test with an idle stream never saw a reset. The reproduction passes.

@@ -15,4 +15,4 @@ for two minutes. Closing a node terminates its shard host. SIGTERM waits at most
 **Cost:** None known.
 
 **Test:** `IncarnationLoopTest`, with fake incarnations. The loop did not exist before, so the test was not run against the old
-code.
+code. The reproduction passes.

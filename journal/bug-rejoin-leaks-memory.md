@@ -15,4 +15,4 @@ so cancelled calls free their direct buffers.
 **Cost:** The counters of the memory manager restart at a rejoin, as the other counters of a node do.
 
 **Test:** `ElasticThreadPoolTest.runsTaskAfterCloseAndThenEndsItsThreads` covers the pool. Only the reproduction covers the
-manager.
+manager. The reproduction passes.

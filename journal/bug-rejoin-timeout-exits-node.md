@@ -11,4 +11,4 @@ exited with "Timed out after 120 s: create the node lease".
 
 **Cost:** None known.
 
-**Test:** `IncarnationLoopTest.repeatsRejoinThatTimesOut`.
+**Test:** `IncarnationLoopTest.repeatsRejoinThatTimesOut`. The reproduction passes.

@@ -17,4 +17,5 @@ stores one more version and waits until that is in the lease. The new version ke
 field.
 
 **Test:** `GracefulStopTest` alters a table during the grace period.
-`NodeGroupTest.altersTableWhileNodeIsUnreachableAndReportsThatNodeAsNotReady` renames one beside an isolated node.
+`NodeGroupTest.altersTableWhileNodeIsUnreachableAndReportsThatNodeAsNotReady` renames one beside an isolated node. The first fails
+without the fix. In the reproduction, the statement now takes 2.5 s.

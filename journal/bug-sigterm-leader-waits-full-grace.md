@@ -11,4 +11,5 @@ followers that look for the next leader open one at once.
 
 **Cost:** None known.
 
-**Test:** `OpenStreamTest.endsStreamThatArrivesAfterShutdownHasBegun` pauses the network thread of the caller.
+**Test:** `OpenStreamTest.endsStreamThatArrivesAfterShutdownHasBegun` pauses the network thread of the caller. It fails without
+the fix. The reproduction passes.

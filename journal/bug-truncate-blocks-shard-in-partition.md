@@ -12,4 +12,5 @@ reaches the new owner.
 
 **Cost:** None known.
 
-**Test:** `IsolatedNodeTest.releasesShardWhoseTruncationWaitsForWrite`, in simulation.
+**Test:** `IsolatedNodeTest.releasesShardWhoseTruncationWaitsForWrite`, in simulation. It fails without the fix. The reproduction
+passes.

@@ -1,13 +1,19 @@
 package io.mergepool.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.mergepool.client.BatchWriter;
+import io.mergepool.client.MergepoolClient;
+import io.mergepool.client.QueryResult;
+import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcChannels;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.common.TlsSettings;
 import io.mergepool.node.rpc.NetworkThreads;
 import io.mergepool.node.rpc.PeerIdentity;
@@ -58,14 +64,24 @@ class OpenStreamTest {
         group.close();
     }
 
+    /** The Java client converts CANCELLED to UNAVAILABLE, so the test checks the message. */
     @Test
-    void failsStreamAsUnavailableAtEndOfIncarnation() {
-        CompletableFuture<Status> status = openStream();
-        sendProbe();
+    void failsOpenScanWithoutCancellingItAtEndOfIncarnation() {
+        MergepoolClient client = group.connect(node, group.createTenant("shop"));
+        client.execute("CREATE TABLE items (id BIGINT PRIMARY KEY, note VARCHAR)");
+        try (BatchWriter writer = new BatchWriter(client.withRetryTimeout(Duration.ofMinutes(1)), "items")) {
+            for (long id = 0; id < 40_000; id++) {
+                writer.upsertRow(id, id + "x".repeat(1000));
+            }
+        }
 
-        node.close();
+        try (QueryResult result = client.query("SELECT * FROM items")) {
+            node.close();
 
-        assertThat(status.join().getCode()).isEqualTo(Status.Code.UNAVAILABLE);
+            assertThatThrownBy(result::readRows)
+                    .matches(error -> MergepoolException.hasCode(error, ErrorCode.UNAVAILABLE))
+                    .hasMessageNotContaining("RST_STREAM");
+        }
     }
 
     @Test
