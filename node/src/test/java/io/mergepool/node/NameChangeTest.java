@@ -76,6 +76,21 @@ class NameChangeTest {
     }
 
     @Test
+    void failureAfterRenameStaysFinalWhenNameReturns() {
+        first.execute("CREATE TABLE t" + COLUMNS);
+        first.execute("INSERT INTO t VALUES (DATE '2000-01-01', 1, 'kept')");
+        for (String sql : List.of("UPDATE t SET body = body || '!'", "TRUNCATE t")) {
+            group.runBeforeNextStatementRecord(() -> second.execute("ALTER TABLE t RENAME TO u"));
+            assertFails(ErrorCode.PARTLY_APPLIED, () -> first.executeWithId("p", 1, sql));
+            second.execute("ALTER TABLE u RENAME TO t");
+
+            assertFails(ErrorCode.PARTLY_APPLIED, () -> first.executeWithId("p", 1, sql));
+        }
+
+        assertThat(first.queryRows("SELECT body FROM t")).containsExactly(List.of("kept"));
+    }
+
+    @Test
     void renameAndWritesUnderNewNameWaitForRunningTruncate() throws Exception {
         first.execute("CREATE TABLE staging (k INT PRIMARY KEY) WITH (shard_count = 1)");
         // Opens the shard. Without rows to flush, only the TRUNCATE writes its manifest afterwards.

@@ -116,9 +116,7 @@ record RecordApplier(
                         .findAny())
                 .orElseThrow(() -> SqlErrors.createTableNotFound(record.getTableName()));
         if (!Identifiers.isSameName(target.name(), record.getTableName())) {
-            MergepoolException error = StaleNameException.createRenamedError(record.getTableName());
-            // Another attempt may have applied some of the record.
-            throw requestId == null ? error : ShardOutcome.requireRepeat(error);
+            throw StaleNameException.createRenamedError(record.getTableName());
         }
         return target;
     }

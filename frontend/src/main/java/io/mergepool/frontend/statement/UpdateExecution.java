@@ -8,6 +8,8 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.StatementRecord;
 import io.mergepool.query.Session;
+import io.mergepool.query.ShardOutcome;
+import io.mergepool.query.StaleNameException;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -143,11 +145,20 @@ public final class UpdateExecution {
             rowCount = new RecordApplier(session, services, evaluationId, skippedRows).applyRecord(record);
         } catch (RuntimeException cause) {
             MergepoolException error = GrpcErrors.toMergepoolException(cause);
-            if (!isRefusedDefinition(record, error)) {
+            if (isRefusedDefinition(record, error)) {
+                decision.releaseRecord();
+                return decision.abortStatement(error);
+            }
+            // Another attempt may have applied some of the record before its table was renamed.
+            MergepoolException failure = ShardOutcome.requireRepeat(error);
+            if (requestId == null || failure.getCode() != ErrorCode.PARTLY_APPLIED) {
                 throw cause;
             }
             decision.releaseRecord();
-            return decision.abortStatement(error);
+            return decision.commitRecord(evaluator
+                    .createRecord(record.getTableName(), record.getTableId())
+                    .setFailure(
+                            StatementDecision.encodeError(failure.getCode(), String.valueOf(failure.getMessage()))));
         }
         if (skippedRows.getRowCount() == 0) {
             startBatchNumberWrite(record);
@@ -170,6 +181,9 @@ public final class UpdateExecution {
     }
 
     private static boolean isRefusedDefinition(StatementRecord record, MergepoolException error) {
+        if (error.getCause() instanceof StaleNameException) {
+            return record.hasAlteration() || record.hasDropsTable() || record.hasRetention();
+        }
         return (record.hasAlteration() || record.hasCreateTable())
                 && (error.getCode() == ErrorCode.ALREADY_EXISTS || error.getCode() == ErrorCode.INVALID_ARGUMENT);
     }
