@@ -66,8 +66,9 @@ class DrainTest {
     }
 
     @Test
-    void drainsEveryProcessWithTheName() throws Exception {
+    void drainsEveryProcessWithTheName(@TempDir Path otherDirectory) throws Exception {
         StorageNode olderNode = group.startNode("b");
+        group.setCacheDirectory(otherDirectory);
         StorageNode newerNode = group.startNode("b");
 
         group.drainNode("b");

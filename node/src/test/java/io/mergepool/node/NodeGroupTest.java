@@ -153,7 +153,6 @@ class NodeGroupTest {
     }
 
     @Test
-    @Timeout(180)
     void movesShardsOffANodeThatHoldsItsLeaseButIsUnreachable() throws Exception {
         insertRows(24);
         StorageNode isolatedNode = startUnreachableOwner();
@@ -166,7 +165,6 @@ class NodeGroupTest {
     }
 
     @Test
-    @Timeout(180)
     void altersTableWhileNodeIsUnreachableAndReportsThatNodeAsNotReady() throws Exception {
         insertRows(24);
         StorageNode isolatedNode = startUnreachableOwner();

@@ -55,7 +55,7 @@ final class TestGroup implements AutoCloseable {
 
     private final AtomicReference<Runnable> statementRecordAction = new AtomicReference<>();
     private volatile StoreGate gate = new StoreGate("", "");
-    private final Path directory;
+    private Path directory;
     private MergepoolClient admin;
 
     TestGroup(Path directory) {
@@ -70,6 +70,11 @@ final class TestGroup implements AutoCloseable {
     /** Returns an operator's client of the first node. */
     MergepoolClient getAdmin() {
         return admin;
+    }
+
+    /** Sets the parent of later nodes' caches, so that two running nodes can have one name. */
+    void setCacheDirectory(Path cacheDirectory) {
+        directory = cacheDirectory;
     }
 
     StorageNode startNode(String name) throws IOException {
@@ -98,8 +103,7 @@ final class TestGroup implements AutoCloseable {
                 Duration.ofHours(1),
                 LogConfiguration.DEFAULT.putsPerSecond(),
                 SqlLimits.createDefault());
-        BlockCache fileCache =
-                new BlockCache(store, directory.resolve(name + "-" + resources.size()), 1 << 28, 1 << 30);
+        BlockCache fileCache = new BlockCache(store, directory.resolve(name), 1 << 28, 1 << 30);
         resources.add(fileCache);
         StorageNode node = new StorageNode(
                 settings,
