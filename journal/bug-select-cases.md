@@ -17,8 +17,7 @@
 | DISTINCT aggregates and interval keys in windows | Not implemented | `DistinctPositions`; an interval sorts by its length |
 | Nested casts of a quotient; ILIKE's escape; `power(1, 'NaN')` | The outer cast replaced the inner; the escape was lowercased; `Math.pow` | Only the innermost cast sets the scale; `NORMALIZE_ESCAPE`; IEEE 754 |
 
-**Fix:** See the table. A guard does not cover a WITH query, a condition on the subquery's own columns, or a subquery in the ON of an outer
-join.
+**Fix:** See the table. A guard does not cover a WITH query, a condition on the subquery's own columns, or a CASE that reads both sides of a FULL JOIN.
 
 **Cost:** A guarded subquery that can fail reads its outer relation once more, and some joins lose a key filter. A DISTINCT window takes
 time in proportion to each frame that does not extend the last. Not measured.

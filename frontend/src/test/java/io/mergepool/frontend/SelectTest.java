@@ -101,6 +101,7 @@ class SelectTest {
             'a\\b' ILIKE 'A\\B' ESCAPE '!' AND 'a\\' ILIKE 'A\\\\' ESCAPE '\\' AND name ILIKE 'B!O_' ESCAPE '!' => false;true;false
             power(id, CAST('Infinity' AS DOUBLE)) => 1.0;Infinity;Infinity
             power(1, CAST('NaN' AS DOUBLE)) + power(-1, CAST('-Infinity' AS DOUBLE)) => 2.0;2.0;2.0
+            CAST(1 / 3.0 AS DECIMAL(38, 22)) * id => 0.3333333333333333333333;0.6666666666666666666666;0.9999999999999999999999
             CAST(CAST(id / 3.0 AS DECIMAL(38, 20)) AS DECIMAL(38, 22)) => 0.3333333333333333333300;0.6666666666666666666700;1.0000000000000000000000
             """)
     void computesExpression(String expression, String expectedRows) throws Exception {
@@ -118,6 +119,18 @@ class SelectTest {
             """)
     void windowAggregatesDistinctValues(String expression, String expectedRows) throws Exception {
         assertThat(server.queryText("SELECT " + expression + " FROM orders ORDER BY orders.id"))
+                .isEqualTo(expectedRows);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", quoteCharacter = '~', textBlock = """
+            customers c LEFT JOIN orders o ON o.amount = CASE WHEN divisor <> 0 THEN (SELECT max(amount * 2 / c.divisor) FROM orders) END => null;4;null
+            orders o RIGHT JOIN customers c ON CASE WHEN divisor <> 0 THEN (SELECT max(p.amount / c.divisor) FROM orders p WHERE p.id = o.id) END = 5 => null;1;null
+            customers c FULL JOIN (SELECT * FROM orders WHERE id = 4) o ON o.id > 0 AND CASE WHEN divisor <> 0 THEN 100 / divisor IN (SELECT amount FROM orders) END => null;4;null
+            customers c LEFT JOIN orders o ON CASE WHEN o.amount <> 10 THEN (SELECT max(p.id * 20 / (o.amount - 10)) FROM orders p) END = 2 * c.id => 4;3;null
+            """)
+    void conditionalGuardsSubqueryOfOuterJoin(String tables, String expectedRows) throws Exception {
+        assertThat(server.queryText("SELECT o.id FROM " + tables + " ORDER BY c.id"))
                 .isEqualTo(expectedRows);
     }
 

@@ -5,6 +5,7 @@ import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 import com.google.common.collect.Lists;
 import io.mergepool.common.Identifiers;
 import io.mergepool.format.ColumnType;
+import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.Call;
 import io.mergepool.query.expression.Expression.ColumnReference;
@@ -95,6 +96,10 @@ final class ExpressionBinder {
             case ExpressionSyntax.Operation operation ->
                 bindOperation(operation.operator(), bindOperands(operation.operands()));
             case ExpressionSyntax.RowConstructor row -> new Operand.Row(bindOperands(row.elements()));
+            case ExpressionSyntax.Cast cast
+            when cast.operand() instanceof ExpressionSyntax.Operation division
+                    && division.operator() == ScalarFunction.DIVIDE ->
+                bindQuotientCast(bindOperands(division.operands()), cast.type());
             case ExpressionSyntax.Cast cast -> bindCast(bindOperand(cast.operand()), cast.type());
             case ExpressionSyntax.Interval interval -> bindInterval(bindOperand(interval.amount()), interval.unit());
             case ExpressionSyntax.FunctionCall call -> bindCall(call);
@@ -117,6 +122,22 @@ final class ExpressionBinder {
 
     private Operand bindCast(Operand operand, @Nullable ColumnType type) {
         return Operand.of(type == null ? coercions.castToDecimal(operand) : coercions.castTo(operand, type));
+    }
+
+    /** A quotient of constants is folded at its own scale, so a cast to a larger one divides again. */
+    private Operand bindQuotientCast(List<Operand> operands, @Nullable ColumnType type) {
+        Operand quotient = bindOperation(ScalarFunction.DIVIDE, operands);
+        if (type == null
+                || !(quotient instanceof Operand.Typed(Expression.Constant folded))
+                || folded.type().kind() != TypeKind.DECIMAL
+                || type.scale() <= folded.type().scale()) {
+            return bindCast(quotient, type);
+        }
+        List<Expression> sides = coercions.resolveTogether(operands, ColumnType.DOUBLE, Coercions.Usage.FACTOR, "CAST");
+        return Operand.of(Calls.createCall(
+                ScalarFunction.DIVIDE,
+                type,
+                sides.stream().map(ArithmeticBinder::toDecimal).toList()));
     }
 
     private Operand bindInterval(Operand amount, @Nullable TimeField unit) {

@@ -25,6 +25,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the tables and joins of a FROM clause. */
@@ -110,12 +112,15 @@ final class FromBinder {
         BitSet leftIds = left.getColumnIds();
         BitSet rightIds = right.getColumnIds();
         // A subquery that reads both sides makes the right side correlated with the left.
-        Expression joinedCondition = Expressions.replaceColumns(
+        Expression joinedCondition = joinSubqueries(
                 condition,
-                column -> (context.subqueries.collectInputIds(List.of(column)).intersects(rightIds)
-                                ? rightBuilder
-                                : leftBuilder)
-                        .joinSubqueries(column));
+                part -> context.subqueries.collectInputIds(List.of(part)).intersects(rightIds)
+                        ? rightBuilder
+                        : leftBuilder,
+                part -> {
+                    BitSet inputIds = context.subqueries.collectInputIds(List.of(part));
+                    return type != JoinType.FULL || !inputIds.intersects(leftIds) || !inputIds.intersects(rightIds);
+                });
         Relation rightInput = rightBuilder.getRelation();
         if (!Relations.collectIds(Relations.findOuterColumns(rightInput)).intersects(leftIds)) {
             return new Relation.Join(
@@ -127,6 +132,32 @@ final class FromBinder {
         leftBuilder.setRelation(leftBuilder.getRelation());
         leftBuilder.joinLateral(JoinKind.LEFT, new Relation.Filter(rightInput, List.of(joinedCondition)));
         return leftBuilder.getRelation();
+    }
+
+    /**
+     * Joins each subquery of {@code expression} to the side that {@code selectSide} returns for it. One that needs a guard is
+     * joined together with the CASE or COALESCE around it, if {@code canJoinWhole} accepts that.
+     */
+    private Expression joinSubqueries(
+            Expression expression,
+            Function<Expression, RelationBuilder> selectSide,
+            Predicate<Expression> canJoinWhole) {
+        if (!(expression instanceof Expression.Call call)) {
+            return expression instanceof Expression.Constant
+                    ? expression
+                    : selectSide.apply(expression).joinSubqueries(expression);
+        }
+        if (Guards.isConditional(call.function())
+                && context.subqueries.listPlaceholders(call).stream().anyMatch(context.subqueries::needsGuard)
+                && canJoinWhole.test(call)) {
+            return selectSide.apply(call).joinSubqueries(call);
+        }
+        return new Expression.Call(
+                call.function(),
+                call.arguments().stream()
+                        .map(argument -> joinSubqueries(argument, selectSide, canJoinWhole))
+                        .toList(),
+                call.type());
     }
 
     private static List<String> listCommonNames(Source left, Source right) {

@@ -16,10 +16,14 @@ import java.util.List;
 final class Guards {
     private Guards() {}
 
+    static boolean isConditional(ScalarFunction function) {
+        return function == ScalarFunction.CASE || function == ScalarFunction.COALESCE;
+    }
+
     /** Returns the guard of the argument of {@code function} that follows {@code earlierArguments}, in a call with {@code callGuard}. */
     static Expression createGuard(ScalarFunction function, List<Expression> earlierArguments, Expression callGuard) {
         int argumentIndex = earlierArguments.size();
-        if (argumentIndex == 0 || (function != ScalarFunction.CASE && function != ScalarFunction.COALESCE)) {
+        if (argumentIndex == 0 || !isConditional(function)) {
             return callGuard;
         }
         boolean isCase = function == ScalarFunction.CASE;

@@ -195,7 +195,7 @@ final class RelationBuilder {
             return column;
         }
         SubqueryUse use = new SubqueryUse(column, Expression.TRUE);
-        if (!valuesByUse.containsKey(use) && needsGuard(subquery)) {
+        if (!valuesByUse.containsKey(use) && context.subqueries.needsGuard(column)) {
             use = new SubqueryUse(column, guard.get());
             context.countCopy(Operand.of(use.guard()));
         }
@@ -213,18 +213,6 @@ final class RelationBuilder {
         }
         context.countCopy(Operand.of(value));
         return value;
-    }
-
-    private boolean needsGuard(Subqueries.Subquery subquery) {
-        return switch (subquery) {
-            case Subqueries.Scalar scalar -> SubqueryGuard.needsGuard(scalar.relation(), scalar.value());
-            case Subqueries.Match match ->
-                SubqueryGuard.needsGuard(match.relation())
-                        || Expressions.canFail(match.condition())
-                        || !context.subqueries
-                                .listPlaceholders(match.condition())
-                                .isEmpty();
-        };
     }
 
     /** Returns a subquery that has the value of {@code subquery} where {@code guard} holds, and fails for no other row. */
