@@ -21,3 +21,4 @@ stopped for some days.
 **Test.** `RetentionEnforcerTest.ignoresForwardStepOfClockForOneDay` and `S3ObjectStoreTest.reportsTimeOfLatestResponse` test
 the two new sources. In one run each on real processes, with a preloaded library that stepped every wall clock by 20 days,
 release 0.2.0 dropped the current day's row and this build kept it.
+`RetentionEnforcerTest.ignoresClocksThatAreAllAheadAtStart` shows the remaining case, as an expected failure.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.protocol.NodeStatus;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,5 +40,17 @@ class RetentionEnforcerTest {
                 .isEqualTo(25 * hourMillis + 500);
         assertThat(clock.advanceClock(26 * hourMillis + stepMillis, 26 * hourNanos))
                 .isEqualTo(26 * hourMillis + stepMillis);
+    }
+
+    @Test
+    @ExpectedFailure(
+            "Clocks that are all ahead when the nodes start look like downtime; see journal/bug-wrong-clock-drops-live-days.md")
+    void ignoresClocksThatAreAllAheadAtStart() {
+        long actualMillis = 1000;
+        long wrongMillis = actualMillis + Duration.ofDays(20).toMillis();
+        long ownMillis = new RetentionClock(wrongMillis, 0).advanceClock(wrongMillis, 0);
+
+        assertThat(RetentionEnforcer.selectEarliestClock(List.of(createStatus(wrongMillis)), 1, ownMillis))
+                .isLessThanOrEqualTo(actualMillis);
     }
 }
