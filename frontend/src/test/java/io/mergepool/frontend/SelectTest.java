@@ -1,8 +1,10 @@
 package io.mergepool.frontend;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.mergepool.testsupport.ExpectedFailure;
 import java.math.BigDecimal;
 import java.sql.Date;
 import java.sql.PreparedStatement;
@@ -132,6 +134,15 @@ class SelectTest {
     void conditionalGuardsSubqueryOfOuterJoin(String tables, String expectedRows) throws Exception {
         assertThat(server.queryText("SELECT o.id FROM " + tables + " ORDER BY c.id"))
                 .isEqualTo(expectedRows);
+    }
+
+    @Test
+    @ExpectedFailure("CASE does not guard a subquery's conditions on its own columns")
+    void conditionalGuardsConditionOfSubquery() {
+        assertThatCode(() -> server.queryRows("""
+                SELECT CASE WHEN (SELECT min(divisor) FROM customers) > 0
+                            THEN (SELECT count(*) FROM customers WHERE 100 / divisor > 1) END
+                FROM customers""")).doesNotThrowAnyException();
     }
 
     @Test
