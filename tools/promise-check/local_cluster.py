@@ -13,10 +13,13 @@ from pathlib import Path
 FIRST_PORT = 11000
 # nftables selects a process's connections by its group id.
 FIRST_GROUP_ID = 5000
-HEALTH_TIMEOUT_SECONDS = 180
+# A fault lasts until its servers are healthy, so this also limits the time in which its gap limit applies.
+HEALTH_TIMEOUT_SECONDS = 90
 STOP_TIMEOUT_SECONDS = 60
 # Each JVM sizes itself as on a machine with this much memory. The storage nodes' size is a parameter.
-MEMORY_MIB_BY_ROLE = {"blob-server": 2048, "scheduler": 1024, "executor": 8192}
+MEMORY_MIB_BY_ROLE = {"blob-server": 2048, "scheduler": 1024, "executor": 12288}
+# An executor has a slot for each CPU. With fewer, the scenarios' jobs saturate the pool.
+EXECUTOR_CPU_COUNT, OTHER_CPU_COUNT = 4, 2
 
 
 def create_names(role: str, count: int) -> list[str]:
@@ -45,6 +48,8 @@ class LocalCluster:
         self.address_options = [f"--address=127.0.0.1:{self.ports[name]}" for name in self.nodes]
         self.store_endpoints = [f"http://127.0.0.1:{self.ports[name]}" for name in self.blob_servers]
         self.processes: dict[str, subprocess.Popen] = {}
+        self.unhealthy_names: set[str] = set()
+        self.failures: list[str] = []
         self.secrets_file = directory / "secrets.json"
         self.admin_token_file = directory / "admin.token"
         self.run_command("secrets", "generate", self.secrets_file)
@@ -72,10 +77,12 @@ class LocalCluster:
 
     def start_processes(self, names: Iterable[str]) -> None:
         for name in names:
+            self.unhealthy_names.discard(name)
             role = name.rpartition("-")[0]
             command = [self.executable, role, f"--name={name}", f"--status-port={self.ports[name] + 1}"]
             command += [f"--secrets-file={self.secrets_file}", *self.create_flags(role, name)]
-            java_options = f"-XX:MaxRAM={self.memory_mib_by_role[role]}m -XX:ActiveProcessorCount=2"
+            cpu_count = EXECUTOR_CPU_COUNT if role == "executor" else OTHER_CPU_COUNT
+            java_options = f"-XX:MaxRAM={self.memory_mib_by_role[role]}m -XX:ActiveProcessorCount={cpu_count}"
             with (self.directory / f"{name}.log").open("ab") as log_file:
                 self.processes[name] = subprocess.Popen(
                     command,
@@ -92,15 +99,19 @@ class LocalCluster:
     def stop_processes(self, names: Sequence[str], signal_number: int = signal.SIGKILL) -> None:
         self.send_signal(names, signal_number)
         for name in names:
-            self.processes[name].wait(STOP_TIMEOUT_SECONDS)
-            del self.processes[name]
+            process = self.processes.pop(name)
+            try:
+                process.wait(STOP_TIMEOUT_SECONDS)
+            except subprocess.TimeoutExpired:
+                self.failures.append(f"name={name} has not exited {STOP_TIMEOUT_SECONDS} s after {signal_number=}")
+                process.kill()
+                process.wait()
 
-    def restart_exited_processes(self) -> list[str]:
-        """Acts as the supervisor. Returns a message for each process that had exited by itself."""
+    def restart_exited_processes(self) -> None:
+        """Acts as the supervisor, and adds each process that has exited by itself to failures."""
         names = [name for name, process in self.processes.items() if process.poll() is not None]
-        failures = [f"name={name} exited with exit_code={self.processes[name].returncode}" for name in names]
+        self.failures += [f"name={name} exited with exit_code={self.processes[name].returncode}" for name in names]
         self.start_processes(names)
-        return failures
 
     def read_status_page(self, name: str, path: str) -> str | None:
         """Returns the body of a response with status 200, and otherwise None."""
@@ -121,12 +132,15 @@ class LocalCluster:
         return max(names, key=get_value)
 
     def wait_for_health(self, names: Sequence[str]) -> None:
-        """Also returns for a process that has exited, which restart_exited_processes reports."""
+        """Adds a process that stays unhealthy to failures, once. restart_exited_processes reports one that has exited."""
         deadline = time.monotonic() + HEALTH_TIMEOUT_SECONDS
         for name in names:
-            while self.processes[name].poll() is None and self.read_status_page(name, "/health") is None:
+            while self.processes[name].poll() is None and name not in self.unhealthy_names:
+                if self.read_status_page(name, "/health") is not None:
+                    break
                 if time.monotonic() > deadline:
-                    raise TimeoutError(f"name={name} is not healthy after {HEALTH_TIMEOUT_SECONDS} s")
+                    self.unhealthy_names.add(name)
+                    self.failures.append(f"name={name} is not healthy after {HEALTH_TIMEOUT_SECONDS} s")
                 time.sleep(0.2)
 
     def drop_packets(self, links: Iterable[tuple[str, str]]) -> None:

@@ -61,32 +61,28 @@ def inject_fault(cluster: LocalCluster, name: str) -> Event:
     return event
 
 
-def record_clients(cluster: LocalCluster, arguments: argparse.Namespace) -> list[str]:
-    """Returns the failures that no record shows: an unexpected exit, or a server that did not stop or recover."""
+def record_clients(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
     for tenant in {tenant for _, tenant in CLIENTS.values()}:
         (cluster.directory / f"{tenant}.token").write_text(cluster.run_admin_command("tenant", "create", tenant))
     clients = {name: start_client(cluster, name, arguments.scenario) for name in CLIENTS}
-    process_failures: list[str] = []
     is_stopped = threading.Event()
     with ThreadPoolExecutor(1) as pool, (cluster.directory / "faults.jsonl").open("w") as fault_file:
         compaction_cycle = pool.submit(cycle_compaction, cluster, is_stopped)
         try:
             for name in [*arguments.fault, None]:
                 time.sleep(arguments.interval_seconds)
-                process_failures += cluster.restart_exited_processes()
+                cluster.restart_exited_processes()
                 if name:
                     line = json.dumps(inject_fault(cluster, name))
                     print(line, file=fault_file, flush=True)
                     print(line, file=sys.stderr)
-        except (TimeoutError, subprocess.TimeoutExpired) as error:
-            process_failures.append(str(error))
         finally:
             is_stopped.set()
             for client in clients.values():
                 client.terminate()
         compaction_cycle.result()
-    process_failures += [f"client={name} failed" for name, client in clients.items() if client.wait()]
-    return process_failures + cluster.restart_exited_processes()
+    cluster.failures += [f"client={name} failed" for name, client in clients.items() if client.wait()]
+    cluster.restart_exited_processes()
 
 
 def run_check(arguments: argparse.Namespace) -> int:
@@ -100,11 +96,11 @@ def run_check(arguments: argparse.Namespace) -> int:
         arguments.executable.resolve(), directory, arguments.node_count, arguments.node_memory_mib, node_flags
     )
     with cluster.run_processes():
-        process_failures = record_clients(cluster, arguments)
+        record_clients(cluster, arguments)
     records = [directory / f"{name}.jsonl" for name in CLIENTS]
     command = [*CHECKER, "check", *records, f"--faults={directory / 'faults.jsonl'}"]
     report = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)
-    report |= {"passed": report["passed"] and not process_failures, "process_failures": process_failures}
+    report |= {"passed": report["passed"] and not cluster.failures, "process_failures": cluster.failures}
     (directory / "report.json").write_text(json.dumps(report, indent=2))
     print(json.dumps({key: report[key] for key in ("passed", "violation_counts", "process_failures")}))
     return 0 if report["passed"] else 1
