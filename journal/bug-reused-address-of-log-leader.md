@@ -11,4 +11,5 @@ acknowledged keys returned no row, and after a restart its node never became rea
 
 **Cost.** None beyond that fix.
 
-**Test.** `PeerIdentityTest.replacesLeaderWhoseAddressBelongsToAnotherCluster`.
+**Test.** `PeerIdentityTest.admitsOnlyCallsForThisIncarnationFromNodesWithLease`, which fails without the check. An in-process test that
+reused the address passed without the check too, because the new node happened to replace the leader first, so it was removed.

@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.grpc.ManagedChannel;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.GrpcChannels;
-import io.mergepool.common.ListenerOptions;
-import io.mergepool.common.LoopbackPorts;
 import io.mergepool.common.TlsSettings;
 import io.mergepool.node.rpc.PeerIdentity;
 import io.mergepool.protocol.Empty;
@@ -18,20 +16,16 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import picocli.CommandLine;
 
 /** Two clusters with the same secrets and group name, and separate buckets. */
 class PeerIdentityTest {
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(90);
 
-    private final ListenerOptions listener =
-            CommandLine.populateCommand(new ListenerOptions(), "--port=" + LoopbackPorts.allocatePort(Set.of()));
     private TestGroup original;
     private TestGroup other;
     private StorageNode node;
@@ -41,7 +35,7 @@ class PeerIdentityTest {
     void startOriginal(@TempDir Path directory) throws IOException {
         original = new TestGroup(directory.resolve("original"));
         other = new TestGroup(directory.resolve("other"), original.secrets);
-        node = original.startNode("a", listener, 1_000_000);
+        node = original.startNode("a");
         token = original.createTenant("shop");
         MergepoolClient client = connect(original, node);
         client.execute("CREATE TABLE items (id BIGINT PRIMARY KEY) WITH (shard_count = 1)");
@@ -74,19 +68,6 @@ class PeerIdentityTest {
         assertThat(connect(original, node).queryRows("SELECT count(*) FROM items"))
                 .containsExactly(List.of(2L));
         assertThat(copy.queryRows("SELECT id FROM items")).containsExactly(List.of(2L));
-    }
-
-    @Test
-    void replacesLeaderWhoseAddressBelongsToAnotherCluster() throws IOException {
-        node.close();
-        StorageNode foreignNode = other.startNode("b", listener, 1_000_000);
-        MergepoolClient foreign =
-                other.connect(foreignNode, other.createTenant("shop")).withRetryTimeout(RETRY_TIMEOUT);
-        foreign.execute("CREATE TABLE items (id BIGINT PRIMARY KEY) WITH (shard_count = 1)");
-        foreign.execute("INSERT INTO items VALUES (3)");
-
-        assertThat(connect(original, original.startNode("c")).queryRows("SELECT id FROM items ORDER BY id"))
-                .containsExactly(List.of(1L), List.of(2L));
     }
 
     @Test

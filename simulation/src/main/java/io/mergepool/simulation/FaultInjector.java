@@ -41,6 +41,7 @@ final class FaultInjector {
         DAMAGE_DERIVED_DATA,
         DAMAGE_LOG,
         SLOW_STORE,
+        ISOLATE_SLOW_LEADER,
         SUSPECT_NODES
     }
 
@@ -166,17 +167,17 @@ final class FaultInjector {
                         .filter(_ -> simulator.drawBoolean(0.6))
                         .forEach(each -> each.process.kill());
             }
-            case SLOW_STORE -> {
-                String name = node.process.getName();
-                cluster.bucket.setResponseDelay(name, simulator.drawMillis(300, 3500));
-                if (simulator.drawBoolean(0.5)) {
-                    // If it leads a stream, it learns late that it has been replaced.
-                    blockLink(name, drawNodeName(), simulator.drawMillis(0, MAX_FAULT_MILLIS / 2));
-                }
-                simulator.loop.schedule(
-                        simulator.drawMillis(0, MAX_FAULT_MILLIS),
-                        () -> cluster.bucket.setResponseDelay(name, Duration.ZERO));
-            }
+            case SLOW_STORE -> slowDownStore(node.process.getName(), simulator.drawMillis(0, MAX_FAULT_MILLIS));
+            case ISOLATE_SLOW_LEADER ->
+                cluster.logDamage.findLeaderName().ifPresent(name -> {
+                    // It learns late that it has been replaced, and meanwhile gets the reads of its own shards.
+                    Duration duration = simulator.drawMillis(3000, MAX_FAULT_MILLIS / 2);
+                    slowDownStore(name, duration);
+                    cluster.getNodes().stream()
+                            .map(each -> each.process.getName())
+                            .filter(other -> !other.equals(name))
+                            .forEach(other -> blockLink(name, other, duration));
+                });
             case CANCEL_JOB ->
                 node.getStatus().getJobsList().stream()
                         .findFirst()
@@ -189,6 +190,11 @@ final class FaultInjector {
                                 () -> owner.host.requestCompaction(
                                         shard, simulator.drawBoolean(0.5), OptionalLong.empty())));
         }
+    }
+
+    private void slowDownStore(String name, Duration duration) {
+        cluster.bucket.setResponseDelay(name, simulator.drawMillis(300, 3500));
+        simulator.loop.schedule(duration, () -> cluster.bucket.setResponseDelay(name, Duration.ZERO));
     }
 
     private String drawNodeName() {

@@ -42,6 +42,13 @@ final class LogDamage implements SimulatedBucket.Listener {
     @Override
     public void handleDelete(String key) {}
 
+    Optional<String> findLeaderName() {
+        return records.reversed().stream()
+                .findFirst()
+                .map(StreamRecord::getLeaderAddress)
+                .filter(name -> !name.isEmpty());
+    }
+
     void expectDamage(String key) {
         damagedKeys.add(key);
     }
