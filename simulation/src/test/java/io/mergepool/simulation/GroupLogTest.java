@@ -305,7 +305,8 @@ class GroupLogTest {
         followStream(second, 1);
         appendRows(second, 1, 0);
         first.process.pause(false);
-        assertThat(appendManyRows(second)).isBetween(500L, 1000L);
+        // The log records 80% of the room that the owner reported for the tenant.
+        assertThat(appendManyRows(second)).isEqualTo(750);
 
         second.process.kill();
         SimulatedNode third = script.startNode("third");
