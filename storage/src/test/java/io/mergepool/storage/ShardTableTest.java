@@ -18,6 +18,7 @@ import io.mergepool.memory.MemoryManager;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.storage.file.BaseFile;
+import io.mergepool.storage.file.KeyMemory;
 import io.mergepool.storage.index.KeyIndexCursor;
 import io.mergepool.storage.memtable.MemtableSize;
 import io.mergepool.storage.scan.ColumnPageCache;
@@ -288,7 +289,9 @@ final class ShardTableTest {
             long keyBytes = 4000L * snapshot.fileSet.files.getFirst().reader.getPageCount();
 
             assertThat(table.estimateFileMetadataBytes()).isGreaterThan(2 * keyBytes);
-            assertThat(BaseFile.estimatePageKeyRatio(schema) * 4000 * rowCount).isGreaterThan(2.0 * keyBytes);
+            assertThat(new KeyMemory(schema).estimateRowBytes(rowCount, 4000L * rowCount))
+                    .isGreaterThan(2 * keyBytes);
+            assertThat(KeyMemory.estimateFileBytes(List.of(file))).isGreaterThan(2 * keyBytes);
         }
     }
 

@@ -81,7 +81,7 @@ final class WriteScenarios {
         int columnCount = context.drawSize(4, 64);
         int rowCount = 1024 / columnCount;
         Table table = context.createTable(
-                columnCount, context.drawShardCount(1), ScenarioContext.formatList(columnCount, "c%d", ", "));
+                columnCount, context.drawShardCount(64), ScenarioContext.formatList(columnCount, "c%d", ", "));
         context.repeatStep(2, number -> context.ingestRows(table, number * rowCount, rowCount, 16_000, true));
     }
 

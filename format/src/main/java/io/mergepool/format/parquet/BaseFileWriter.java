@@ -238,6 +238,7 @@ public final class BaseFileWriter {
                 columnWriters.stream().map(ColumnWriter::getDataPages).toList(), keyIndexBytes, checksum, buffers);
         FileMetadata finishedMetadata = metadata.setName(name)
                 .setSizeBytes(data.limit())
+                .setPageKeyBytes(pageKeyBytes)
                 .setKeyIndexOffset(assembler.getKeyIndexOffset())
                 .setChecksum((int) checksum.getValue())
                 .build();

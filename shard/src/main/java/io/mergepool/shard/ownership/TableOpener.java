@@ -94,7 +94,7 @@ final class TableOpener {
 
     private CompletableFuture<Optional<Prefetch>> readIfMemoryIsFree(Manifest manifest) {
         MemoryManager manager = context.environment.memory();
-        long sizeBytes = ShardBacklog.estimateLoadBytes(manifest);
+        long sizeBytes = ShardBacklog.estimateLoadBytes(manifest) + ShardBacklog.estimateKeyBytes(manifest);
         if (manager.getReservedBytes(MemoryUse.MEMTABLE) + sizeBytes
                 > context.configuration.backlogBound().maxBytes()) {
             return CompletableFuture.completedFuture(Optional.empty());

@@ -20,7 +20,7 @@ import java.util.random.RandomGenerator;
 public final class Backlog {
     private static final int SHARE_TO_FREE_RATIO = 16;
 
-    /** Takeovers load delta files up to this multiple of the byte bound. */
+    /** Takeovers load delta files up to this multiple of the byte bound, and keys up to that of the metadata limit. */
     private static final double LOAD_LIMIT_FACTOR = 1.2;
 
     /** Below this fraction of the bound, a write may exceed its tenant's share: waiting would free no more. */
@@ -50,6 +50,7 @@ public final class Backlog {
     private BacklogSize sharedTotal = BacklogSize.ZERO;
 
     private long loadedBytes;
+    private long loadedKeyBytes;
     private long peakRowCount;
     private long inheritedRowCount;
 
@@ -145,6 +146,19 @@ public final class Backlog {
     boolean canLoadBytes(TenantUsage tenant, long bytes) {
         return bytes == 0
                 || bytes <= computeHeadroom(tenant.loadedSize.bytes(), LOAD_LIMIT_FACTOR * bound.bytes() - loadedBytes);
+    }
+
+    void addLoadedKeyBytes(TenantUsage tenant, long change) {
+        tenant.loadedKeyBytes += change;
+        loadedKeyBytes += change;
+    }
+
+    /** Returns whether the node has memory for {@code bytes} of the keys in a claimed shard's file metadata. */
+    boolean canLoadKeyBytes(TenantUsage tenant, long bytes) {
+        return tenant.loadedKeyBytes + bytes <= MIN_METADATA_SHARE_FRACTION * bound.metadataBytes()
+                || bytes
+                        <= computeHeadroom(
+                                tenant.loadedKeyBytes, LOAD_LIMIT_FACTOR * bound.metadataBytes() - loadedKeyBytes);
     }
 
     /** Returns the RETRY_LATER error for a write of {@code writeSize}, or nothing if the write is admitted. */

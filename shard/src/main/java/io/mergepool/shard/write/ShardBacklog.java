@@ -13,7 +13,7 @@ import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ShardBacklogSize;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.compaction.KeyRanges;
-import io.mergepool.storage.file.BaseFile;
+import io.mergepool.storage.file.KeyMemory;
 import io.mergepool.storage.memtable.MemtableSize;
 import java.time.Duration;
 import java.util.List;
@@ -36,7 +36,8 @@ public final class ShardBacklog implements AutoCloseable {
     private static final long MAX_ADMITTED_LARGE_ROW_BYTES = 768L << 20;
 
     private static final String UNLOADED_MESSAGE =
-            "The shard's backlog does not fit in the memory of its new owner, which serves it once the pool has merged it";
+            "The shard's backlog does not fit in the memory of its new owner, which serves it once the pool has merged it."
+                    + " A shard with very long keys may need another node or a larger heap instead";
 
     private static final Duration UNLOADED_READ_RETRY_AFTER = Duration.ofSeconds(1);
 
@@ -48,15 +49,15 @@ public final class ShardBacklog implements AutoCloseable {
     private final MemtableSize.Estimator estimator;
     private final MemoryReservation memtableMemory;
     private final MemoryReservation metadataMemory;
-    private final double pageKeyRatio;
+    private final KeyMemory keyMemory;
     private final boolean isLoaded;
     private BacklogSize countedSize = BacklogSize.ZERO;
     private MemtableSize measuredSize = MemtableSize.ZERO;
     private long fileMetadataBytes;
     private long deltaRowCount;
     private long deltaBytes;
-    /** About the size of the rows that fileMetadataBytes lacks, which an install removes from deltaBytes earlier. */
-    private long measuredDeltaBytes;
+    private long fileKeyBytes;
+    private long countedKeyBytes;
 
     private long absentColumnBytes;
     private long fileCount;
@@ -75,13 +76,15 @@ public final class ShardBacklog implements AutoCloseable {
         this.tenant = backlog.getTenant(manifest.getTenantName());
         this.schema = TableSchema.fromMessage(manifest.getSchema());
         this.estimator = MemtableSize.createEstimator(schema);
-        this.pageKeyRatio = BaseFile.estimatePageKeyRatio(schema);
+        this.keyMemory = new KeyMemory(schema);
         this.memtableMemory =
                 context.environment.memory().createReservation(manifest.getTenantName(), MemoryUse.MEMTABLE);
         this.metadataMemory =
                 context.environment.memory().createReservation(manifest.getTenantName(), MemoryUse.METADATA);
         long loadBytes = estimateLoadBytes(manifest);
-        this.isLoaded = fitsInChunks(manifest.getFilesList()) && backlog.canLoadBytes(tenant, loadBytes);
+        this.isLoaded = fitsInChunks(manifest.getFilesList())
+                && backlog.canLoadBytes(tenant, loadBytes)
+                && backlog.canLoadKeyBytes(tenant, estimateKeyBytes(manifest));
         memtableMemory.setBytes(isLoaded ? loadBytes : 0);
         setFiles(manifest.getFilesList(), 0);
         backlog.recordInheritedRows(deltaRowCount);
@@ -109,6 +112,14 @@ public final class ShardBacklog implements AutoCloseable {
                 - MemtableSize.estimateAbsentColumnBytes(schema, deltas);
     }
 
+    /** Returns the heap size of the keys in the metadata of the files of {@code manifest}, once its deltas are merged. */
+    public static long estimateKeyBytes(Manifest manifest) {
+        List<FileMetadata> deltas = KeyRanges.selectFiles(manifest.getFilesList(), FileKind.DELTA);
+        return KeyMemory.estimateFileBytes(manifest.getFilesList())
+                + new KeyMemory(TableSchema.fromMessage(manifest.getSchema()))
+                        .estimateRowBytes(KeyRanges.sumRows(deltas), DeltaFile.sumExpandedBytes(deltas));
+    }
+
     /** Thread-safe. */
     public boolean isLoaded() {
         return isLoaded;
@@ -124,7 +135,10 @@ public final class ShardBacklog implements AutoCloseable {
 
     /** Returns whether the shard is unloaded, and would be loaded if it were claimed again. */
     public boolean isReadyToLoad() {
-        return !isLoaded && areFilesLoadable && backlog.canLoadBytes(tenant, countedSize.bytes());
+        return !isLoaded
+                && areFilesLoadable
+                && backlog.canLoadBytes(tenant, countedSize.bytes())
+                && backlog.canLoadKeyBytes(tenant, countedKeyBytes);
     }
 
     /** Returns the RETRY_LATER error for a write of the given size, or nothing if the write is admitted. */
@@ -140,8 +154,10 @@ public final class ShardBacklog implements AutoCloseable {
                 ? backlog.findRefusal(
                         tenant,
                         new BacklogSize(
-                                rowCount, estimator.estimateRowBytes(rowCount, expandedBytes) + expandedBytes, 0, (long)
-                                        (pageKeyRatio * expandedBytes)))
+                                rowCount,
+                                estimator.estimateRowBytes(rowCount, expandedBytes) + expandedBytes,
+                                0,
+                                keyMemory.estimateRowBytes(rowCount, expandedBytes)))
                 : Optional.of(backlog.createRefusal(tenant, "shard_unloaded", UNLOADED_MESSAGE));
     }
 
@@ -190,6 +206,7 @@ public final class ShardBacklog implements AutoCloseable {
         deltaRowCount = KeyRanges.sumRows(deltas);
         areFilesLoadable = fitsInChunks(deltas);
         largeRowBytes = sumLargeRowBytes(deltas);
+        fileKeyBytes = KeyMemory.estimateFileBytes(files);
         deltaBytes = DeltaFile.sumExpandedBytes(deltas);
         absentColumnBytes = MemtableSize.estimateAbsentColumnBytes(schema, deltas);
         // No flush can remove the only delta file, so counting it would limit the number of shards.
@@ -211,7 +228,6 @@ public final class ShardBacklog implements AutoCloseable {
         memtableMemory.setBytes(size.usedBytes() + encodedBytes);
         metadataMemory.setBytes(SHARD_BYTES + fileMetadataBytes + hiddenRowLogBytes);
         this.fileMetadataBytes = fileMetadataBytes;
-        measuredDeltaBytes = size.usedBytes() / 2;
         measuredSize = size;
         updateSize();
     }
@@ -225,8 +241,13 @@ public final class ShardBacklog implements AutoCloseable {
         long memtableBytes = Math.max(
                 estimator.estimateBytes(rowCount, deltaBytes + unflushedBytes) - absentColumnBytes,
                 rowCount == 0 ? 0 : measuredSize.usedBytes() + measuredSize.growthBytes());
-        long metadataBytes =
-                fileMetadataBytes + (long) (pageKeyRatio * Math.max(deltaBytes + unflushedBytes, measuredDeltaBytes));
+        long rowKeyBytes = keyMemory.estimateRowBytes(rowCount, deltaBytes + unflushedBytes);
+        long metadataBytes = Math.max(fileMetadataBytes, fileKeyBytes) + rowKeyBytes;
+        long keyBytes = isClosed ? 0 : fileKeyBytes + rowKeyBytes;
+        if (isLoaded) {
+            backlog.addLoadedKeyBytes(tenant, keyBytes - countedKeyBytes);
+        }
+        countedKeyBytes = keyBytes;
         BacklogSize size = isClosed
                 ? BacklogSize.ZERO
                 : new BacklogSize(rowCount, memtableBytes + unflushedBytes, fileCount, metadataBytes);

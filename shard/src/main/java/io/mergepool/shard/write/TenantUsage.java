@@ -16,6 +16,9 @@ final class TenantUsage {
     /** The backlog of the shards whose delta files are not in memory. */
     volatile BacklogSize unloadedSize = BacklogSize.ZERO;
 
+    /** The part of loadedSize.metadataBytes that is keys. */
+    long loadedKeyBytes;
+
     /** The size of the files in the shards' manifests. */
     final AtomicLong storedBytes = new AtomicLong();
 

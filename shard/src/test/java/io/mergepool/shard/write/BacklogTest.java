@@ -76,4 +76,14 @@ class BacklogTest {
 
         assertThat(countAdmittedWrites(small, writeSize)).isEqualTo(26);
     }
+
+    @Test
+    void loadsInheritedKeysOnlyUpToTheirLimit() {
+        backlog.addLoadedKeyBytes(large, 1600);
+
+        assertThat(backlog.canLoadKeyBytes(large, 300)).isTrue();
+        assertThat(backlog.canLoadKeyBytes(large, 400)).isFalse();
+        backlog.addLoadedKeyBytes(large, 300);
+        assertThat(backlog.canLoadKeyBytes(small, 100)).isTrue();
+    }
 }

@@ -2,17 +2,14 @@ package io.mergepool.storage.file;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.common.ValueLimits;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.index.KeyIndexPage;
 import io.mergepool.format.parquet.BaseFileReader;
-import io.mergepool.format.parquet.BaseFileWriter;
 import io.mergepool.format.parquet.ColumnCursor;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.protocol.FileMetadata;
-import io.mergepool.protocol.TypeKind;
 import io.mergepool.storage.cache.CachedFile;
 import io.mergepool.storage.cache.FileCache;
 import io.mergepool.storage.index.IndexedColumns;
@@ -37,9 +34,6 @@ public final class BaseFile extends Segment {
 
     /** In-memory rows use their sequence as their location, which is below this value. */
     private static final long FIRST_FILE_LOCATION = 1L << 62;
-
-    /** The reader or the metadata has one copy of each key, and this class another. */
-    private static final int KEY_COPY_COUNT = 2;
 
     public final FileMetadata metadata;
     public final TableSchema schema;
@@ -156,25 +150,9 @@ public final class BaseFile extends Segment {
         return 2048
                 + schema.columns().size() * (192 + 64 * pageCount)
                 + (pageCount + 2) * 48
-                + KEY_COPY_COUNT * ((long) reader.getPageFirstKeys().data().length + minKey.length + maxKey.length)
+                + KeyMemory.COPY_COUNT
+                        * ((long) reader.getPageFirstKeys().data().length + minKey.length + maxKey.length)
                 + reader.getRowCount() / Byte.SIZE;
-    }
-
-    /** Returns the most heap bytes that page keys take for each byte of a table's rows, once those are merged. */
-    public static double estimatePageKeyRatio(TableSchema schema) {
-        long maxKeyBytes = schema.keyColumnIndexes().stream()
-                .mapToLong(index -> schema.columns().get(index).type().kind() == TypeKind.VARCHAR
-                        ? ValueLimits.MAX_KEY_VALUE_BYTES
-                        : 0)
-                .sum();
-        // A page of whole rows has at least half of the target size.
-        return KEY_COPY_COUNT
-                * Math.min(
-                        1,
-                        2.0
-                                * maxKeyBytes
-                                / BaseFileWriter.computePageBytes(
-                                        schema.columns().size()));
     }
 
     public int getPageRowCount(int pageIndex) {
