@@ -10,7 +10,7 @@ shards to it, before it had read them, and each `CREATE TABLE` moved more.
 
 **Fix:** An update assigns only shards without an owner. A node takes the rest of its share itself (`ShardBalancer`): it asks the
 owners for their shards' backlogs, skips what does not fit in rows, bytes or files, prefetches, checks again, and then changes the
-catalog. It becomes ready when nothing that fits is left, or when an owner has not served a shard for 20 s.
+catalog.
 
 **Cost:** A group stays unbalanced while the pool is down and the backlogs do not fit. Each step has two more calls to each owner.
 The stall was not measured again.

@@ -12,6 +12,7 @@ import io.mergepool.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,23 @@ class BalancingTest {
 
         assertThat(client.queryRows("SELECT count(*) FROM items")).containsExactly(List.of(ROW_COUNT));
         assertThat(readStatus(node).getPeakBacklogRowCount()).isBetween(1L, 250L);
+    }
+
+    @Test
+    void becomesReadyWhileItsShardIsBeingDropped(@TempDir Path otherDirectory) throws Exception {
+        StorageNode node = startReadyNode(ROW_COUNT);
+        StoreGate gate = group.holdRequests("put", "/dropped/");
+        CompletableFuture<?> drop =
+                CompletableFuture.runAsync(() -> connect(firstNode).execute("DROP TABLE items"));
+        gate.arrival().get();
+        node.close();
+        group.setCacheDirectory(otherDirectory);
+
+        StorageNode restartedNode = startReadyNode(ROW_COUNT);
+
+        assertThat(restartedNode.isReady()).isTrue();
+        gate.release().complete(null);
+        drop.get();
     }
 
     @Test

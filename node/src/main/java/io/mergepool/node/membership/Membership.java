@@ -163,7 +163,7 @@ public final class Membership implements AutoCloseable {
                 reportBrokenLinks();
                 peers.pruneConnections();
                 isReconciled = reconciler.reconcileShards();
-                if (isReconciled && !balancer.takeShards()) {
+                if (!balancer.takeShards(reconciler.getMissingShards())) {
                     isReady = true;
                 }
                 if (isRemoved && isReconciled) {

@@ -13,8 +13,10 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.ShardHost;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -39,8 +41,8 @@ final class ShardBalancer {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardBalancer.class);
     private static final Duration MAX_PAUSE = Duration.ofSeconds(2);
     private static final int PAUSE_PER_STEP_DURATION = 2;
-    /** A shard that its owner cannot open must not keep this node from becoming ready. */
-    private static final Duration OWNER_TIMEOUT = Duration.ofSeconds(20);
+    /** Neither a shard that its owner cannot open nor a stream of new tables may keep this node from becoming ready. */
+    private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(20);
 
     private final GroupMember self;
     private final Catalog catalog;
@@ -51,6 +53,11 @@ final class ShardBalancer {
     private CatalogSnapshot plannedSnapshot = CatalogSnapshot.EMPTY;
     private List<ShardId> plannedShards = List.of();
     private @Nullable CompletableFuture<Outcome> step;
+    private @Nullable Outcome lastOutcome;
+    /** What the join or the last step has assigned to this node, until it is served. */
+    private @Nullable Set<ShardId> awaitedShards;
+
+    private @Nullable Long joinDeadlineNanos;
     private boolean isBlocked;
     private long stepStartNanos;
     private long nextStepNanos = System.nanoTime();
@@ -66,16 +73,40 @@ final class ShardBalancer {
     }
 
     /**
-     * Starts the next step if it is due, and returns whether this node has shards left that it can take. Call it while the
-     * node serves all of its shards. Does not block.
+     * Starts the next step if it is due, and returns whether this node is still joining: it has yet to open its first shards, or
+     * has shards left that it can take and is within {@link #JOIN_TIMEOUT}. Does not block.
+     *
+     * @param missingShards those that are assigned to this node and not yet served
      */
-    boolean takeShards() {
+    boolean takeShards(Set<ShardId> missingShards) {
         long nowNanos = System.nanoTime();
+        return advanceSteps(missingShards, nowNanos) && (joinDeadlineNanos == null || nowNanos - joinDeadlineNanos < 0);
+    }
+
+    private boolean advanceSteps(Set<ShardId> missingShards, long nowNanos) {
         if (step != null) {
             if (step.isDone()) {
-                finishStep(step.join(), nowNanos);
+                // Only the next call's missingShards are sure to include those of this step.
+                lastOutcome = step.join();
+                step = null;
+                awaitedShards = null;
+                stepListener.run();
             }
             return true;
+        }
+        // Shards that are assigned later are not awaited, because tables may be created all the time.
+        if (awaitedShards == null) {
+            awaitedShards = new HashSet<>(missingShards);
+        }
+        awaitedShards.retainAll(missingShards);
+        if (!awaitedShards.isEmpty()) {
+            return true;
+        }
+        if (joinDeadlineNanos == null) {
+            joinDeadlineNanos = nowNanos + JOIN_TIMEOUT.toNanos();
+        }
+        if (lastOutcome != null) {
+            finishStep(lastOutcome, nowNanos);
         }
         CatalogSnapshot snapshot = catalog.getSnapshot();
         if (!snapshot.equals(plannedSnapshot)) {
@@ -102,11 +133,11 @@ final class ShardBalancer {
 
     /** The pause after a step is a multiple of its duration, so a busy node takes its share slowly. */
     private void finishStep(Outcome outcome, long nowNanos) {
-        step = null;
+        lastOutcome = null;
         if (outcome == Outcome.MOVED) {
             lastProgressNanos = nowNanos;
         }
-        isBlocked = outcome == Outcome.NO_CAPACITY || nowNanos - lastProgressNanos > OWNER_TIMEOUT.toNanos();
+        isBlocked = outcome == Outcome.NO_CAPACITY;
         long pauseNanos = PAUSE_PER_STEP_DURATION * (nowNanos - Math.min(stepStartNanos, lastProgressNanos));
         nextStepNanos = nowNanos + (isBlocked ? MAX_PAUSE.toNanos() : Math.min(MAX_PAUSE.toNanos(), pauseNanos));
     }

@@ -28,6 +28,7 @@ final class ShardReconciler {
     private final Set<ShardId> busyShards = ConcurrentHashMap.newKeySet();
     private final Set<ShardId> droppedShards = ConcurrentHashMap.newKeySet();
     private final Set<ShardId> failingShards = ConcurrentHashMap.newKeySet();
+    private final Set<ShardId> missingShards = new HashSet<>();
 
     ShardReconciler(Catalog catalog, Peers peers, ShardHost host) {
         this.catalog = catalog;
@@ -41,6 +42,7 @@ final class ShardReconciler {
         Set<ShardId> ownedShards = Set.copyOf(host.getOwnedShards());
         Set<ShardId> assignedShards = new HashSet<>();
         boolean isReconciled = true;
+        missingShards.clear();
         for (CatalogSnapshot.Table table : snapshot.listTables()) {
             List<String> nodeNames = table.entry().getNodeNamesList();
             for (int shardIndex = 0; shardIndex < nodeNames.size(); shardIndex++) {
@@ -56,7 +58,10 @@ final class ShardReconciler {
                     advanceDrop(table, shard);
                 } else if (!ownedShards.contains(shard)) {
                     // A shard that cannot be opened must not keep the node from becoming ready.
-                    isReconciled &= failingShards.contains(shard);
+                    if (!failingShards.contains(shard)) {
+                        isReconciled = false;
+                        missingShards.add(shard);
+                    }
                     startTransition(shard, "acquire", host::acquireShard);
                 }
             }
@@ -70,6 +75,11 @@ final class ShardReconciler {
         droppedShards.retainAll(assignedShards);
         failingShards.retainAll(assignedShards);
         return isReconciled && failingShards.containsAll(busyShards);
+    }
+
+    /** Returns the shards that the last {@link #reconcileShards} found assigned and not yet served. */
+    Set<ShardId> getMissingShards() {
+        return missingShards;
     }
 
     /** Each owner drops its shards. The owner of shard 0 then removes the table from the catalog. */
