@@ -85,6 +85,10 @@ final class SimulatedBucket {
         listeners.add(listener);
     }
 
+    void removeListener(Listener listener) {
+        listeners.remove(listener);
+    }
+
     void setFaultProbability(double probability) {
         faultProbability = probability;
     }

@@ -18,6 +18,7 @@ import io.mergepool.shard.BucketLayout;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
 import io.mergepool.store.StoredMessages;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -100,6 +101,14 @@ class LogDamageTest {
     @Test
     void reportsMissingLastSlotOfIdleStream() {
         String key = crashWithUnflushedRows(Duration.ofMillis(700)).getLast();
+
+        assertFailsUntilRestored(key, () -> deleteObjects(List.of(key)));
+    }
+
+    @Test
+    @ExpectedFailure("No stored object records the commit of the last slot before a crash, so its loss is not detected")
+    void reportsMissingLastSlotAfterImmediateCrash() {
+        String key = crashWithUnflushedRows(Duration.ZERO).getLast();
 
         assertFailsUntilRestored(key, () -> deleteObjects(List.of(key)));
     }
@@ -191,6 +200,24 @@ class LogDamageTest {
         String key = BucketLayout.getManifestKey(SHARD);
 
         assertFailsUntilRestored(key, () -> deleteObjects(List.of(key)));
+    }
+
+    @Test
+    @ExpectedFailure("A manifest that is replaced by an earlier version of itself is taken for the current one")
+    void reportsRolledBackManifest() {
+        String key = BucketLayout.getManifestKey(SHARD);
+        script.upsertRows(1, 1);
+        script.requestCompaction(false);
+        byte[] earlierManifest = bucket.readObject(key).orElseThrow();
+        script.upsertRows(1, 2);
+        script.requestCompaction(false);
+        simulator.advanceTime(ScriptedCluster.COLLECTION_DURATION);
+        script.owner.process.kill();
+        // The checker would take the rollback for an invalid install, before any query.
+        bucket.removeListener(script.cluster.bucketChecker);
+        script.putObject(key, earlierManifest);
+
+        assertFailsOnNewNode(key);
     }
 
     @Test
