@@ -146,6 +146,24 @@ class SelectTest {
     }
 
     @Test
+    void guardedRowInOfKeyColumnsNeedsNoJoinWithoutKey() throws Exception {
+        String sql = """
+                SELECT CASE WHEN amount > 45 THEN 0 WHEN (id - 1, id - 1) IN (SELECT id, id FROM orders) THEN 1 ELSE 2 END
+                FROM orders ORDER BY id""";
+
+        assertThat(server.queryText(sql)).isEqualTo("2;1;1;0");
+        assertThat(server.queryText("EXPLAIN " + sql)).containsOnlyOnce("Join MARK");
+    }
+
+    @Test
+    void quotientOfProductFromSubqueryKeepsItsDigits() throws Exception {
+        assertThat(server.queryText("""
+                WITH t AS (SELECT CAST(id * 2999.99 AS DECIMAL(18, 2)) * CAST(id AS BIGINT) AS amount,
+                                  CAST(id * 1000 AS DECIMAL(18, 2)) AS threshold FROM customers WHERE id = 1)
+                SELECT floor(amount / threshold), round(amount / (threshold + 7700), 2), amount / 7 > threshold FROM t""")).isEqualTo("2|0.34|false");
+    }
+
+    @Test
     void smallQuotientKeepsItsDigitsOrFails() throws Exception {
         String from =
                 " FROM (SELECT CAST(id * 0.000000000001 AS DECIMAL(38, 18)) AS x, id FROM customers) t WHERE id = ";

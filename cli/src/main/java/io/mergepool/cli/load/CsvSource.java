@@ -78,10 +78,19 @@ final class CsvSource implements RowSource {
         List<Character> delimiters = options.delimiter == null ? DELIMITERS : List.of(options.delimiter);
         List<Layout> layouts = new ArrayList<>();
         for (char delimiter : delimiters) {
+            Layout layout;
             try (CsvSource trial =
                     new CsvSource(path, options, matcher, new Layout(delimiter, 0, 0, false), noteSink)) {
-                layouts.add(options.hasNoHeader ? trial.scoreHeaderlessRows() : trial.findHeader());
+                layout = options.hasNoHeader ? trial.scoreHeaderlessRows() : trial.findHeader();
             }
+            if (layout.isPadded() && options.hasNoHeader && layout.score() < 2) {
+                // A quoted delimiter counts as one unless the space before the quote is padding.
+                try (CsvSource trial = new CsvSource(path, options, matcher, layout, noteSink)) {
+                    layout =
+                            new Layout(delimiter, 0, trial.scoreHeaderlessRows().score(), true);
+                }
+            }
+            layouts.add(layout);
         }
         Layout bestLayout = Collections.max(layouts, Comparator.comparingLong(Layout::score));
         List<String> bestDelimiters = layouts.stream()
@@ -103,7 +112,8 @@ final class CsvSource implements RowSource {
     private Layout scoreHeaderlessRows() {
         int columnCount = matcher.getColumnCount();
         int matchCount = 0;
-        boolean isPadded = true;
+        boolean hasPadding = false;
+        boolean lacksPadding = false;
         try {
             for (CsvRecord record = readRecord();
                     record != null && matchCount < SAMPLE_ROW_COUNT;
@@ -112,12 +122,23 @@ final class CsvSource implements RowSource {
                         && record.getFieldCount() > columnCount
                         && record.getFields().stream().skip(columnCount).allMatch(String::isBlank);
                 if (record.getFieldCount() != columnCount && !hasTrailingDelimiters) {
-                    return new Layout(layout.delimiter(), 0, Math.min(1, matchCount), false);
+                    boolean hasPaddedQuote =
+                            record.getFields().stream().skip(1).anyMatch(field -> field.startsWith(" \""));
+                    return new Layout(
+                            layout.delimiter(),
+                            0,
+                            Math.min(1, matchCount),
+                            !lacksPadding && (hasPadding || hasPaddedQuote));
                 }
-                isPadded &= isPadded(record);
+                for (int index = 1; index < record.getFieldCount(); index++) {
+                    // An editor strips the space of an empty last field, so an empty field shows nothing.
+                    boolean isEmpty = record.getField(index).isEmpty() && !quotedFields.get(index);
+                    hasPadding |= isPadded(record, index);
+                    lacksPadding |= !isEmpty && !isPadded(record, index);
+                }
                 matchCount++;
             }
-            return new Layout(layout.delimiter(), 0, matchCount == 0 ? 0 : 2, isPadded);
+            return new Layout(layout.delimiter(), 0, matchCount == 0 ? 0 : 2, hasPadding && !lacksPadding);
         } catch (InvalidInputException _) {
             return new Layout(layout.delimiter(), 0, Math.min(1, matchCount), false);
         }
@@ -148,8 +169,11 @@ final class CsvSource implements RowSource {
 
     private boolean isPadded(CsvRecord record) {
         return record.getFieldCount() > 1
-                && IntStream.range(1, record.getFieldCount())
-                        .allMatch(index -> record.getField(index).startsWith(" ") && !quotedFields.get(index));
+                && IntStream.range(1, record.getFieldCount()).allMatch(index -> isPadded(record, index));
+    }
+
+    private boolean isPadded(CsvRecord record, int index) {
+        return record.getField(index).startsWith(" ") && !quotedFields.get(index);
     }
 
     @Override

@@ -276,6 +276,16 @@ class FileStagerTest {
     }
 
     @Test
+    void removesPaddingWithoutHeaderBesideEmptyFieldsAndQuotedDelimiters() throws IOException {
+        assertThat(stageText(TEXT_SCHEMA, "a1, \"Ann\"\na2,\na3, Cy\n", "--no-header"))
+                .containsExactly(List.of("a1", "Ann"), Arrays.asList("a2", null), List.of("a3", "Cy"));
+        assertThat(stageText(TEXT_SCHEMA, "a1, Ann\na2, \"Smith, Bob\"\n", "--no-header"))
+                .containsExactly(List.of("a1", "Ann"), List.of("a2", "Smith, Bob"));
+        assertThat(stageText(TEXT_SCHEMA, "a2, \"Smith, Bob\"\n", "--no-header"))
+                .containsExactly(List.of("a2", "Smith, Bob"));
+    }
+
+    @Test
     void keepsEveryDigitOfLargeJsonDecimal() throws IOException {
         Schema schema = new Schema(List.of(Field.notNullable("k", new ArrowType.Decimal(30, 2, 128))));
 

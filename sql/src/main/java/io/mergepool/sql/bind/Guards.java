@@ -58,4 +58,13 @@ final class Guards {
                         call.type())
                 : Calls.createCall(ScalarFunction.CASE, call.type(), guard, call, new Constant(null, call.type()));
     }
+
+    /** Returns the value that {@code operand}, a result of {@link #guardOperands}, has where {@code guard} holds. */
+    static Expression removeGuard(Expression operand, Expression guard) {
+        return operand instanceof Call call
+                        && call.function() == ScalarFunction.CASE
+                        && call.arguments().getFirst().equals(guard)
+                ? call.arguments().get(1)
+                : operand;
+    }
 }

@@ -153,7 +153,7 @@ final class RelationBuilder {
                 && context.subqueries.findSubquery(negated.getFirst()) instanceof Subqueries.Match match
                 && !comparesWithExtremes(match)) {
             joinMatches(JoinKind.ANTI, match.relation(), match.condition(), null);
-            return Calls.createPredicate(ScalarFunction.NOT, joinUnknownMatches(match));
+            return Calls.createPredicate(ScalarFunction.NOT, joinUnknownMatches(match, Expression.TRUE));
         }
         return joinCondition(conjunct);
     }
@@ -207,7 +207,8 @@ final class RelationBuilder {
                     Calls.createPredicate(
                             ScalarFunction.OR,
                             joinTrueMatches(match),
-                            Calls.createPredicate(ScalarFunction.AND, joinUnknownMatches(match), Calls.UNKNOWN));
+                            Calls.createPredicate(
+                                    ScalarFunction.AND, joinUnknownMatches(match, use.guard()), Calls.UNKNOWN));
             };
             valuesByUse.put(use, value);
         }
@@ -287,11 +288,11 @@ final class RelationBuilder {
                 ScalarFunction.COALESCE, Calls.createConnective(ScalarFunction.OR, comparisons), Expression.FALSE);
     }
 
-    /** Returns whether the condition is NULL for some row; never NULL. */
-    private Expression joinUnknownMatches(Subqueries.Match match) {
+    /** Returns whether the condition is NULL for some row; never NULL. The result is used only where {@code guard} holds. */
+    private Expression joinUnknownMatches(Subqueries.Match match, Expression guard) {
         List<Expression> operands =
                 match.operands().stream().map(this::joinSubqueries).toList();
-        if (operands.stream().noneMatch(operand -> Relations.isNullable(operand, relation))
+        if (operands.stream().noneMatch(operand -> Relations.isNullable(Guards.removeGuard(operand, guard), relation))
                 && match.columns().stream().noneMatch(column -> Relations.isNullable(column, match.relation()))) {
             return Expression.FALSE;
         }

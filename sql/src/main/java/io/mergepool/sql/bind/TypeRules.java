@@ -28,6 +28,12 @@ final class TypeRules {
     /** A constant divisor may have this many digits before it adds to the scale of a quotient. */
     private static final int QUOTIENT_SPARE_DIGITS = 3;
 
+    /** That of the product of two DECIMAL(18, s) values. */
+    private static final int MIN_WIDE_PRODUCT_PRECISION = 36;
+
+    /** Leaves 12 digits after the point. */
+    private static final int MAX_COLUMN_QUOTIENT_DIGITS = 26;
+
     /** A quotient keeps this many integer digits, which hold any BIGINT. */
     private static final int QUOTIENT_INTEGER_DIGITS = 20;
 
@@ -153,15 +159,15 @@ final class TypeRules {
 
     /**
      * Returns the integer digits of a quotient, negative for leading zeros. A constant shows its size, and a column its
-     * declared one. The precision of a sum or product says little.
+     * declared one. The precision of a sum or product says little, also where a subquery has made it a column.
      */
     private static int countKnownQuotientDigits(Expression dividend, Expression divisor) {
         if (dividend instanceof Constant) {
             return getMagnitude(dividend) - getMagnitude(divisor) + 1;
         }
         int divisorDigits = Math.max(0, getMagnitude(divisor) - 1);
-        return dividend instanceof ColumnReference && dividend.type().precision() < ColumnType.MAX_PRECISION
-                ? countIntegerDigits(dividend) - divisorDigits
+        return dividend instanceof ColumnReference && dividend.type().precision() < MIN_WIDE_PRODUCT_PRECISION
+                ? Math.min(countIntegerDigits(dividend) - divisorDigits, MAX_COLUMN_QUOTIENT_DIGITS)
                 : 0;
     }
 
