@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** `SelectTest.guardedRowInOfKeyColumnsNeedsNoJoinWithoutKey`.
+**Test:** `SelectTest.guardedInOfKeyColumnsNeedsNoJoinWithoutKey`.

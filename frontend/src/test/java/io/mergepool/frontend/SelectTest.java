@@ -146,13 +146,24 @@ class SelectTest {
     }
 
     @Test
-    void guardedRowInOfKeyColumnsNeedsNoJoinWithoutKey() throws Exception {
+    void guardedInOfKeyColumnsNeedsNoJoinWithoutKey() throws Exception {
         String sql = """
-                SELECT CASE WHEN amount > 45 THEN 0 WHEN (id - 1, id - 1) IN (SELECT id, id FROM orders) THEN 1 ELSE 2 END
-                FROM orders ORDER BY id""";
+                SELECT CASE WHEN amount > 45 THEN 0
+                            WHEN id - id / id IN (SELECT p.id FROM orders p WHERE p.amount < o.amount) THEN 1 ELSE 2 END
+                FROM orders o ORDER BY id""";
 
         assertThat(server.queryText(sql)).isEqualTo("2;1;1;0");
         assertThat(server.queryText("EXPLAIN " + sql)).containsOnlyOnce("Join MARK");
+    }
+
+    @Test
+    void plansManyCorrelatedSubqueriesThatCanOnlyOverflow() throws Exception {
+        String lookups = IntStream.range(0, 12)
+                .mapToObj("(SELECT max(amount) FROM orders o WHERE o.id = c.id + 10 - %d)"::formatted)
+                .collect(Collectors.joining(", "));
+
+        assertThat(server.queryText("SELECT coalesce(" + lookups + ") FROM customers c"))
+                .isEqualTo("50;50;50");
     }
 
     @Test

@@ -60,6 +60,8 @@ class ConcurrentMutationsTest {
             4 | 57 | UPDATE t SET n = n + (SELECT amount FROM bonuses b WHERE b.k = t.n)
             4 | 57 | UPDATE t SET n = n + amount FROM bonuses b WHERE b.k = t.n
             4 | 51 | UPDATE t SET n = n + 1 WHERE EXISTS (SELECT 1 FROM bonuses b WHERE b.k = t.n)
+            4 | 7  | UPDATE t SET n = CASE WHEN n = 0 THEN 1 ELSE (SELECT 7 / amount FROM bonuses b WHERE b.k = t.k) END
+            1 | 7  | UPDATE t SET n = coalesce(nullif(n + 1, 51), (SELECT 7 / amount FROM bonuses b WHERE b.k = t.k))
             1 | 57 | UPDATE t SET n = n + (SELECT amount FROM bonuses b WHERE b.k = t.n)
             1 | 51 | UPDATE t SET n = 1 + (SELECT max(u.n) FROM t u WHERE u.n = t.n)
             """)

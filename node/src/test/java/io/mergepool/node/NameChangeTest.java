@@ -91,6 +91,20 @@ class NameChangeTest {
     }
 
     @Test
+    void recordedStatementDoesNotFollowReplacedColumn() {
+        first.execute("CREATE TABLE t (k INT PRIMARY KEY, is_obsolete BOOLEAN, is_next BOOLEAN)");
+        group.runBeforeNextStatementRecord(() -> {
+            second.execute("ALTER TABLE t RENAME COLUMN is_obsolete TO was_obsolete");
+            second.execute("ALTER TABLE t RENAME COLUMN is_next TO is_obsolete");
+            second.execute("INSERT INTO t (k, was_obsolete, is_obsolete) VALUES (1, true, false)");
+        });
+
+        assertFails(ErrorCode.PARTLY_APPLIED, () -> first.executeWithId("p", 1, "DELETE FROM t WHERE is_obsolete"));
+
+        assertThat(first.queryRows("SELECT k FROM t")).containsExactly(List.of(1));
+    }
+
+    @Test
     void renameAndWritesUnderNewNameWaitForRunningTruncate() throws Exception {
         first.execute("CREATE TABLE staging (k INT PRIMARY KEY) WITH (shard_count = 1)");
         // Opens the shard. Without rows to flush, only the TRUNCATE writes its manifest afterwards.

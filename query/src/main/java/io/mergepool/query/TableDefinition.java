@@ -3,6 +3,7 @@ package io.mergepool.query;
 import io.mergepool.format.Column;
 import io.mergepool.format.TableSchema;
 import io.mergepool.protocol.SchemaMessage;
+import java.util.List;
 
 /** A catalog entry. Immutable for a given tableId. */
 public record TableDefinition(String tenantName, String name, long tableId, TableSchema schema, int shardCount) {
@@ -23,5 +24,18 @@ public record TableDefinition(String tenantName, String name, long tableId, Tabl
                                     .build());
         }
         return new TableDefinition(tenantName, name, tableId, TableSchema.fromMessage(matched.build()), shardCount);
+    }
+
+    /** Returns this definition with {@code columnNames}, which its leading columns once had. Further columns are hidden. */
+    public TableDefinition renameColumns(List<String> columnNames) {
+        if (columnNames.equals(schema.columns().stream().map(Column::name).toList())) {
+            return this;
+        }
+        SchemaMessage.Builder renamed = schema.toMessage().toBuilder();
+        for (int index = 0; index < renamed.getColumnsCount(); index++) {
+            renamed.getColumnsBuilder(index)
+                    .setName(index < columnNames.size() ? columnNames.get(index) : Column.createHiddenName(index));
+        }
+        return new TableDefinition(tenantName, name, tableId, TableSchema.fromMessage(renamed.build()), shardCount);
     }
 }

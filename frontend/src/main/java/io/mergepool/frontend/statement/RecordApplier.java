@@ -92,7 +92,10 @@ record RecordApplier(
     }
 
     private long changeRows(StatementRecord record) {
-        TableDefinition table = getTable(record);
+        // The warehouse refuses a change if one of these names now belongs to another column.
+        TableDefinition table = record.getColumnNamesCount() == 0
+                ? getTable(record)
+                : getTable(record).renameColumns(record.getColumnNamesList());
         try (PartApplier applier =
                 new PartApplier(session, table, services.producers(), requestId).requireCompletion()) {
             return applyParts(record, applier);

@@ -61,6 +61,7 @@ record RecordEvaluator(
     private StatementRecord.Builder stageChanges(
             TableDefinition table, BiConsumer<StatementRecord.Builder, PartStager> evaluation) {
         StatementRecord.Builder record = createRecord(table.name(), table.tableId());
+        table.schema().columns().forEach(column -> record.addColumnNames(column.name()));
         PartStager parts =
                 new PartStager(store, requestId != null, store.getPartPrefix(session.tenantName(), record.build()));
         try {

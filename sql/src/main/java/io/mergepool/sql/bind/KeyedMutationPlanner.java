@@ -60,6 +60,8 @@ final class KeyedMutationPlanner {
             builder.joinLateral(JoinKind.INNER, joinedTables);
         }
         builder.addFilter(Expressions.combineConjuncts(queryConjuncts));
+        // These depend on the row only through the inputs of subqueries, which the preconditions already compare.
+        var _ = builder.takeGuards();
         List<Expression> joinedConjuncts =
                 mixedConjuncts.stream().map(builder::joinSubqueries).toList();
         if (!joinedConjuncts.isEmpty()) {
@@ -81,6 +83,13 @@ final class KeyedMutationPlanner {
         }
         Map<Integer, Expression> assignments = new TreeMap<>(change.assignments());
         assignments.replaceAll((_, value) -> extractArguments(builder.joinSubqueries(value)));
+        // The owner may take another branch of a CASE, whose subquery the query has not evaluated for that row.
+        for (Expression guard : builder.takeGuards()) {
+            if (Relations.readsAny(guard, nonKeyIds)) {
+                preconditions.add(Calls.createPredicate(
+                        ScalarFunction.CASE, extractArguments(guard), addArgument(guard), Expression.TRUE));
+            }
+        }
         return new StatementPlan.KeyedMutation(
                 table,
                 context.createPlan(

@@ -20,9 +20,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -36,6 +38,7 @@ final class RelationBuilder {
     private final BindContext context;
     private final Map<Expression, ColumnReference> columnsByExpression = new HashMap<>();
     private final Map<SubqueryUse, Expression> valuesByUse = new HashMap<>();
+    private final Set<Expression> guards = new LinkedHashSet<>();
     private final Map<ColumnReference, Expression> pendingColumns = new LinkedHashMap<>();
     private Relation relation;
 
@@ -189,6 +192,16 @@ final class RelationBuilder {
         return new Call(call.function(), arguments, call.type());
     }
 
+    /**
+     * Returns the guards of the subqueries that were joined since the last call. A subquery's value is meaningless for a row
+     * on which its guard does not hold.
+     */
+    List<Expression> takeGuards() {
+        List<Expression> taken = List.copyOf(guards);
+        guards.clear();
+        return taken;
+    }
+
     private Expression joinPlaceholder(ColumnReference column, Supplier<Expression> guard) {
         Subqueries.Subquery subquery = context.subqueries.findSubquery(column);
         if (subquery == null) {
@@ -211,6 +224,7 @@ final class RelationBuilder {
                                     ScalarFunction.AND, joinUnknownMatches(match, use.guard()), Calls.UNKNOWN));
             };
             valuesByUse.put(use, value);
+            guards.add(use.guard());
         }
         context.countCopy(Operand.of(value));
         return value;

@@ -8,6 +8,7 @@ import io.mergepool.query.expression.Expression.ColumnReference;
 import io.mergepool.query.expression.Expressions;
 import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.sql.optimize.SubqueryGuard;
+import io.mergepool.sql.relation.Calls;
 import io.mergepool.sql.relation.ColumnAllocator;
 import io.mergepool.sql.relation.Relation;
 import io.mergepool.sql.relation.Relations;
@@ -66,7 +67,7 @@ final class Subqueries {
             case Scalar scalar -> SubqueryGuard.needsGuard(scalar.relation(), scalar.value());
             case Match match ->
                 SubqueryGuard.needsGuard(match.relation())
-                        || Expressions.canFail(match.condition())
+                        || Calls.isPartial(match.condition())
                         || !listPlaceholders(match.condition()).isEmpty();
         };
     }

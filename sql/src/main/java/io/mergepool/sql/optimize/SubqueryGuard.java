@@ -3,7 +3,6 @@ package io.mergepool.sql.optimize;
 import io.mergepool.format.ColumnType;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.ColumnReference;
-import io.mergepool.query.expression.Expressions;
 import io.mergepool.query.plan.AggregateCall;
 import io.mergepool.sql.relation.Calls;
 import io.mergepool.sql.relation.ColumnAllocator;
@@ -29,12 +28,12 @@ public final class SubqueryGuard {
             return false;
         }
         for (Expression expression : Relations.getExpressions(relation)) {
-            if (Expressions.canFail(expression)) {
+            // A guard multiplies a subquery's work, so a mere chance of overflow, as in day - 1, gets none.
+            if (Calls.isPartial(expression)) {
                 BitSet inputIds = new BitSet();
                 relation.getInputs().forEach(input -> inputIds.or(input.getColumnIds()));
                 // A condition on the subquery's own columns is evaluated in its scan, before any guard.
-                if (!Relations.readsOnly(expression, inputIds)
-                        || (relation instanceof Relation.Compute && Calls.isPartial(expression))) {
+                if (!Relations.readsOnly(expression, inputIds) || relation instanceof Relation.Compute) {
                     return true;
                 }
             }
