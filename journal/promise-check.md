@@ -133,6 +133,36 @@ Read without a finding: the request ledger and its runs, the plan cache, the rea
 read path, and partition drops against flushes and merges. Tables of 0.1.0 also took partition drops, added columns and
 swapped key column names before their first merge, with 1,377 comparisons against SQLite and no difference.
 
+## Runs on one machine
+
+The checker passed at 63109b80 while the bugs of repeats, subqueries and open calls existed, so it gained six scenarios and one on
+open calls. `local_run.py` starts the processes and injects the faults. Each JVM has its default options, and `-XX:MaxRAM` and
+`-XX:ActiveProcessorCount` give it the size of a small machine.
+
+**No run passed, and none had an idle machine.** Other work kept the 32 cores at the load averages below, so the gaps say little about
+the product, and the gap limits are unverified for 0.3.0.
+
+| Product | Nodes, bound, faults | Load average | Checked rows; scenario requests | Result |
+|---|---|---|---|---|
+| 63109b80 | 3, 30,000 rows, none, for 80 s | About 75 | 404,153; 5,554 | 194 wrong results. Every new scenario failed except `refused-versions`, whose bug 090da4d had fixed |
+| 79cc3525 | 4, 30,000 rows, all 14 | 67 to 134 | 1,868,223; 78,668 | The first three findings below, and 5 gaps |
+| 0c46ed35 | 4, 30,000 rows, the first 5 | 130 to 160 | 2,275,180; 73,134 | No wrong result or unexpected error. The fourth finding ended the run. 20 gaps, some in the fifth fault, which was not recorded |
+| e24d09b4 | 16, the default, 7 | 130 to 250 | 1,657,648; 24,093 | No wrong result, unexpected error or exit. 27 gaps, and 24 times a node was not healthy within 90 s |
+
+In the last run, requests stalled for 27 s around the blob leader's partition, 96 s around the split, 23 s without a fault, and 160 s
+around the outage of all servers. After that outage the blob servers kept missing each other's heartbeats and changing their leader. CPU
+starvation is the suspected cause; it was not isolated.
+
+| Finding | State |
+|---|---|
+| After a rename, `PARTLY_APPLIED` was not stored, so a later attempt applied the statement once the name had returned | Fixed |
+| After a restart of all nodes, queries through one node hung for good; one `UPDATE` had hung since an earlier restart. Heap dumps showed a peer's stream that never received its first message | 46d42279 fixes the loss of that message |
+| One repeat of a batch, 43 ms after its acknowledgement, was refused at the bound | **Open.** The owner had probably not yet received the batch from the log. 1,094 immediate repeats without a fault did not reproduce it |
+| While tables were created and dropped, a rejoined node failed `/health` for 160 s and more | Changed by 072084a3, which none of these runs had |
+
+Counting every `CANCELLED` as a violation gave false ones, on attempts with timeouts of milliseconds: the server resets a stream at its
+deadline, which can precede the client's timer. It is a violation only before the deadline.
+
 ## Tests that changed since d327972
 
 | Change | Verdict |
@@ -140,7 +170,7 @@ swapped key column names before their first merge, with 1,377 comparisons agains
 | `LimitsTest` runs its string queries and its streamed result under 8 MiB instead of 1 MiB | Weaker by that factor: a streaming query may now hold 8 MiB. The result is still five times the limit. The 1 MiB case remains for integer keys, three of its queries with six times the rows, and each operator must still fail |
 | `LimitsTest` no longer tests the node's limit | Its class is gone. The `memory` module tests the tree that replaced it |
 | Six safety rules were removed | Four belonged to the per-node log. Two of those have successors for streams, and two now guard only the recovery of version 1, which the simulation does not run and the upgrade in this check does. The two about a graceful move are no longer needed, because the next owner replays the stream. A partition drop does need that flush, and no rule said so; one was added |
-| The checker accepts a refused repeat of a batch from before the upgrade | A real loss against 0.1.0, which acknowledged those. The changelog states it |
+| The checker accepted a refused repeat of a batch from before the upgrade | A real loss against 0.1.0, which acknowledged those. It is a violation again; see [weakened-tests.md](weakened-tests.md) |
 | The checker's gap limits and timeouts, and the existing workloads | Unchanged |
 
 ## Wrong guesses

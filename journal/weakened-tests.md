@@ -37,4 +37,9 @@ not listed.
 | `MergepoolClientTest` matches the start of one error message, which has a new suffix | Slightly weaker; the number of attempts is still exact |
 | `StatementStoreTest` lists only `statements/` | As strict for records and parts. The store also keeps one permanent object beside that prefix |
 | `EngineGroup.waitUntilIdle` also waits for queries of peer links | Stricter |
-| The simulation's removals follow the changed code | No rule was deleted |
+| `GrpcListenerTest` expects the oldest waiting connection to be closed instead of the newest | As strict: it also checks the number of open connections |
+| `PlacementTest` follows the balancing in steps | As strict. The prediction that one test covered no longer exists, and the test of a member that left is part of another |
+| `MutationConflictTest` holds the log while two statements are evaluated | Stricter: it forces the conflict |
+| A timeout in `NodeGroupTest` rose from 120 to 180 s, `TestGroup` gave a restarted node an empty cache, and `GroupLogTest` accepted a range of rows | **Restored**, all three |
+| The storage module's `RandomTable` always has a partition column | **Weaker.** Its model tests gain partition drops, but no longer run a table without that column |
+| The simulation's removals follow the changed code | Every rule of 63109b80 remains |
