@@ -19,11 +19,14 @@ import io.mergepool.query.Warehouse;
 import io.mergepool.sql.bind.StatementPlanner;
 import io.mergepool.sql.parse.SqlParser;
 import io.mergepool.store.InMemoryObjectStore;
+import io.mergepool.store.ObjectStore;
 import io.mergepool.testsupport.ExpectedFailure;
 import java.lang.reflect.InvocationTargetException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -41,11 +44,15 @@ class UpdateExecutionTest {
 
     private static final String DIVISION_SQL = "INSERT INTO t (k) SELECT 10 / n FROM t";
 
+    /** Its row is too large for the record, so it is staged as one part. */
+    private static final String STAGED_SQL = "INSERT INTO texts SELECT k, '%s' FROM t".formatted("x".repeat(300_000));
+
     /** Supplies the error that replaces the response to the next applied change. */
     private final AtomicReference<Supplier<MergepoolException>> nextError = new AtomicReference<>();
 
     private Instant now = Instant.parse("2027-01-01T00:00:00Z");
-    private final StatementStore store = new StatementStore(new InMemoryObjectStore(), "statements/", () -> now);
+    private final InMemoryObjectStore bucket = new InMemoryObjectStore();
+    private final StatementStore store = new StatementStore(bucket, "statements/", () -> now);
     private SqlServerFixture server;
     private boolean isCancelled;
 
@@ -62,6 +69,11 @@ class UpdateExecutionTest {
     }
 
     private long executeUpdate(String sql, RequestId requestId) {
+        return createAttempt(sql, requestId).executeUpdate();
+    }
+
+    /** The attempt has read the statement's record when this returns. */
+    private UpdateExecution createAttempt(String sql, RequestId requestId) {
         Warehouse warehouse = Reflection.newProxy(Warehouse.class, (_, method, arguments) -> {
             Object result;
             try {
@@ -76,17 +88,16 @@ class UpdateExecutionTest {
         Session session = new Session(
                 warehouse, server.queries, SqlLimits.createDefault(), server.memory, "acme", () -> isCancelled);
         return new UpdateExecution(
-                        session,
-                        new UpdateServices(store, new ProducerPool()),
-                        requestId,
-                        OptionalLong.empty(),
-                        () -> new UpdateEvaluator(session, sql)
-                                .toPlannedUpdate(StatementPlanner.planStatement(
-                                        SqlParser.parseStatement(sql),
-                                        new SessionCatalog(session),
-                                        Collections.singletonList(new Object[0]),
-                                        now)))
-                .executeUpdate();
+                session,
+                new UpdateServices(store, new ProducerPool()),
+                requestId,
+                OptionalLong.empty(),
+                () -> new UpdateEvaluator(session, sql)
+                        .toPlannedUpdate(StatementPlanner.planStatement(
+                                SqlParser.parseStatement(sql),
+                                new SessionCatalog(session),
+                                Collections.singletonList(new Object[0]),
+                                now)));
     }
 
     private static void assertFails(ErrorCode expectedCode, Runnable call) {
@@ -126,6 +137,45 @@ class UpdateExecutionTest {
         executeUpdate(sql, REQUEST_ID);
 
         assertThat(server.queryText("SELECT at FROM t")).isEqualTo("2027-01-01T00:00");
+    }
+
+    /** Leaves the committed record of {@link #STAGED_SQL} unapplied, and returns the key of its part. */
+    private String interruptStagedStatement() throws Exception {
+        server.executeUpdate("CREATE TABLE texts (k BIGINT PRIMARY KEY, content VARCHAR)");
+        server.warehouse.writeError = new MergepoolException(ErrorCode.UNAVAILABLE, "The owner has stopped");
+        assertFails(ErrorCode.UNAVAILABLE, () -> executeUpdate(STAGED_SQL, REQUEST_ID));
+        server.warehouse.writeError = null;
+        server.warehouse.appliedRequestIds.clear();
+        return bucket.list("statements/").join().stream()
+                .map(ObjectStore.ObjectSummary::key)
+                .filter(key -> key.contains("/parts/"))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsMissingOrDamagedPartAsFinalError(boolean isMissing) throws Exception {
+        String key = interruptStagedStatement();
+        (isMissing ? bucket.delete(List.of(key)) : bucket.put(key, ByteBuffer.allocate(50))).join();
+
+        for (int index = 0; index < 2; index++) {
+            assertThatThrownBy(() -> executeUpdate(STAGED_SQL, REQUEST_ID))
+                    .hasMessageContainingAll(key, "0 of its 1 parts", "may have applied more")
+                    .matches(error -> MergepoolException.hasCode(error, ErrorCode.PARTLY_APPLIED));
+        }
+        assertThat(server.queryText("SELECT count(*) FROM texts")).isEqualTo("0");
+    }
+
+    @Test
+    void returnsRowCountOfAnotherAttemptThatHasDeletedThePart() throws Exception {
+        String key = interruptStagedStatement();
+        UpdateExecution slowAttempt = createAttempt(STAGED_SQL, REQUEST_ID);
+        executeUpdate(STAGED_SQL, REQUEST_ID);
+        assertThat(bucket.get(key).join()).isEmpty();
+
+        assertThat(slowAttempt.executeUpdate()).isEqualTo(1);
+        assertThat(executeUpdate(STAGED_SQL, REQUEST_ID)).isEqualTo(1);
     }
 
     /** The warehouse never forgets a request id. */

@@ -16,7 +16,6 @@ import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.StaleNameException;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.value.SqlErrors;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -130,10 +129,7 @@ record RecordApplier(
         try (MemoryReservation memory = session.memory().createReservation(session.tenantName(), MemoryUse.STATEMENT)) {
             for (int index = 0; index < Math.max(1, changes.getPartCount()); index++) {
                 int partIndex = index;
-                ByteString part = applier.callWithRetries(() -> readPart(changes, partIndex, memory))
-                        .orElseThrow(() -> new MergepoolException(
-                                ErrorCode.UNAVAILABLE,
-                                "Another attempt has completed the statement; repeat it for the result"));
+                ByteString part = applier.callWithRetries(() -> readPart(changes, partIndex, memory));
                 if (changes.getIsMutation()) {
                     rowCount += applier.applyMutation(part, changes.getIsAtomic(), skippedRows);
                 } else {
@@ -145,10 +141,30 @@ record RecordApplier(
         return rowCount;
     }
 
-    private Optional<ByteString> readPart(StatementRecord.Changes changes, int partIndex, MemoryReservation memory) {
+    /**
+     * Fails with PARTLY_APPLIED if the part is missing or damaged. An attempt deletes the parts only after it has replaced the
+     * record, so in that case the caller's conditional write of this failure returns the newer record.
+     */
+    private ByteString readPart(StatementRecord.Changes changes, int partIndex, MemoryReservation memory) {
         memory.reserveBytes(RowStager.COPY_COUNT * changes.getMaxPartBytes() - memory.getUsedBytes());
-        return changes.getPartCount() == 0
-                ? Optional.of(changes.getInlinePart())
-                : services.store().readPart(changes.getPartPrefix(), partIndex);
+        if (changes.getPartCount() == 0) {
+            return changes.getInlinePart();
+        }
+        try {
+            return services.store().readPart(changes.getPartPrefix(), partIndex);
+        } catch (MergepoolException error) {
+            if (error.getCode() != ErrorCode.CORRUPT_DATA) {
+                throw error;
+            }
+            throw new MergepoolException(
+                    ErrorCode.PARTLY_APPLIED,
+                    "The statement cannot read its staged rows. The first %d of its %d parts are applied%s: %s"
+                            .formatted(
+                                    partIndex,
+                                    changes.getPartCount(),
+                                    requestId == null ? "" : ", and another attempt may have applied more",
+                                    error.getMessage()),
+                    error);
+        }
     }
 }

@@ -184,12 +184,13 @@ public final class StatementStore {
                         StagedPart.newBuilder().setContent(content).build()))));
     }
 
-    /** Returns nothing if the part is deleted, because another attempt has completed the statement. */
-    Optional<ByteString> readPart(String partPrefix, int partIndex) {
+    /** Fails with CORRUPT_DATA if the part is damaged or missing, also if another attempt has deleted it. */
+    ByteString readPart(String partPrefix, int partIndex) {
         String key = partPrefix + partIndex;
         return awaitResponse(store.get(key))
                 .map(object -> StoredMessages.decodeMessage(key, object.body(), StagedPart.parser())
-                        .getContent());
+                        .getContent())
+                .orElseThrow(() -> new MergepoolException(ErrorCode.CORRUPT_DATA, "Object " + key + " is missing"));
     }
 
     /** Does not wait. What this fails to delete expires. */

@@ -149,7 +149,7 @@ public final class UpdateExecution {
                 decision.releaseRecord();
                 return decision.abortStatement(error);
             }
-            // Another attempt may have applied some of the record before its table was renamed.
+            // Another attempt may have applied some of the record before its table was renamed or a part was lost.
             MergepoolException failure = ShardOutcome.requireRepeat(error);
             if (requestId == null || failure.getCode() != ErrorCode.PARTLY_APPLIED) {
                 throw cause;
