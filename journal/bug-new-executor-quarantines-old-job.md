@@ -8,7 +8,7 @@
 
 **Fix:** The executor gives up a job without a group name, which only 0.1.0 sends, as unreachable.
 
-**Other attempts and options:** A version field in the grant would also be absent from 0.2.0's, whose files are unchanged, and force all groups of a pool to be upgraded together.
+**Other attempts and options:** A version field in the grant is not needed, because nodes check the executor's version from 0.2.0 on.
 
 **Cost:** One attempt number for each try.
 

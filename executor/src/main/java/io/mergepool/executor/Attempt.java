@@ -6,7 +6,6 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.EventLoop;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.format.parquet.BaseFiles;
 import io.mergepool.protocol.AssignmentEnd;
 import io.mergepool.protocol.AttemptGrant;
 import io.mergepool.protocol.BeginAttemptRequest;
@@ -15,6 +14,7 @@ import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.JobDescriptor;
 import io.mergepool.protocol.RenewAttemptRequest;
 import io.mergepool.protocol.ReportAttemptRequest;
+import io.mergepool.store.StoredMessages;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -93,7 +93,7 @@ final class Attempt {
                 owner.beginAttempt(BeginAttemptRequest.newBuilder()
                         .setJobId(job.getJobId())
                         .setExecutorName(executorName)
-                        .setFormatVersion(BaseFiles.FORMAT_VERSION)
+                        .setFormatVersion(StoredMessages.FORMAT_VERSION)
                         .build()),
                 newGrant -> startWork(newGrant, requestTime),
                 error -> {
@@ -149,7 +149,7 @@ final class Attempt {
             reportError(new MergepoolException(
                     ErrorCode.UNAVAILABLE,
                     "The storage node reads only format version 1, but this executor writes version "
-                            + BaseFiles.FORMAT_VERSION));
+                            + StoredMessages.FORMAT_VERSION));
             return;
         }
         if (isInterruptRequested) {

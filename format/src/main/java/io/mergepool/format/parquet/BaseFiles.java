@@ -16,9 +16,6 @@ import java.util.stream.IntStream;
 
 /** Converts between a whole base file and one batch. */
 public final class BaseFiles {
-    /** The version of the files that this build writes. An executor and a storage node must agree on it. */
-    public static final int FORMAT_VERSION = FileIndex.FORMAT_VERSION;
-
     private static final int BATCH_ROW_COUNT = 65_536;
 
     /** The rows of a base file, with their tombstone flags, and the sequence of each. */

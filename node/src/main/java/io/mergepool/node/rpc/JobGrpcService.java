@@ -3,7 +3,6 @@ package io.mergepool.node.rpc;
 import io.grpc.stub.StreamObserver;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.format.parquet.BaseFiles;
 import io.mergepool.protocol.AttemptGrant;
 import io.mergepool.protocol.BeginAttemptRequest;
 import io.mergepool.protocol.JobServiceGrpc;
@@ -12,6 +11,7 @@ import io.mergepool.protocol.RenewAttemptResponse;
 import io.mergepool.protocol.ReportAttemptRequest;
 import io.mergepool.protocol.ReportAttemptResponse;
 import io.mergepool.shard.ShardHost;
+import io.mergepool.store.StoredMessages;
 
 /** The calls from executors. No method blocks. */
 public final class JobGrpcService extends JobServiceGrpc.JobServiceImplBase {
@@ -25,14 +25,14 @@ public final class JobGrpcService extends JobServiceGrpc.JobServiceImplBase {
     public void beginAttempt(BeginAttemptRequest request, StreamObserver<AttemptGrant> observer) {
         Futures.respondLater(observer, () -> {
             // Any code but FENCED makes the pool offer the job to another executor.
-            if (request.getFormatVersion() != BaseFiles.FORMAT_VERSION) {
+            if (request.getFormatVersion() != StoredMessages.FORMAT_VERSION) {
                 throw new MergepoolException(
                         ErrorCode.INVALID_ARGUMENT,
                         "Executor %s writes format version %d, but this node requires version %d; run the same release on both"
                                 .formatted(
                                         request.getExecutorName(),
                                         Math.max(1, request.getFormatVersion()),
-                                        BaseFiles.FORMAT_VERSION));
+                                        StoredMessages.FORMAT_VERSION));
             }
             return host.beginAttempt(request);
         });
