@@ -139,7 +139,7 @@ The checker passed at 63109b80 while the bugs of repeats, subqueries and open ca
 open calls. `local_run.py` starts the processes and injects the faults. Each JVM has its default options, and `-XX:MaxRAM` and
 `-XX:ActiveProcessorCount` give it the size of a small machine.
 
-**No run passed, and none had an idle machine.** Other work kept the 32 cores at the load averages below, so the gaps say little about
+**Only a short run with one fault passed, and none had an idle machine.** Other work kept the 32 cores at the load averages below, so the gaps say little about
 the product, and the gap limits are unverified for 0.3.0.
 
 | Product | Nodes, bound, faults | Load average | Checked rows; scenario requests | Result |
@@ -148,8 +148,9 @@ the product, and the gap limits are unverified for 0.3.0.
 | 79cc3525 | 4, 30,000 rows, all 14 | 67 to 134 | 1,868,223; 78,668 | The first three findings below, and 5 gaps |
 | 0c46ed35 | 4, 30,000 rows, the first 5 | 130 to 160 | 2,275,180; 73,134 | No wrong result or unexpected error. The fourth finding ended the run. 20 gaps, some in the fifth fault, which was not recorded |
 | e24d09b4 | 16, the default, 7 | 130 to 250 | 1,657,648; 24,093 | No wrong result, unexpected error or exit. 27 gaps, and 24 times a node was not healthy within 90 s |
+| d71e3d68 | 4, 30,000 rows, one killed node, for 70 s | About 80 | 345,213; 14,756 | Passed |
 
-In the last run, requests stalled for 27 s around the blob leader's partition, 96 s around the split, 23 s without a fault, and 160 s
+With 16 nodes, requests stalled for 27 s around the blob leader's partition, 96 s around the split, 23 s without a fault, and 160 s
 around the outage of all servers. After that outage the blob servers kept missing each other's heartbeats and changing their leader. CPU
 starvation is the suspected cause; it was not isolated.
 
@@ -158,7 +159,7 @@ starvation is the suspected cause; it was not isolated.
 | After a rename, `PARTLY_APPLIED` was not stored, so a later attempt applied the statement once the name had returned | Fixed |
 | After a restart of all nodes, queries through one node hung for good; one `UPDATE` had hung since an earlier restart. Heap dumps showed a peer's stream that never received its first message | 46d42279 fixes the loss of that message |
 | One repeat of a batch, 43 ms after its acknowledgement, was refused at the bound | **Open.** The owner had probably not yet received the batch from the log. 1,094 immediate repeats without a fault did not reproduce it |
-| While tables were created and dropped, a rejoined node failed `/health` for 160 s and more | Changed by 072084a3, which none of these runs had |
+| While tables were created and dropped, a rejoined node failed `/health` for 160 s and more | 072084a3 bounds that wait. Only the last run had it: its node was healthy about 29 s after its start |
 
 Counting every `CANCELLED` as a violation gave false ones, on attempts with timeouts of milliseconds: the server resets a stream at its
 deadline, which can precede the client's timer. It is a violation only before the deadline.
