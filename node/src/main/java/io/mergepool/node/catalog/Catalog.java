@@ -7,6 +7,8 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.node.membership.Placement;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.GroupCatalog;
+import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.wal.GroupLog;
 import io.mergepool.store.ObjectStore;
 import io.mergepool.store.ObjectStore.StoredObject;
 import io.mergepool.store.RetryingStore;
@@ -26,6 +28,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A node's copy of its group's catalog object, and compare-and-swap updates of that object. Thread-safe. */
@@ -36,6 +39,7 @@ public final class Catalog implements AutoCloseable {
     private record Update(
             BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change, CompletableFuture<CatalogSnapshot> result) {}
 
+    private final String groupName;
     private final String key;
     private final EventLoop loop;
     private final RetryingStore store;
@@ -53,6 +57,7 @@ public final class Catalog implements AutoCloseable {
     public Catalog(String groupName, ObjectStore store, EventLoop loop) {
         String prefix =
                 Hashing.crc32c().hashString(groupName, StandardCharsets.UTF_8).toString();
+        this.groupName = groupName;
         this.key = "%s/catalog/%s".formatted(prefix.substring(0, 4), groupName);
         this.loop = loop;
         this.store = new RetryingStore(store, loop, RandomGenerator.getDefault());
@@ -243,7 +248,7 @@ public final class Catalog implements AutoCloseable {
         }
         isReading = true;
         nextRead = null;
-        var _ = store.get(key).thenApply(this::acceptObject).whenComplete((current, error) -> {
+        var _ = readObject().thenApply(this::acceptObject).whenComplete((current, error) -> {
             isReading = false;
             if (error == null) {
                 read.complete(current);
@@ -251,6 +256,37 @@ public final class Catalog implements AutoCloseable {
                 read.completeExceptionally(error);
             }
             startNextRead();
+        });
+    }
+
+    /** Returns empty for a new group. Fails with CORRUPT_DATA if the object is absent although the group has a log. */
+    private CompletableFuture<Optional<StoredObject>> readObject() {
+        return store.get(key)
+                .thenCompose(object -> object.isPresent()
+                        ? CompletableFuture.completedFuture(object)
+                        : hasLogObjects()
+                                .thenCompose(hasLog ->
+                                        hasLog ? readRequiredObject() : CompletableFuture.completedFuture(object)));
+    }
+
+    /** A stream is created only for a shard of a stored catalog. A lease, in contrast, precedes the first catalog. */
+    private CompletableFuture<Boolean> hasLogObjects() {
+        return Futures.collectResults(IntStream.range(0, GroupLog.MAX_STREAM_COUNT)
+                        .mapToObj(streamIndex -> store.list(BucketLayout.getStreamPrefix(groupName, streamIndex)))
+                        .toList())
+                .thenApply(listings -> listings.stream().anyMatch(objects -> !objects.isEmpty()));
+    }
+
+    /** Reads after the listing, because another node may have created the catalog and the log since the first read. */
+    private CompletableFuture<Optional<StoredObject>> readRequiredObject() {
+        return store.get(key).thenApply(object -> {
+            if (object.isEmpty()) {
+                throw new MergepoolException(
+                        ErrorCode.CORRUPT_DATA,
+                        "Catalog %s is missing, although group %s has a log. Restore that object"
+                                .formatted(key, groupName));
+            }
+            return object;
         });
     }
 
