@@ -1,9 +1,11 @@
 package io.mergepool.frontend;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.frontend.statement.ProducerPool;
@@ -14,7 +16,9 @@ import io.mergepool.frontend.statement.UpdateExecution;
 import io.mergepool.frontend.statement.UpdateServices;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.query.Session;
+import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.SqlLimits;
+import io.mergepool.query.TableDefinition;
 import io.mergepool.query.Warehouse;
 import io.mergepool.sql.bind.StatementPlanner;
 import io.mergepool.sql.parse.SqlParser;
@@ -27,6 +31,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -56,6 +61,11 @@ class UpdateExecutionTest {
     private SqlServerFixture server;
     private boolean isCancelled;
 
+    /** If set, the next applied mutation reports one changed row and one skipped row, and then this runs. */
+    private Runnable afterSkippedRow;
+
+    private boolean isTokenRotated;
+
     @BeforeEach
     void createTable() throws Exception {
         server = new SqlServerFixture();
@@ -75,11 +85,20 @@ class UpdateExecutionTest {
     /** The attempt has read the statement's record when this returns. */
     private UpdateExecution createAttempt(String sql, RequestId requestId) {
         Warehouse warehouse = Reflection.newProxy(Warehouse.class, (_, method, arguments) -> {
+            if (isTokenRotated && method.getName().equals("findTable")) {
+                throw new MergepoolException(ErrorCode.UNAUTHENTICATED, "The token was rotated");
+            }
             Object result;
             try {
                 result = method.invoke(server.warehouse, arguments);
             } catch (InvocationTargetException error) {
                 throw error.getCause();
+            }
+            if (afterSkippedRow != null && method.getName().equals("mutateShards")) {
+                afterSkippedRow.run();
+                afterSkippedRow = null;
+                return CompletableFuture.completedFuture(
+                        Map.of(0, new ShardOutcome(1, true, null, 1, List.of(ByteString.copyFromUtf8("key")))));
             }
             Supplier<MergepoolException> error =
                     method.getName().matches("write|mutateShards") ? nextError.getAndSet(null) : null;
@@ -123,6 +142,45 @@ class UpdateExecutionTest {
         assertFails(ErrorCode.NOT_FOUND, () -> executeUpdate("UPDATE t SET n = n + 1", null));
 
         assertThat(server.queryText("SELECT n FROM t")).isEqualTo("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void renameBeforeSecondEvaluationIsAppliedReportsChangedRows(boolean hasRequestId) {
+        afterSkippedRow = this::renameTable;
+
+        assertThatThrownBy(() -> executeUpdate("UPDATE t SET n = n + 1", hasRequestId ? REQUEST_ID : null))
+                .matches(error -> MergepoolException.hasCode(error, ErrorCode.PARTLY_APPLIED))
+                .hasMessageContainingAll("changed at least 1 rows", "was renamed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tokenRotationBeforeSecondEvaluationIsAppliedReportsChangedRows(boolean hasRequestId) {
+        afterSkippedRow = () -> isTokenRotated = true;
+
+        assertThatThrownBy(() -> executeUpdate("UPDATE t SET n = n + 1", hasRequestId ? REQUEST_ID : null))
+                .matches(error -> MergepoolException.hasCode(error, ErrorCode.UNAVAILABLE))
+                .hasMessageContainingAll("changed at least 1 rows", "was rotated");
+    }
+
+    @Test
+    @ExpectedFailure("The repeat refuses the new table name before it asks the ledgers whether the record is applied")
+    void repeatOfFullyAppliedRecordReturnsRowCountAfterRename() throws Exception {
+        String sql = "INSERT INTO t (k, n) SELECT k, n + 1 FROM t";
+        nextError.set(() -> new MergepoolException(ErrorCode.UNAVAILABLE, "The response was lost"));
+        assertFails(ErrorCode.UNAVAILABLE, () -> executeUpdate(sql, REQUEST_ID));
+        assertThat(server.queryText("SELECT n FROM t")).isEqualTo("1");
+        renameTable();
+
+        assertThatCode(() -> assertThat(executeUpdate(sql, REQUEST_ID)).isEqualTo(1))
+                .doesNotThrowAnyException();
+    }
+
+    /** Makes each lookup return table t under another name. */
+    private void renameTable() {
+        TableDefinition table = server.warehouse.findTable("acme", "t").orElseThrow();
+        server.warehouse.staleTable = new TableDefinition("acme", "renamed", table.tableId(), table.schema(), 1);
     }
 
     @Test

@@ -151,8 +151,19 @@ public final class UpdateExecution {
             }
             // Another attempt may have applied some of the record before its table was renamed or a part was lost.
             MergepoolException failure = ShardOutcome.requireRepeat(error);
+            long earlierRowCount = record.getChanges().getEarlierRowCount();
+            boolean hasChangedRows = earlierRowCount > 0 && failure.getCode() != ErrorCode.NOT_FOUND;
+            if (hasChangedRows) {
+                // Any other code would mean that the statement has changed nothing, or that its table is dropped.
+                failure = new MergepoolException(
+                        failure.getCode() == ErrorCode.PARTLY_APPLIED
+                                ? ErrorCode.PARTLY_APPLIED
+                                : ErrorCode.UNAVAILABLE,
+                        "The statement changed at least %d rows: %s".formatted(earlierRowCount, failure.getMessage()),
+                        failure);
+            }
             if (requestId == null || failure.getCode() != ErrorCode.PARTLY_APPLIED) {
-                throw cause;
+                throw hasChangedRows ? failure : cause;
             }
             decision.releaseRecord();
             return decision.commitRecord(evaluator
