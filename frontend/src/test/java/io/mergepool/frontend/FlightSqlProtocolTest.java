@@ -10,10 +10,13 @@ import org.apache.arrow.flight.GetSessionOptionsRequest;
 import org.apache.arrow.flight.SessionOptionValueFactory;
 import org.apache.arrow.flight.sql.FlightSqlClient;
 import org.apache.arrow.vector.DecimalVector;
+import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.UInt8Vector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Parts of Flight SQL that the JDBC driver does not use. */
 class FlightSqlProtocolTest {
@@ -61,6 +64,34 @@ class FlightSqlProtocolTest {
                     .containsExactly(List.of(3));
         } finally {
             statement.close(HEADERS);
+        }
+    }
+
+    /** Version 0.2.0 hashed a uint64 as a DECIMAL, so the second request is a repeat of the first. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unsignedLongHasFingerprintOfDecimal(boolean isRunAsQuery) throws Exception {
+        server.executeUpdate("CREATE TABLE t (k INT PRIMARY KEY, n BIGINT)");
+        server.executeUpdate("INSERT INTO t VALUES (1, 100)");
+        String sql = "UPDATE t SET n = n + ?";
+        CallOption headers = SqlServerFixture.createHeaders("acme", "producer_id", "p", "batch_number", "1");
+        try (DecimalVector decimals = new DecimalVector("value", server.allocator, 20, 0);
+                UInt8Vector unsignedLongs = new UInt8Vector("value", server.allocator)) {
+            decimals.setSafe(0, BigDecimal.TEN);
+            unsignedLongs.setSafe(0, 10);
+            for (FieldVector vector : List.<FieldVector>of(decimals, unsignedLongs)) {
+                vector.setValueCount(1);
+                FlightSqlClient.PreparedStatement statement = server.sqlClient.prepare(sql, HEADERS);
+                statement.setParameters(VectorSchemaRoot.of(vector));
+                if (isRunAsQuery) {
+                    statement.execute(headers);
+                } else {
+                    statement.executeUpdate(headers);
+                }
+                statement.close(HEADERS);
+
+                assertThat(server.queryText("SELECT n FROM t")).isEqualTo("110");
+            }
         }
     }
 

@@ -22,6 +22,7 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,19 @@ public final class ArrowStreamDecoder {
                 }
             }
             return row;
+        }
+
+        /** Returns the indexes of the columns whose Arrow type is uint64. */
+        public BitSet findUint64Columns() {
+            BitSet indexes = new BitSet();
+            for (int index = 0; index < arrowTypes.size(); index++) {
+                if (arrowTypes.get(index) instanceof ArrowType.Int type
+                        && type.getBitWidth() == Long.SIZE
+                        && !type.getIsSigned()) {
+                    indexes.set(index);
+                }
+            }
+            return indexes;
         }
     }
 

@@ -27,6 +27,7 @@ import io.mergepool.query.value.Batches;
 import io.mergepool.query.value.SqlErrors;
 import io.mergepool.query.value.SqlValues;
 import io.mergepool.sql.bind.StatementPlanner;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -142,6 +143,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
                 getUpdateServices(),
                 handle.getSql(),
                 listParameterRows(handle),
+                BitSet.valueOf(handle.getUint64ParameterBitmap().asReadOnlyByteBuffer()),
                 CallAuthenticator.getCaller().findRequestId(Map.of()));
     }
 

@@ -15,11 +15,12 @@ import io.mergepool.query.Session;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.value.SqlValues;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandPreparedStatementQuery;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandPreparedStatementUpdate;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementIngest;
@@ -45,31 +46,41 @@ record PutCommands(
             case "CommandStatementUpdate" -> {
                 CommandStatementUpdate update = FlightMessages.parseMessage(CommandStatementUpdate.parser(), body);
                 FlightMessages.refuseTransaction(!update.getTransactionId().isEmpty());
-                yield new ParameterHandler(session, caller, false, rows -> executeUpdate(update.getQuery(), rows));
+                yield new ParameterHandler(
+                        session,
+                        caller,
+                        false,
+                        (rows, uint64Indexes) -> executeUpdate(update.getQuery(), rows, uint64Indexes));
             }
             case "CommandPreparedStatementUpdate" -> {
                 ByteString handle = FlightMessages.parseMessage(CommandPreparedStatementUpdate.parser(), body)
                         .getPreparedStatementHandle();
                 String sql = FlightMessages.parseHandle(handle).getSql();
-                yield new ParameterHandler(session, caller, true, rows -> executeUpdate(sql, rows));
+                yield new ParameterHandler(
+                        session, caller, true, (rows, uint64Indexes) -> executeUpdate(sql, rows, uint64Indexes));
             }
             case "CommandPreparedStatementQuery" -> {
                 ByteString handle = FlightMessages.parseMessage(CommandPreparedStatementQuery.parser(), body)
                         .getPreparedStatementHandle();
                 yield new ParameterHandler(
-                        session, caller, true, rows -> bindParameters(FlightMessages.parseHandle(handle), rows));
+                        session,
+                        caller,
+                        true,
+                        (rows, uint64Indexes) ->
+                                bindParameters(FlightMessages.parseHandle(handle), rows, uint64Indexes));
             }
             default -> throw FlightMessages.createUnimplemented(FlightMessages.getTypeName(command));
         };
     }
 
-    private DoPutUpdateResult executeUpdate(String sql, List<@Nullable Object[]> parameterRows) {
-        long rowCount = statements.executeUpdate(session, services, sql, parameterRows, caller.findRequestId(Map.of()));
+    private DoPutUpdateResult executeUpdate(String sql, List<@Nullable Object[]> parameterRows, BitSet uint64Indexes) {
+        long rowCount = statements.executeUpdate(
+                session, services, sql, parameterRows, uint64Indexes, caller.findRequestId(Map.of()));
         return DoPutUpdateResult.newBuilder().setRecordCount(rowCount).build();
     }
 
     private static DoPutPreparedStatementResult bindParameters(
-            StatementHandle handle, List<@Nullable Object[]> parameterRows) {
+            StatementHandle handle, List<@Nullable Object[]> parameterRows, BitSet uint64Indexes) {
         long valueCount = parameterRows.stream().mapToLong(row -> row.length).sum();
         if (valueCount > MAX_BOUND_VALUE_COUNT) {
             throw createInvalidArgument("A query is bound to %d parameter values; the limit is %d"
@@ -79,7 +90,9 @@ record PutCommands(
                 parameterRows.stream().mapToLong(SqlValues::estimateSizeBytes).sum();
         // The messages, and two encodings of them.
         CallMemory.reserveObjects(RequestParser.FIELD_BYTES * (parameterRows.size() + valueCount) + 2 * rowBytes);
-        StatementHandle.Builder boundHandle = StatementHandle.newBuilder().setSql(handle.getSql());
+        StatementHandle.Builder boundHandle = StatementHandle.newBuilder()
+                .setSql(handle.getSql())
+                .setUint64ParameterBitmap(ByteString.copyFrom(uint64Indexes.toByteArray()));
         if (parameterRows.size() == 1) {
             boundHandle.addAllParameters(
                     SqlValues.toMessage(parameterRows.getFirst()).getValuesList());
@@ -101,16 +114,17 @@ record PutCommands(
     private static final class ParameterHandler implements PutHandler {
         private final boolean readsBatches;
         private final boolean isTagged;
-        private final Function<List<@Nullable Object[]>, MessageLite> action;
+        private final BiFunction<List<@Nullable Object[]>, BitSet, MessageLite> action;
         private final MemoryReservation memory;
         private final List<@Nullable Object[]> rows = new ArrayList<>();
+        private final BitSet uint64Indexes = new BitSet();
         private boolean hasColumns;
 
         ParameterHandler(
                 Session session,
                 CallAuthenticator.Caller caller,
                 boolean readsBatches,
-                Function<List<@Nullable Object[]>, MessageLite> action) {
+                BiFunction<List<@Nullable Object[]>, BitSet, MessageLite> action) {
             this.readsBatches = readsBatches;
             this.isTagged = TaggedParameters.areRequested(caller.headers());
             this.action = action;
@@ -125,6 +139,7 @@ record PutCommands(
         @Override
         public void addBatch(ArrowStreamDecoder.DecodedBatch batch) {
             hasColumns |= !batch.types().isEmpty();
+            uint64Indexes.or(batch.findUint64Columns());
             for (int rowIndex = 0; hasColumns && rowIndex < batch.rows().rowCount(); rowIndex++) {
                 @Nullable Object[] row = batch.readParameters(rowIndex);
                 if (isTagged) {
@@ -138,7 +153,7 @@ record PutCommands(
         @Override
         public CompletableFuture<MessageLite> finishRequest() {
             return CompletableFuture.completedFuture(
-                    action.apply(hasColumns ? rows : Collections.singletonList(new Object[0])));
+                    action.apply(hasColumns ? rows : Collections.singletonList(new Object[0]), uint64Indexes));
         }
 
         @Override

@@ -35,6 +35,7 @@ import io.mergepool.sql.plan.StatementPlan;
 import io.mergepool.storage.scan.RowMutation;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -208,6 +209,7 @@ public final class StatementCache {
             UpdateServices services,
             String sql,
             List<@Nullable Object[]> parameterRows,
+            BitSet uint64Indexes,
             @Nullable RequestId requestId) {
         if (parameterRows.isEmpty()) {
             return 0;
@@ -221,7 +223,8 @@ public final class StatementCache {
                                         services,
                                         requestId == null
                                                 ? null
-                                                : Fingerprints.identifyStatement(requestId, sql, parameterRows),
+                                                : Fingerprints.identifyStatement(
+                                                        requestId, sql, parameterRows, uint64Indexes),
                                         CallAuthenticator.getCaller().findAttemptNumber(),
                                         () -> new UpdateEvaluator(session, sql)
                                                 .toPlannedUpdate(planStatement(session, sql, parameterRows)))

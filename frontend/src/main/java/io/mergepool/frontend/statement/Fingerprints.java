@@ -12,7 +12,9 @@ import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.query.value.SqlValues;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +28,18 @@ public final class Fingerprints {
 
     private Fingerprints() {}
 
-    public static RequestId identifyStatement(RequestId requestId, String sql, List<@Nullable Object[]> parameterRows) {
+    /** @param uint64Indexes the parameters that were bound as Arrow uint64, which are hashed as DECIMAL values */
+    public static RequestId identifyStatement(
+            RequestId requestId, String sql, List<@Nullable Object[]> parameterRows, BitSet uint64Indexes) {
         Hasher hasher = Hashing.murmur3_128().newHasher().putInt(sql.length()).putUnencodedChars(sql);
         for (@Nullable Object[] row : parameterRows) {
-            byte[] encodedRow = SqlValues.toMessage(row).toByteArray();
+            @Nullable Object[] hashedRow = row.clone();
+            for (int index = 0; index < row.length; index++) {
+                if (uint64Indexes.get(index) && row[index] instanceof Long number) {
+                    hashedRow[index] = BigDecimal.valueOf(number);
+                }
+            }
+            byte[] encodedRow = SqlValues.toMessage(hashedRow).toByteArray();
             hasher.putInt(encodedRow.length).putBytes(encodedRow);
         }
         return requestId.toBuilder().setFingerprint(hasher.hash().asLong()).build();

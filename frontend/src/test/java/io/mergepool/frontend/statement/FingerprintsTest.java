@@ -11,6 +11,7 @@ import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.protocol.RequestId;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -67,7 +68,10 @@ class FingerprintsTest {
     @Test
     void hashesAStatementStablyAcrossVersions() {
         assertThat(Fingerprints.identifyStatement(
-                                ID, "DELETE FROM t WHERE k = ?", Collections.singletonList(new Object[] {7L}))
+                                ID,
+                                "DELETE FROM t WHERE k = ?",
+                                Collections.singletonList(new Object[] {7L}),
+                                new BitSet())
                         .getFingerprint())
                 .isEqualTo(1242703378200373380L);
     }
