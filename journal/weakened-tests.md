@@ -34,12 +34,12 @@ not listed.
 | `JdbcDriverTest` no longer expects `setNetworkTimeout` to be unsupported | It is supported, and `SilentNodeTest` tests it |
 | The test of `StatementSplitter` moved to its own class, with a longer statement | As strict |
 | `FileStagerTest`: text that only starts with `PAR1` is no longer expected to be an invalid Parquet file | Two inputs that resemble Parquet more closely replace it, because such text is now read as CSV |
-| `MergepoolClientTest` matches the start of one error message, which has a new suffix | Slightly weaker; the number of attempts is still exact |
+| `MergepoolClientTest` matched only the start of one error message, which has a new suffix | Restored: it matches the whole message |
 | `StatementStoreTest` lists only `statements/` | As strict for records and parts. The store also keeps one permanent object beside that prefix |
 | `EngineGroup.waitUntilIdle` also waits for queries of peer links | Stricter |
 | `GrpcListenerTest` expects the oldest waiting connection to be closed instead of the newest | As strict: it also checks the number of open connections |
 | `PlacementTest` follows the balancing in steps | As strict. The prediction that one test covered no longer exists, and the test of a member that left is part of another |
 | `MutationConflictTest` holds the log while two statements are evaluated | Stricter: it forces the conflict |
 | A timeout in `NodeGroupTest` rose from 120 to 180 s, `TestGroup` gave a restarted node an empty cache, and `GroupLogTest` accepted a range of rows | **Restored**, all three |
-| The storage module's `RandomTable` always has a partition column | **Weaker.** Its model tests gain partition drops, but no longer run a table without that column |
+| The storage module's `RandomTable` always had a partition column | Restored. Only the test of partition drops has that column |
 | The simulation's removals follow the changed code | Every rule of 63109b80 remains |

@@ -66,7 +66,9 @@ class MergepoolClientTest {
     void doesNotRepeatInvalidRequest() {
         node.ingestErrors.add(createError(ErrorCode.INVALID_ARGUMENT));
 
-        assertThatThrownBy(() -> writeRow(node.getAddress())).hasMessageStartingWith("Scripted INVALID_ARGUMENT");
+        assertThatThrownBy(() -> writeRow(node.getAddress()))
+                .hasMessage(
+                        "Scripted INVALID_ARGUMENT. The batch of the last 1 accepted rows has failed; write them again with a new BatchWriter");
         assertThat(node.ingests).hasSize(1);
     }
 

@@ -2,6 +2,7 @@ package io.mergepool.storage;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.DeltaFile;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -44,16 +46,23 @@ public final class ModelShard implements AutoCloseable {
     public ShardTable table;
 
     private final SplittableRandom random;
+    private final TableSchema schema;
     private final Map<String, List<Version>> fileContents = new HashMap<>();
     private final List<Version> unflushedVersions = new ArrayList<>();
     private long nextSequence = 1;
     private FileMetadata checkpoint = FileMetadata.getDefaultInstance();
 
     public ModelShard(RandomTable definition, SplittableRandom random) {
+        this(definition, random, OptionalInt.empty());
+    }
+
+    ModelShard(RandomTable definition, SplittableRandom random, OptionalInt partitionColumnIndex) {
+        this.schema = new TableSchema(
+                definition.schema.columns(), definition.schema.keyColumnIndexes(), partitionColumnIndex);
         this.definition = definition;
         this.random = random;
         this.cache = new InMemoryFileCache();
-        this.table = ShardTable.open(definition.schema, List.of(), cache);
+        this.table = ShardTable.open(schema, List.of(), cache);
     }
 
     PendingWrite prepareWrite(IntStream ids, double tombstoneFraction) {
@@ -82,7 +91,7 @@ public final class ModelShard implements AutoCloseable {
     }
 
     private RowBatch createBatch(List<Version> versions) {
-        RowBatchBuilder builder = new RowBatchBuilder(definition.schema.getColumnTypes());
+        RowBatchBuilder builder = new RowBatchBuilder(schema.getColumnTypes());
         versions.forEach(version -> builder.appendValues(version.row, version.isTombstone));
         return builder.build();
     }
@@ -92,10 +101,7 @@ public final class ModelShard implements AutoCloseable {
             String name = "delta-" + fileContents.size();
             fileContents.put(name, List.copyOf(unflushedVersions));
             liveFiles.add(cache.addFile(DeltaFile.write(
-                    name,
-                    definition.schema,
-                    List.of(createBatch(unflushedVersions)),
-                    unflushedVersions.getFirst().sequence)));
+                    name, schema, List.of(createBatch(unflushedVersions)), unflushedVersions.getFirst().sequence)));
             unflushedVersions.clear();
         }
     }
@@ -114,7 +120,7 @@ public final class ModelShard implements AutoCloseable {
             fileContents.put(name, part);
             outputs.add(cache.addFile(BaseFiles.write(
                     name,
-                    definition.schema,
+                    schema,
                     createBatch(part),
                     part.stream().mapToLong(Version::sequence).toArray())));
         }
@@ -134,15 +140,15 @@ public final class ModelShard implements AutoCloseable {
     public void reopenTable() {
         flushRows();
         table.close();
-        table = ShardTable.open(definition.schema, liveFiles, checkpoint, cache);
+        table = ShardTable.open(schema, liveFiles, checkpoint, cache);
     }
 
     /** Drops the partition of {@code id}, or those below it. Returns whether the in-memory rows were reused. */
     boolean dropPartitions(int id, boolean isBelow) {
         flushRows();
-        PartitionRanges ranges = new PartitionRanges(definition.schema);
+        PartitionRanges ranges = new PartitionRanges(schema);
         Function<List<Object>, ScalarValue> getValue =
-                row -> Values.toScalar(definition.schema.columns().getFirst().type(), row.getFirst());
+                row -> Values.toScalar(schema.columns().getFirst().type(), row.getFirst());
         ScalarValue value = getValue.apply(definition.createRow(id, random));
         PartitionRange range = isBelow ? ranges.selectValuesBelow(value) : ranges.selectValue(value);
         Predicate<List<Object>> isDropped = row ->
@@ -167,7 +173,7 @@ public final class ModelShard implements AutoCloseable {
                         .toList()));
         table.close();
         Optional<ShardTable> reopened = table.reopenAfterDrop(range, liveFiles, checkpoint);
-        table = reopened.orElseGet(() -> ShardTable.open(definition.schema, liveFiles, checkpoint, cache));
+        table = reopened.orElseGet(() -> ShardTable.open(schema, liveFiles, checkpoint, cache));
         return reopened.isPresent();
     }
 

@@ -40,7 +40,7 @@ public enum RandomTable {
             columns.add(new Column("value" + columns.size(), type, true));
         }
         schema = new TableSchema(
-                columns, IntStream.range(0, keyTypes.size()).boxed().toList(), OptionalInt.of(0));
+                columns, IntStream.range(0, keyTypes.size()).boxed().toList(), OptionalInt.empty());
     }
 
     private static List<ColumnType> getValueTypes() {

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
@@ -50,9 +51,13 @@ final class ShardTableModelTest {
         final List<PendingInstall> pendingInstalls = new ArrayList<>();
 
         RandomOwner(RandomTable table, int seed) {
+            this(table, seed, OptionalInt.empty());
+        }
+
+        RandomOwner(RandomTable table, int seed, OptionalInt partitionColumnIndex) {
             random = new SplittableRandom(seed);
             keyCount = List.of(12, 400, 15_000, 30_000).get(seed % 4);
-            shard = new ModelShard(table, random);
+            shard = new ModelShard(table, random, partitionColumnIndex);
             shard.writeDeltaFile(IntStream.range(0, keyCount / 2), false);
         }
 
@@ -255,7 +260,7 @@ final class ShardTableModelTest {
     @ParameterizedTest
     @MethodSource("listCases")
     void partitionDropsKeepInMemoryRowsAndOpenSnapshots(RandomTable table, int seed) {
-        RandomOwner owner = new RandomOwner(table, seed);
+        RandomOwner owner = new RandomOwner(table, seed, OptionalInt.of(0));
         ModelShard shard = owner.shard;
         int reuseCount = 0;
         for (int round = 0; round < 8; round++) {
