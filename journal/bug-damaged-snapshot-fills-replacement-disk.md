@@ -6,7 +6,7 @@
 
 **Cause:** The leader verified its snapshot only at start, and Ratis leaves a temporary directory for each failed transfer.
 
-**Fix:** When a follower refuses a snapshot's last chunk, the leader verifies the file, and writes a new one from memory if it is damaged. A follower deletes incomplete transfers at start and when a transfer begins.
+**Fix:** While a follower is behind its snapshot, the leader verifies the file every 2 s, and writes a new one from memory if it is damaged. A follower deletes incomplete transfers at start and when a transfer begins.
 
 **Other attempts and options:** The entry that triggers the new snapshot was at first an empty batch. Its upload timeout of 0 would have expired every upload in flight; that was found by reading.
 

@@ -2,6 +2,7 @@ package io.mergepool.blobserver;
 
 import static io.mergepool.blobserver.ObjectStoreContract.encodeText;
 import static io.mergepool.blobserver.ObjectStoreContract.readText;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +22,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damaged, slow and hung disks under one server's Raft state. */
 @Timeout(180)
@@ -73,8 +76,8 @@ final class RaftDiskFaultTest {
                 .hasMessageContainingAll("Log entries are missing", "delete it");
     }
 
-    @Test
-    void replacesDamagedSnapshotForEmptyServer() throws IOException {
+    /** Leaves server 0 stopped and empty, so that it needs a snapshot. */
+    private void deleteDiskAfterLogPurge() throws IOException {
         cluster.stopAll();
         cluster.startAll();
         for (int index = 0; index < 3; index++) {
@@ -82,9 +85,37 @@ final class RaftDiskFaultTest {
         }
         cluster.stopServer(0);
         cluster.deleteDisk(0);
+    }
+
+    /** Ratis itself notices the damage only if the log still has an entry with the membership. */
+    @Test
+    void refusesToStartWithDamagedMembership() throws IOException {
+        deleteDiskAfterLogPurge();
+        cluster.waitForLeader();
+        for (int index = 0; index < 2 * TestCluster.TIMING.snapshotEntryCount(); index++) {
+            store.getAttributes("key").join();
+        }
+        cluster.startAll();
+        cluster.stopServer(0);
+        for (Path file : listRaftFiles(0, "raft-meta.conf")) {
+            Files.writeString(file, Files.readString(file, ISO_8859_1).replace("blob-1", "blob-5"), ISO_8859_1);
+        }
+
+        assertThatThrownBy(() -> cluster.startServer(0))
+                .hasMessageContainingAll("Cannot load the Raft state", "delete it");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacesDamagedSnapshotForEmptyServer(boolean isDeleted) throws IOException {
+        deleteDiskAfterLogPurge();
         for (int index : List.of(1, 2)) {
             for (Path snapshotFile : listRaftFiles(index, "snapshot[.0-9_]+")) {
-                Files.write(snapshotFile, new byte[] {-1}, StandardOpenOption.WRITE);
+                if (isDeleted) {
+                    Files.delete(snapshotFile);
+                } else {
+                    Files.write(snapshotFile, new byte[] {-1}, StandardOpenOption.WRITE);
+                }
             }
         }
 

@@ -172,21 +172,25 @@ final class IndexStateMachine extends BaseStateMachine {
     }
 
     /** Returns whether the latest snapshot file is damaged. The next entries that are applied then write a new one. */
-    boolean requestSnapshotIfDamaged() throws IOException {
+    boolean requestSnapshotIfDamaged() {
         SingleFileSnapshotInfo latest = storage.getLatestSnapshot();
-        if (!isSnapshotDamaged && latest != null && !isIntact(latest)) {
-            LOGGER.warn(
-                    "Replacing a damaged snapshot: file={}", latest.getFile().getPath());
-            isSnapshotDamaged = true;
+        if (!isSnapshotDamaged && latest != null) {
+            try {
+                verifySnapshot(latest);
+            } catch (IOException error) {
+                LOGGER.warn("Replacing a damaged snapshot: {}", error.toString());
+                isSnapshotDamaged = true;
+            }
         }
         return isSnapshotDamaged;
     }
 
-    private static boolean isIntact(SingleFileSnapshotInfo snapshot) throws IOException {
+    private static void verifySnapshot(SingleFileSnapshotInfo snapshot) throws IOException {
+        Path file = snapshot.getFile().getPath();
         MD5Hash expectedDigest = snapshot.getFile().getFileDigest();
-        return expectedDigest == null
-                || expectedDigest.equals(MD5FileUtil.computeMd5ForFile(
-                        snapshot.getFile().getPath().toFile()));
+        if (expectedDigest != null && !expectedDigest.equals(MD5FileUtil.computeMd5ForFile(file.toFile()))) {
+            throw new IOException("Corrupt snapshot: file=" + file);
+        }
     }
 
     private Path getSnapshotPath(TermIndex lastEntry) {
@@ -229,9 +233,7 @@ final class IndexStateMachine extends BaseStateMachine {
         }
         hasSnapshot = true;
         Path file = latest.getFile().getPath();
-        if (!isIntact(latest)) {
-            throw new IOException("Corrupt snapshot: file=" + file);
-        }
+        verifySnapshot(latest);
         try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
             SnapshotHeader header = SnapshotHeader.parseDelimitedFrom(input);
             if (header == null || header.getFormatVersion() != ObjectIndex.FORMAT_VERSION) {

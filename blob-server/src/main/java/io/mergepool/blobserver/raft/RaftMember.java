@@ -23,6 +23,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -49,12 +50,16 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** This server's Ratis instance. The group's membership is fixed. Thread-safe. */
 public final class RaftMember implements Closeable {
     /** A command batch must fit in one append request. */
     static final int MAX_ENTRY_BYTES = 4 << 20;
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(RaftMember.class);
+    private static final Duration SNAPSHOT_CHECK_INTERVAL = Duration.ofSeconds(2);
     private static final long COMMIT_TIMEOUT_SECONDS = 10;
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(30);
     private static final RaftGroupId GROUP_ID =
@@ -71,6 +76,7 @@ public final class RaftMember implements Closeable {
     private final StallDetector leaderStall;
     private final StallDetector diskStall;
 
+    private final ScheduledExecutorService snapshotScheduler = Threads.createScheduler("blob-snapshot-check");
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong lastCallId = new AtomicLong();
 
@@ -95,7 +101,7 @@ public final class RaftMember implements Closeable {
         Path directory = config.dataDirectory().resolve("raft");
         raftDirectory = new RaftDirectory(directory.resolve(GROUP_ID.getUuid().toString()));
         raftDirectory.deleteIncompleteSnapshots();
-        transport = new RaftTransport(peers, gate, raftDirectory, this::replaceDamagedSnapshot);
+        transport = new RaftTransport(peers, gate, raftDirectory);
         RaftProperties properties = createProperties(directory, config.timing());
         // A power loss can tear the last entry, and by default Ratis then refuses to start. A truncated log is an old
         // disk, which the gate makes safe; a single server cannot tell a torn entry from lost ones.
@@ -122,6 +128,7 @@ public final class RaftMember implements Closeable {
             server.start();
             division = server.getDivision(GROUP_ID);
             checkLogStart();
+            checkMembership(names);
             raftDirectory.syncAll();
         } catch (IOException | RuntimeException error) {
             server.close();
@@ -131,6 +138,18 @@ public final class RaftMember implements Closeable {
                     error);
         }
         requestHandler = new RaftRequestHandler(division, gate, raftDirectory);
+        Threads.scheduleRepeatedly(snapshotScheduler, SNAPSHOT_CHECK_INTERVAL, this::replaceDamagedSnapshot);
+    }
+
+    /** Ratis stores the membership without a checksum, and a leader commits the one that it has read. */
+    private void checkMembership(List<String> expectedNames) throws IOException {
+        List<String> storedNames = division.getRaftConf().getAllPeers().stream()
+                .map(peer -> peer.getId().toString())
+                .sorted()
+                .toList();
+        if (!storedNames.equals(expectedNames.stream().sorted().toList())) {
+            throw new IOException("The stored membership is %s, expected %s".formatted(storedNames, expectedNames));
+        }
     }
 
     /** Ratis drops a segment whose first entry is damaged. The server would then vote and lead, but apply nothing. */
@@ -144,14 +163,19 @@ public final class RaftMember implements Closeable {
         }
     }
 
-    private void replaceDamagedSnapshot() throws IOException {
-        if (stateMachine.requestSnapshotIfDamaged()) {
+    /** A leader reads its snapshot only for a follower that is far behind, and would send a damaged one without end. */
+    private void replaceDamagedSnapshot() {
+        SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
+        if (isLeader()
+                && snapshot != null
+                && transport.hasFollowerBelow(snapshot.getIndex())
+                && stateMachine.requestSnapshotIfDamaged()) {
             try {
                 var _ = commitBatch(CommandBatch.newBuilder()
                         .setUploadTimeoutMillis(uploadTimeout.toMillis())
                         .build());
-            } catch (ExecutionException | TimeoutException error) {
-                throw new IOException("Cannot commit the entry that replaces the damaged snapshot", error);
+            } catch (IOException | ExecutionException | TimeoutException error) {
+                LOGGER.warn("Cannot commit the entry that replaces the damaged snapshot: {}", error.toString());
             } catch (InterruptedException _) {
                 Thread.currentThread().interrupt();
             }
@@ -293,6 +317,7 @@ public final class RaftMember implements Closeable {
     /** Has a timeout, because Ratis can deadlock with its log's cache eviction while it closes (RATIS-2719). */
     @Override
     public void close() throws IOException {
+        snapshotScheduler.shutdownNow();
         FutureTask<RaftServer> closing = new FutureTask<>(() -> {
             server.close();
             return server;

@@ -41,7 +41,6 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
-import org.apache.ratis.util.function.CheckedRunnable;
 
 /**
  * Sends Ratis's requests over the peer connections, behind the {@link RecoveryGate}. Ratis loads {@link Type} by name.
@@ -65,16 +64,9 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     private final Peers peers;
     private final RecoveryGate gate;
     private final RaftDirectory directory;
-    private final CheckedRunnable<IOException> snapshotRejectionListener;
     private final Map<String, FollowerInfo> followers = new ConcurrentHashMap<>();
 
-    /** @param snapshotRejectionListener runs when a responsive follower has refused the last chunk of a snapshot */
-    RaftTransport(
-            Peers peers,
-            RecoveryGate gate,
-            RaftDirectory directory,
-            CheckedRunnable<IOException> snapshotRejectionListener) {
-        this.snapshotRejectionListener = snapshotRejectionListener;
+    RaftTransport(Peers peers, RecoveryGate gate, RaftDirectory directory) {
         this.directory = directory;
         this.peers = peers;
         this.gate = gate;
@@ -113,18 +105,15 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
-        try {
-            return InstallSnapshotReplyProto.parseFrom(callPeer(
-                    request.getServerRequest(),
-                    PeerRequest.newBuilder().setInstallSnapshot(serializeMessage(request))));
-        } catch (IOException error) {
-            if (request.getSnapshotChunk().getDone()
-                    && peers.getPeer(request.getServerRequest().getReplyId().toStringUtf8())
-                            .isResponsive()) {
-                snapshotRejectionListener.run();
-            }
-            throw error;
-        }
+        return InstallSnapshotReplyProto.parseFrom(callPeer(
+                request.getServerRequest(), PeerRequest.newBuilder().setInstallSnapshot(serializeMessage(request))));
+    }
+
+    /** On the leader, returns whether a responsive follower is not known to have the entry at {@code logIndex}. */
+    boolean hasFollowerBelow(long logIndex) {
+        return followers.entrySet().stream()
+                .anyMatch(follower -> follower.getValue().getMatchIndex() < logIndex
+                        && peers.getPeer(follower.getKey()).isResponsive());
     }
 
     /** On the leader, returns the last log index that a majority of the servers have stored without counting this one. */
