@@ -6,7 +6,7 @@
 
 **Cause:** The new detection of padding over 100 rows counted an empty field against it, and read quotes as if there were none.
 
-**Fix:** Empty fields do not count, and a sample that looks padded but has wrong field counts is read again as padded.
+**Fix:** Empty fields do not count, and a sample that looks padded but has wrong field counts is read again as padded. A second tester found that a sample with invalid quotes, as of compact JSON, needs the same.
 
 **Cost:** None.
 

@@ -177,6 +177,19 @@ class UpdateExecutionTest {
                 .doesNotThrowAnyException();
     }
 
+    @Test
+    void guardIsNotEvaluatedForRowThatNoLongerMatches() throws Exception {
+        server.warehouse.afterScan = () -> {
+            server.warehouse.afterScan = () -> {};
+            executeUpdate("INSERT INTO t (k, n) VALUES (1, 50)", null);
+        };
+
+        assertThat(executeUpdate("""
+                UPDATE t SET n = CASE WHEN 100 / (50 - n) > 1 THEN (SELECT max(7 / u.k) FROM t u WHERE u.k = t.k) END
+                WHERE n <> 50""", null)).isZero();
+        assertThat(server.queryText("SELECT n FROM t")).isEqualTo("50");
+    }
+
     /** Makes each lookup return table t under another name. */
     private void renameTable() {
         TableDefinition table = server.warehouse.findTable("acme", "t").orElseThrow();

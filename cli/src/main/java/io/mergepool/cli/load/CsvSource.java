@@ -140,7 +140,7 @@ final class CsvSource implements RowSource {
             }
             return new Layout(layout.delimiter(), 0, matchCount == 0 ? 0 : 2, hasPadding && !lacksPadding);
         } catch (InvalidInputException _) {
-            return new Layout(layout.delimiter(), 0, Math.min(1, matchCount), false);
+            return new Layout(layout.delimiter(), 0, Math.min(1, matchCount), hasPadding && !lacksPadding);
         }
     }
 

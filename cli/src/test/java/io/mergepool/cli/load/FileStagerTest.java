@@ -281,6 +281,8 @@ class FileStagerTest {
                 .containsExactly(List.of("a1", "Ann"), Arrays.asList("a2", null), List.of("a3", "Cy"));
         assertThat(stageText(TEXT_SCHEMA, "a1, Ann\na2, \"Smith, Bob\"\n", "--no-header"))
                 .containsExactly(List.of("a1", "Ann"), List.of("a2", "Smith, Bob"));
+        assertThat(stageText(TEXT_SCHEMA, "a1, Ann\na2, \"[1,\"\"b\"\"]\"\n", "--no-header"))
+                .containsExactly(List.of("a1", "Ann"), List.of("a2", "[1,\"b\"]"));
         assertThat(stageText(TEXT_SCHEMA, "a2, \"Smith, Bob\"\n", "--no-header"))
                 .containsExactly(List.of("a2", "Smith, Bob"));
     }

@@ -81,14 +81,17 @@ final class KeyedMutationPlanner {
                         .add(extractArguments(mixedIndex < 0 ? conjunct : joinedConjuncts.get(mixedIndex)));
             }
         }
+        preconditions.addAll(listGuardConditions(builder));
         Map<Integer, Expression> assignments = new TreeMap<>(change.assignments());
         assignments.replaceAll((_, value) -> extractArguments(builder.joinSubqueries(value)));
-        // The owner may take another branch of a CASE, whose subquery the query has not evaluated for that row.
-        for (Expression guard : builder.takeGuards()) {
-            if (Relations.readsAny(guard, nonKeyIds)) {
-                preconditions.add(Calls.createPredicate(
-                        ScalarFunction.CASE, extractArguments(guard), addArgument(guard), Expression.TRUE));
-            }
+        List<Expression> assignmentGuardConditions = listGuardConditions(builder);
+        if (!assignmentGuardConditions.isEmpty()) {
+            // A guard may fail for a row that the condition excludes.
+            preconditions.add(Calls.createPredicate(
+                    ScalarFunction.CASE,
+                    Expressions.combineConjuncts(Relations.concatenateLists(preconditions, ownerConjuncts)),
+                    Expressions.combineConjuncts(assignmentGuardConditions),
+                    Expression.TRUE));
         }
         return new StatementPlan.KeyedMutation(
                 table,
@@ -116,6 +119,18 @@ final class KeyedMutationPlanner {
                     .toList();
         }
         return placeholders.isEmpty() ? List.of() : mixedConjuncts;
+    }
+
+    /**
+     * Returns that each new guard of {@code builder} that holds for the current row also held in the query. Otherwise the
+     * owner would take a branch of a CASE whose subquery was not evaluated for that row.
+     */
+    private List<Expression> listGuardConditions(RelationBuilder builder) {
+        return builder.takeGuards().stream()
+                .filter(guard -> Relations.readsAny(guard, nonKeyIds))
+                .<Expression>map(guard -> Calls.createPredicate(
+                        ScalarFunction.CASE, extractArguments(guard), addArgument(guard), Expression.TRUE))
+                .toList();
     }
 
     /** Returns that each column on which the result of a subquery depends has the value that the query read. */
