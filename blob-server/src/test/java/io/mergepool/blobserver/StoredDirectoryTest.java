@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Opens a data directory that an earlier build wrote: a Raft snapshot, log entries after it, a segment with a deleted
@@ -24,8 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @Timeout(120)
 final class StoredDirectoryTest {
-    private static final Path ARCHIVE = Path.of("src/test/resources/data-directory-v2.zip");
-    private static final Path CURRENT_ARCHIVE = Path.of("src/test/resources/data-directory-v3.zip");
+    private static final int CURRENT_FORMAT_VERSION = 3;
     private static final Map<String, Integer> SIZES_BY_KEY =
             new TreeMap<>(Map.of("empty", 0, "in-log", 70_000, "in-snapshot", 100, "large", 1_100_000));
 
@@ -41,6 +42,10 @@ final class StoredDirectoryTest {
         return ByteBuffer.wrap(bytes);
     }
 
+    private static Path getArchivePath(int formatVersion) {
+        return Path.of("src/test/resources/data-directory-v" + formatVersion + ".zip");
+    }
+
     private static void writeArchive(Path clusterDirectory) throws IOException {
         try (TestCluster cluster = new TestCluster(clusterDirectory, 1).startAll()) {
             ObjectStore store = cluster.createClient();
@@ -51,16 +56,17 @@ final class StoredDirectoryTest {
             store.put("in-log", createBody("in-log")).join();
             store.delete(List.of("deleted")).join();
             cluster.stopAll();
-            Files.deleteIfExists(CURRENT_ARCHIVE);
-            try (FileSystem archive = FileSystems.newFileSystem(CURRENT_ARCHIVE, Map.of("create", "true"))) {
+            Path archivePath = getArchivePath(CURRENT_FORMAT_VERSION);
+            Files.deleteIfExists(archivePath);
+            try (FileSystem archive = FileSystems.newFileSystem(archivePath, Map.of("create", "true"))) {
                 TestCluster.copyDirectory(cluster.getDataDirectory(0), archive.getPath("data"));
             }
         }
     }
 
-    private TestCluster extractArchive() throws IOException {
+    private TestCluster extractArchive(int formatVersion) throws IOException {
         TestCluster cluster = new TestCluster(directory, 1);
-        try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE)) {
+        try (FileSystem archive = FileSystems.newFileSystem(getArchivePath(formatVersion))) {
             TestCluster.copyDirectory(archive.getPath("data"), cluster.getDataDirectory(0));
         }
         return cluster;
@@ -74,7 +80,7 @@ final class StoredDirectoryTest {
 
     @Test
     void refusesBodiesWithoutTheirHeaderKey() throws IOException {
-        try (TestCluster cluster = extractArchive().startAll()) {
+        try (TestCluster cluster = extractArchive(2).startAll()) {
             cluster.stopAll();
             Path identity = cluster.getDataDirectory(0).resolve("identity");
 
@@ -85,9 +91,10 @@ final class StoredDirectoryTest {
         }
     }
 
-    @Test
-    void opensDirectoryOfFormatVersion2() throws IOException {
-        try (TestCluster cluster = extractArchive().startAll()) {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void opensDirectoryOfFormatVersion(int formatVersion) throws IOException {
+        try (TestCluster cluster = extractArchive(formatVersion).startAll()) {
             ObjectStore store = cluster.createClient();
             store.put("new", createBody("in-log")).join();
             cluster.stopAll();

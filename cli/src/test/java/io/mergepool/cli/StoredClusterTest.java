@@ -25,6 +25,8 @@ import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Opens the committed bucket of a cluster of each released format version, which crashed. It holds a catalog, leases,
@@ -70,9 +72,10 @@ class StoredClusterTest {
         writeArchive(createEntries());
     }
 
-    @Test
-    void opensBucketOfFormatVersion2() throws Exception {
-        Map<String, byte[]> entries = readArchive(2);
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void opensBucketOfFormatVersion(int formatVersion) throws Exception {
+        Map<String, byte[]> entries = readArchive(formatVersion);
         try (TestCluster cluster = createCluster()) {
             startFromArchive(cluster, entries);
             String expectedOrders = new String(entries.get(ORDERS_ENTRY), StandardCharsets.UTF_8);
