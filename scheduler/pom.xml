@@ -33,9 +33,5 @@
       <groupId>io.fabric8</groupId>
       <artifactId>kubernetes-httpclient-jdk</artifactId>
     </dependency>
-    <dependency>
-      <groupId>io.mergepool</groupId>
-      <artifactId>mergepool-test-support</artifactId>
-    </dependency>
   </dependencies>
 </project>

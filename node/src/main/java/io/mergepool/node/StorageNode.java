@@ -136,9 +136,10 @@ final class StorageNode implements Incarnation {
                 .map(channels::createChannel)
                 .toList();
         CompletableFuture<ShardHost> createdHost = new CompletableFuture<>();
-        jobQueue = PoolJobQueue.connect(
+        jobQueue = new PoolJobQueue(
                 controlLoop,
-                schedulerChannels,
+                new SplittableRandom(new SecureRandom().nextLong()),
+                PoolJobQueue.createEndpoints(schedulerChannels),
                 address,
                 () -> createdHost.join().getStatus());
         host = new StorageShardHost(
@@ -166,6 +167,11 @@ final class StorageNode implements Incarnation {
         rowClusterer = new RowClusterer(host::listTables, memory);
 
         catalog = new Catalog(settings.groupName(), store, controlLoop);
+        // The bucket distinguishes a copy that was taken while the catalog had members, and so keeps its group_id.
+        catalog.addChangeListener(snapshot -> jobQueue.setGroupId("%s/%x"
+                .formatted(
+                        settings.storeLocation().getBucket(),
+                        snapshot.getMessage().getGroupId())));
         catalog.addChangeListener(snapshot -> snapshot.getMessage()
                 .getTenantsList()
                 .forEach(tenant -> jobQueue.updateTenantPolicy(tenant.getPolicy())));
@@ -261,6 +267,8 @@ final class StorageNode implements Incarnation {
         Futures.awaitResult(warmUp, STARTUP_TIMEOUT, "load the SQL planner");
         catalog.enableLookups(host::isLeaseValid);
         membership.joinGroup(isDrained);
+        // Joining may have replaced the group id.
+        jobQueue.start();
         LOGGER.info("Joined the group: node_id={} address={}", host.getNodeId(), address);
     }
 

@@ -56,6 +56,7 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
     private final Set<String> changedTenantNames = new LinkedHashSet<>();
     private final Set<String> runningJobIds = new HashSet<>();
     private String groupName = "";
+    private String groupId = "";
     private boolean isResendingJobs;
     private boolean isFlushScheduled;
     private boolean wasConnected;
@@ -102,6 +103,11 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
 
     public void start() {
         loop.execute(link::connect);
+    }
+
+    /** Sets the id that tells this node's group from others of the same name. */
+    public void setGroupId(String newGroupId) {
+        loop.execute(() -> groupId = newGroupId);
     }
 
     @Override
@@ -186,8 +192,10 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
     }
 
     private NodeUpdate takeUpdate() {
-        NodeUpdate.Builder update =
-                NodeUpdate.newBuilder().setHasWaited(isResendingJobs).setGroupName(groupName);
+        NodeUpdate.Builder update = NodeUpdate.newBuilder()
+                .setHasWaited(isResendingJobs)
+                .setGroupName(groupName)
+                .setGroupId(groupId);
         for (String tenantName : changedTenantNames) {
             TenantPolicy policy = policies.get(tenantName);
             if (policy != null) {

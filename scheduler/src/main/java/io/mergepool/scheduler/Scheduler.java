@@ -22,6 +22,7 @@ import io.mergepool.scheduler.autoscale.ExecutorProvider;
 import io.mergepool.scheduler.relay.RelaySession;
 import io.mergepool.scheduler.session.ExecutorRegistry;
 import io.mergepool.scheduler.session.ExecutorSession;
+import io.mergepool.scheduler.session.GroupLabels;
 import io.mergepool.scheduler.session.LostNodes;
 import io.mergepool.scheduler.session.NodeAdmission;
 import io.mergepool.scheduler.session.NodeSession;
@@ -73,6 +74,7 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
     private final JobRegistry jobs;
     private final ExecutorRegistry executors = new ExecutorRegistry();
     private final LostNodes lostNodes = new LostNodes();
+    private final GroupLabels groupLabels = new GroupLabels();
     private final NodeAdmission admission;
     private final RecoveryPeriod recovery;
     private final FairShare fairShare;
@@ -202,7 +204,7 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
     /** Returns the latest status of each node that has sent one. */
     public List<NodeStatus> listNodes() {
         return nodeSessions.stream()
-                .map(node -> node.status)
+                .map(NodeSession::getLabeledStatus)
                 .filter(status -> !status.getNodeName().isEmpty())
                 .toList();
     }
@@ -250,13 +252,14 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
             }
             node.address = update.getNodeAddress();
         }
-        if (node.groupName.isEmpty()) {
-            node.groupName = update.getGroupName();
+        if (!update.getGroupName().isEmpty() && !identifyGroup(node, update)) {
+            return;
         }
         update.getPoliciesList().forEach(policy -> jobs.updatePolicy(node, policy));
         update.getWithdrawnJobIdsList().forEach(jobId -> jobs.withdrawJob(node, jobId));
         Set<String> runningJobIds = Set.copyOf(update.getRunningJobIdsList());
-        for (JobDescriptor job : update.getSubmittedJobsList()) {
+        for (JobDescriptor submittedJob : update.getSubmittedJobsList()) {
+            JobDescriptor job = node.labelJob(submittedJob);
             jobs.submitJob(node, job, runningJobIds.contains(job.getJobId()));
             if (update.getHasWaited()) {
                 fairShare.exhaustTolerance(jobs.getTenant(job.getTenantName(), job.getGroupName()));
@@ -280,6 +283,19 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
         if (update.getSubmittedJobsCount() > 0) {
             scheduleDispatch();
         }
+    }
+
+    /** Returns false if it closed {@code node}, which then sends its state again under its new group id. */
+    private boolean identifyGroup(NodeSession node, NodeUpdate update) {
+        if (node.groupName.isEmpty()) {
+            node.groupName = update.getGroupName();
+            node.groupId = update.getGroupId();
+            groupLabels.addNode(node);
+        } else if (!node.groupId.equals(update.getGroupId())) {
+            closeNode(node, "The group_id has changed");
+            return false;
+        }
+        return true;
     }
 
     /**
@@ -366,6 +382,7 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
             nodesBySenderId.remove(node.senderId, node);
             jobs.removeNode(node);
             lostNodes.recordDisconnection(node.status, loop.getNanoTime());
+            groupLabels.removeNode(node).forEach(other -> closeNode(other, "The group's label has changed"));
         }
     }
 

@@ -64,6 +64,8 @@ public final class SchedulerFixture {
         final RecordingObserver<NodeDirective> directives = new RecordingObserver<>();
         final StreamObserver<NodeUpdate> updates = connector.connectNode(directives);
 
+        private NodeUpdate group = NodeUpdate.getDefaultInstance();
+
         public FakeNode() {
             this(0);
         }
@@ -78,7 +80,19 @@ public final class SchedulerFixture {
             loop.schedule(Duration.ofSeconds(2), this::sendHeartbeat);
         }
 
+        /** Adds the group's name and id to all later updates. */
+        FakeNode setGroup(String name, String id) {
+            group = NodeUpdate.newBuilder().setGroupName(name).setGroupId(id).build();
+            sendUpdate(NodeUpdate.newBuilder());
+            return this;
+        }
+
         public void sendUpdate(NodeUpdate.Builder update) {
+            if (!group.getGroupName().isEmpty()) {
+                update.mergeFrom(group)
+                        .getSubmittedJobsBuilderList()
+                        .forEach(job -> job.setGroupName(group.getGroupName()));
+            }
             updates.onNext(update.build());
             advanceSeconds(0);
         }

@@ -12,7 +12,6 @@ import io.mergepool.protocol.JobDescriptor;
 import io.mergepool.protocol.NodeUpdate;
 import io.mergepool.scheduler.SchedulerFixture.FakeExecutor;
 import io.mergepool.scheduler.SchedulerFixture.FakeNode;
-import io.mergepool.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -367,15 +366,52 @@ class SchedulerTest {
     }
 
     @Test
-    @ExpectedFailure("Groups of one name in two buckets share their tenants' pool policies")
     void ignoresPauseOfGroupWithSameNameInAnotherBucket() {
         FakeExecutor executor = startExecutor(1);
-        pool.new FakeNode().setPolicy(createPolicy("tenant", 9).setIsCompactionPaused(true));
+        FakeNode pausedNode = pool.new FakeNode().setGroup("default", "first");
+        pausedNode.setPolicy(createPolicy("tenant", 9).setIsCompactionPaused(true));
+        pausedNode.submitJobs(createJob("tenant", "paused", 1));
 
-        node.setPolicy(createPolicy("tenant", 3));
+        node.setGroup("default", "second").setPolicy(createPolicy("tenant", 3));
         node.submitJobs("tenant", 1);
 
         assertThat(executor.listJobIds()).containsExactly("tenant0");
+        assertThat(listRunningJobCounts()).containsExactly("default=0", "default#2=1");
+    }
+
+    @Test
+    void labelsGroupWithItsNameOnceOtherGroupHasLeft() {
+        FakeExecutor executor = startExecutor(1);
+        FakeNode pausedNode = pool.new FakeNode().setGroup("default", "first");
+        pausedNode.setPolicy(createPolicy("tenant", 9).setIsCompactionPaused(true));
+        node.setGroup("default", "second").submitJobs("tenant", 1);
+
+        pausedNode.updates.onCompleted();
+
+        assertThat(pool.scheduler.getSummary().getNodeCount()).isZero();
+        FakeNode reconnectedNode = pool.new FakeNode().setGroup("default", "second");
+        reconnectedNode.setPolicy(createPolicy("tenant", 3));
+        reconnectedNode.submitJobs("tenant", 1);
+        pool.advanceSeconds(3);
+        assertThat(listRunningJobCounts()).containsExactly("default=1", "default#2=0");
+        assertThat(pool.scheduler.getSummary().getAssignmentCount()).isEqualTo(1);
+        assertThat(executor.listJobIds()).containsExactly("tenant0");
+    }
+
+    @Test
+    void closesStreamWhoseGroupIdChanges() {
+        node.setGroup("default", "first");
+        pool.new FakeNode().setGroup("default", "first");
+
+        node.setGroup("default", "second");
+
+        assertThat(pool.scheduler.getSummary().getNodeCount()).isEqualTo(1);
+    }
+
+    private List<String> listRunningJobCounts() {
+        return pool.scheduler.listTenants().stream()
+                .map(tenant -> tenant.getGroupName() + "=" + tenant.getRunningJobCount())
+                .toList();
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.mergepool.protocol.GroupCatalog;
 import io.mergepool.protocol.GroupMember;
 import io.mergepool.shard.ShardHost;
 import io.mergepool.shard.ownership.NodeMember;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -271,6 +272,9 @@ public final class Membership implements AutoCloseable {
     private void addSelf(GroupCatalog.Builder builder) {
         int streamIndex = Placement.selectStream(builder.getMembersList(), self.getNodeName());
         removeMembers(builder, member -> member.getNodeName().equals(self.getNodeName()));
+        if (builder.getMembersCount() == 0 || builder.getGroupId() == 0) {
+            builder.setGroupId(new SecureRandom().nextLong());
+        }
         List<GroupMember> members = new ArrayList<>(builder.getMembersList());
         members.add(self.toBuilder().setStreamIndex(streamIndex).build());
         members.sort(Comparator.comparing(GroupMember::getNodeName));

@@ -2,6 +2,7 @@ package io.mergepool.scheduler.session;
 
 import io.grpc.stub.StreamObserver;
 import io.mergepool.protocol.DeferredDemand;
+import io.mergepool.protocol.JobDescriptor;
 import io.mergepool.protocol.NodeDirective;
 import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.TenantPolicy;
@@ -36,6 +37,10 @@ public final class NodeSession extends PeerSession<NodeDirective> {
     public long streamNumber;
 
     public String groupName = "";
+    public String groupId = "";
+    /** See {@link GroupLabels}. */
+    public String groupLabel = "";
+
     public NodeStatus status = NodeStatus.getDefaultInstance();
 
     public int omittedHeartbeatCount;
@@ -44,6 +49,20 @@ public final class NodeSession extends PeerSession<NodeDirective> {
 
     public NodeSession(StreamObserver<NodeDirective> directives) {
         super(directives);
+    }
+
+    /** Returns {@code job} with the group's label as its group_name. */
+    public JobDescriptor labelJob(JobDescriptor job) {
+        return groupLabel.equals(groupName)
+                ? job
+                : job.toBuilder().setGroupName(groupLabel).build();
+    }
+
+    /** Returns the latest status with the group's label as its group_name. */
+    public NodeStatus getLabeledStatus() {
+        return groupLabel.equals(groupName)
+                ? status
+                : status.toBuilder().setGroupName(groupLabel).build();
     }
 
     @Override

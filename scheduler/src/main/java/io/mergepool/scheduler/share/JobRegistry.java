@@ -91,7 +91,7 @@ public final class JobRegistry {
      * Applies the highest version that a connected node has sent. Ignores a policy whose weight is not a positive number.
      */
     public void updatePolicy(NodeSession node, TenantPolicy policy) {
-        Tenant tenant = getTenant(policy.getTenantName(), node.groupName);
+        Tenant tenant = getTenant(policy.getTenantName(), node.groupLabel);
         TenantPolicy previous = node.policies.get(tenant);
         if (policy.getWeight() > 0
                 && Double.isFinite(policy.getWeight())
@@ -116,7 +116,7 @@ public final class JobRegistry {
     }
 
     public void updateDeferredDemand(NodeSession node, DeferredDemand demand) {
-        Tenant tenant = getTenant(demand.getTenantName(), node.groupName);
+        Tenant tenant = getTenant(demand.getTenantName(), node.groupLabel);
         DeferredDemand previous = Objects.requireNonNullElse(
                 node.deferredDemands.put(tenant, demand), DeferredDemand.getDefaultInstance());
         tenant.deferredJobCount += demand.getJobCount() - previous.getJobCount();
@@ -147,7 +147,7 @@ public final class JobRegistry {
         Tenant tenant = getTenant(descriptor.getTenantName(), descriptor.getGroupName());
         SlotAssignment assignment = latestAssignmentsByJobId.get(descriptor.getJobId());
         if (assignment != null && assignment.descriptor.getSubmissionNumber() == descriptor.getSubmissionNumber()) {
-            addJob(node, tenant, descriptor).assignment = assignment;
+            attachAssignment(addJob(node, tenant, descriptor), assignment);
         } else if (isRunning) {
             holdJob(addJob(node, tenant, descriptor), RECOVERY_HOLD);
         } else if (!isQueueFull(tenant) || displaceLessUrgentJob(tenant, descriptor)) {
@@ -187,8 +187,23 @@ public final class JobRegistry {
         } else if (job.assignment == null && job.descriptor.getSubmissionNumber() == descriptor.getSubmissionNumber()) {
             dequeueJob(job);
             heldJobs.removeJob(job);
-            job.assignment = assignment;
+            attachAssignment(job, assignment);
             latestAssignmentsByJobId.put(descriptor.getJobId(), assignment);
+        }
+    }
+
+    /** The assignment has another tenant than its job if the group's label has changed since it began. */
+    private static void attachAssignment(Job job, SlotAssignment assignment) {
+        job.assignment = assignment;
+        if (assignment.tenant != job.tenant) {
+            if (assignment.tenant.assignments.remove(assignment)) {
+                job.tenant.assignments.add(assignment);
+            }
+            if (assignment.tenant.stoppingAssignments.remove(assignment)) {
+                job.tenant.stoppingAssignments.add(assignment);
+            }
+            assignment.tenant = job.tenant;
+            assignment.descriptor = job.descriptor;
         }
     }
 

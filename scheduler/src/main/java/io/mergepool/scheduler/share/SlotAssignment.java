@@ -7,9 +7,9 @@ import io.mergepool.scheduler.session.ExecutorSession;
 public final class SlotAssignment {
     public final long id;
     public final ExecutorSession executor;
-    final Tenant tenant;
     final long startedAtNanos;
 
+    Tenant tenant;
     public JobDescriptor descriptor;
     /** Its slot is already available to a successor. */
     boolean isEnding;
