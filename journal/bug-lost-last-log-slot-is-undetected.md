@@ -1,15 +1,21 @@
-# The loss of the last log slot after a crash is not detected (open)
+# The loss of the last log slot after a crash was not detected
 
 **Found by** the developer who added the [detection of missing slots](bug-missing-log-slot-truncates-log.md).
 
 **Symptom.** In the simulation, a node acknowledged 40 rows, each in its own slot, and was killed at once. The last slot was then
-deleted. The next owner returned 39 rows without an error. It takes both a crash within about 0.6 s of the commit and a store or
-operator that loses that object. In a log of 0.1.0 or 0.2.0, it applies to the last 16 slots.
+deleted. The next owner returned 39 rows without an error.
 
-**Cause.** Only a later slot or the stream's record shows that a slot was committed, and the record is written after 0.5 s without
-writes. Before that, the bucket without the slot equals one in which the crash came before the slot's PUT.
+**Cause.** Only a later slot or the stream's record showed that a slot was committed, and the record is written after 0.5 s without
+writes. Before that, the bucket without the slot equaled one in which the crash came before the slot's PUT.
 
-**Why it is open.** Recovery cannot distinguish those two states. A fix has to store a second object before each acknowledgement,
-which adds a PUT to every commit and changes the protocol. It was not attempted.
+**Fix.** A leader sends each slot under two keys at once and acknowledges it when both are stored. A successor fences both keys,
+counts a slot with either object as part of the log, and reads the copy if the slot is missing or damaged. So the loss of any one
+object of a slot loses nothing and needs no operator. The loss of both objects of the last slot within that 0.6 s, or of one of the
+last 16 slots in a log of 0.1.0 or 0.2.0, still looks like the end of the log.
 
-**Test.** `LogDamageTest.reportsMissingLastSlotAfterImmediateCrash`, marked as an expected failure.
+**Rejected.** A commit marker after the slot doubles the latency of every write, and only detects the loss. A marker beside the slot
+proves nothing, because it may arrive alone. Recovery does not write a slot from its copy, because a full store would refuse that.
+
+**Cost.** Twice the log's PUTs and bytes, one more listing in each recovery, and a write waits for the slower of two PUTs.
+
+**Test.** `LogDamageTest.recoversMissingLastSlotsAfterImmediateCrash`, which replaces the expected failure, and two rule removals.

@@ -26,9 +26,5 @@
       <groupId>io.mergepool</groupId>
       <artifactId>mergepool-executor</artifactId>
     </dependency>
-    <dependency>
-      <groupId>io.mergepool</groupId>
-      <artifactId>mergepool-test-support</artifactId>
-    </dependency>
   </dependencies>
 </project>

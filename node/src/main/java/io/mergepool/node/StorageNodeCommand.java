@@ -102,7 +102,7 @@ public final class StorageNodeCommand implements Callable<Integer> {
             names = "--wal-puts-per-second",
             paramLabel = "COUNT",
             description =
-                    "The sustained PUT rate of a log stream at low load. A lower one costs write latency and saves requests. Default: ${DEFAULT-VALUE}.")
+                    "The sustained PUT rate of a log stream's slots at low load; their copies add as many. A lower one costs write latency and saves requests. Default: ${DEFAULT-VALUE}.")
     private int walPutsPerSecond = LogConfiguration.DEFAULT.putsPerSecond();
 
     @Mixin

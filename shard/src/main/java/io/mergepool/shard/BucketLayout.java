@@ -65,6 +65,10 @@ public final class BucketLayout {
         return getShardPrefix(shard) + "manifest";
     }
 
+    public static String getManifestVersionKey(ShardId shard) {
+        return getShardPrefix(shard) + "version";
+    }
+
     public static String getFilePrefix(ShardId shard) {
         return getShardPrefix(shard) + "files/";
     }

@@ -273,8 +273,7 @@ public final class StorageShardHost implements ShardHost {
 
     @Override
     public CompletableFuture<Optional<Manifest>> readManifest(ShardId shard) {
-        return callAsync(() -> StoredManifest.readManifest(context.store, shard)
-                .thenApply(stored -> stored.map(StoredManifest::manifest)));
+        return callAsync(() -> StoredManifest.readManifest(context.store, shard));
     }
 
     @Override

@@ -93,9 +93,10 @@ final class BucketChecker implements SimulatedBucket.Listener {
     @Override
     public void handleWrite(String key, byte[] body) {
         if (key.endsWith("/manifest")) {
-            checkManifest(
-                    historiesByKey.computeIfAbsent(key, _ -> new ShardHistory()),
-                    StoredMessages.decodeMessage(key, body, Manifest.parser()));
+            Manifest manifest = StoredMessages.decodeMessage(key, body, Manifest.parser());
+            if (!cluster.manifestDamage.isOutdatedWrite(manifest)) {
+                checkManifest(historiesByKey.computeIfAbsent(key, _ -> new ShardHistory()), manifest);
+            }
         } else if (key.startsWith(leasePrefix)) {
             String nodeId = key.substring(leasePrefix.length());
             simulator.checkInvariant(
@@ -238,7 +239,7 @@ final class BucketChecker implements SimulatedBucket.Listener {
         if (!key.contains("/wal/") || key.endsWith("/leader")) {
             return key.endsWith("/leader");
         }
-        String recordKey = key.substring(0, key.indexOf("/slots/")) + "/leader";
+        String recordKey = key.replaceFirst("/(slots|copies)/.*", "/leader");
         long startSlot = StoredMessages.decodeMessage(
                         recordKey, bucket.readObject(recordKey).orElseThrow(), StreamRecord.parser())
                 .getStartSlot();
@@ -248,15 +249,15 @@ final class BucketChecker implements SimulatedBucket.Listener {
                         == 0;
     }
 
-    /** Returns the objects other than live files, manifests, leases, fences and statement records. */
+    /** Returns the objects other than live files, manifests, their version records, leases, fences and statement records. */
     List<String> listGarbage() {
         return bucket.getContents().list("").join().stream()
                 .filter(object ->
                         !(object.key().contains("/wal/") && object.sizeBytes() == StoredMessages.ENVELOPE_BYTES))
                 .map(ObjectSummary::key)
+                .filter(key -> !historiesByKey.containsKey(key.replaceFirst("/version$", "/manifest")))
                 .filter(key -> !isStreamState(key) && !key.startsWith(SimulatedCluster.STATEMENT_PREFIX))
-                .filter(key ->
-                        !liveNames.contains(key) && !historiesByKey.containsKey(key) && !key.startsWith(leasePrefix))
+                .filter(key -> !liveNames.contains(key) && !key.startsWith(leasePrefix))
                 .toList();
     }
 }

@@ -40,6 +40,7 @@ final class FaultInjector {
         REQUEST_COMPACTION,
         DAMAGE_DERIVED_DATA,
         DAMAGE_LOG,
+        ROLL_BACK_MANIFEST,
         SLOW_STORE,
         ISOLATE_SLOW_LEADER,
         SUSPECT_NODES
@@ -162,10 +163,13 @@ final class FaultInjector {
             case DAMAGE_DERIVED_DATA -> cluster.getNodes().forEach(this::damageDerivedData);
             case DAMAGE_LOG -> {
                 cluster.logDamage.damageObject(simulator.drawMillis(0, MAX_FAULT_MILLIS));
-                // Only a new leader or owner reads the log.
-                cluster.getNodes().stream()
-                        .filter(_ -> simulator.drawBoolean(0.6))
-                        .forEach(each -> each.process.kill());
+                killSomeNodes();
+            }
+            case ROLL_BACK_MANIFEST -> {
+                cluster.manifestDamage.rollBackManifest(shard, simulator.drawMillis(0, MAX_FAULT_MILLIS));
+                cluster.findClaimants(shard).stream()
+                        .filter(_ -> simulator.drawBoolean(0.5))
+                        .forEach(owner -> owner.process.kill());
             }
             case SLOW_STORE -> slowDownStore(node.process.getName(), simulator.drawMillis(0, MAX_FAULT_MILLIS));
             case ISOLATE_SLOW_LEADER ->
@@ -190,6 +194,11 @@ final class FaultInjector {
                                 () -> owner.host.requestCompaction(
                                         shard, simulator.drawBoolean(0.5), OptionalLong.empty())));
         }
+    }
+
+    /** Only a new leader or owner reads the log. */
+    private void killSomeNodes() {
+        cluster.getNodes().stream().filter(_ -> simulator.drawBoolean(0.6)).forEach(node -> node.process.kill());
     }
 
     private void slowDownStore(String name, Duration duration) {

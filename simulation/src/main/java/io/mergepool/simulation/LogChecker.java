@@ -28,8 +28,11 @@ final class LogChecker implements SimulatedBucket.Listener {
 
     @Override
     public void handleWrite(String key, byte[] body) {
-        if (key.startsWith(LogDamage.SLOT_PREFIX)) {
-            uncheckedSlotsByKey.putIfAbsent(key, StoredMessages.decodeMessage(key, body, LogSlot.parser()));
+        String slotKey = LogDamage.getSlotKey(key);
+        if (slotKey.startsWith(LogDamage.SLOT_PREFIX)) {
+            if (body.length > StoredMessages.ENVELOPE_BYTES) {
+                uncheckedSlotsByKey.putIfAbsent(slotKey, StoredMessages.decodeMessage(key, body, LogSlot.parser()));
+            }
         } else if (key.equals(LogDamage.RECORD_KEY)) {
             StreamRecord record = StoredMessages.decodeMessage(key, body, StreamRecord.parser());
             if (findTerm(record, Long.MAX_VALUE) < findTerm(previousRecord, Long.MAX_VALUE)) {
@@ -46,10 +49,11 @@ final class LogChecker implements SimulatedBucket.Listener {
 
     @Override
     public void handleDelete(String key) {
-        if (key.startsWith(LogDamage.SLOT_PREFIX)) {
+        String slotKey = LogDamage.getSlotKey(key);
+        if (slotKey.startsWith(LogDamage.SLOT_PREFIX)) {
             long slot = BucketLayout.parseSlot(key);
             simulator.checkInvariant(
-                    slot < previousRecord.getStartSlot() || !key.equals(getSlotKey(slot)),
+                    slot < previousRecord.getStartSlot() || !slotKey.equals(getSlotKey(slot)),
                     Invariant.NO_LIVE_FILE_DELETED,
                     () -> key);
         }

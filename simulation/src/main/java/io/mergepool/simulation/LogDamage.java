@@ -15,11 +15,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** Loses, damages or rolls back one object of the first log stream at a time, and later restores it as an operator would. */
+/** Loses, damages or rolls back the record or one slot of the first log stream at a time, and later restores it as an operator would. */
 final class LogDamage implements SimulatedBucket.Listener {
     private static final String PREFIX = BucketLayout.getStreamPrefix(SimulatedCluster.GROUP_NAME, 0);
     static final String RECORD_KEY = PREFIX + "leader";
     static final String SLOT_PREFIX = PREFIX + "slots/";
+    static final String COPY_PREFIX = PREFIX + "copies/";
 
     private final Simulator simulator;
     private final SimulatedBucket bucket;
@@ -30,6 +31,15 @@ final class LogDamage implements SimulatedBucket.Listener {
     LogDamage(Simulator simulator, SimulatedBucket bucket) {
         this.simulator = simulator;
         this.bucket = bucket;
+    }
+
+    static String getCopyKey(String slotKey) {
+        return slotKey.replace(SLOT_PREFIX, COPY_PREFIX);
+    }
+
+    /** Returns any other {@code key} than that of a copy unchanged. */
+    static String getSlotKey(String key) {
+        return key.replace(COPY_PREFIX, SLOT_PREFIX);
     }
 
     @Override
@@ -69,9 +79,13 @@ final class LogDamage implements SimulatedBucket.Listener {
         if (slotKeys.isEmpty()) {
             return;
         }
-        switch (simulator.random.nextInt(6)) {
-            case 0 -> replaceObject(RECORD_KEY, Optional.empty(), duration);
+        switch (simulator.random.nextInt(8)) {
+            case 0 -> replaceObjects(List.of(RECORD_KEY), Optional.empty(), duration);
             case 1 -> rollBackRecord(slotKeys.getLast(), duration);
+            case 2, 3 -> {
+                String key = simulator.drawBoolean(0.7) ? slotKeys.getLast() : getCopyKey(slotKeys.getLast());
+                replaceObjects(List.of(key), drawDamagedContent(), duration);
+            }
             default -> damageSlot(slotKeys, duration);
         }
     }
@@ -81,11 +95,11 @@ final class LogDamage implements SimulatedBucket.Listener {
         records.reversed().stream()
                 .filter(record -> record.getTerm() < lastTerm)
                 .findFirst()
-                .ifPresent(record ->
-                        replaceObject(RECORD_KEY, Optional.of(StoredMessages.encodeMessage(record)), duration));
+                .ifPresent(record -> replaceObjects(
+                        List.of(RECORD_KEY), Optional.of(StoredMessages.encodeMessage(record)), duration));
     }
 
-    /** Selects one of the last slots that the record or a later slot proves to be committed. */
+    /** Damages both objects of one of the last slots that the record or a later slot proves to be committed. */
     private void damageSlot(List<String> slotKeys, Duration duration) {
         long committedEndSlot = Math.max(
                 records.getLast().getCommittedEndSlot(),
@@ -98,25 +112,30 @@ final class LogDamage implements SimulatedBucket.Listener {
                     .limit(3)
                     .min()
                     .orElseThrow();
-            Optional<byte[]> content = simulator.drawBoolean(0.8) ? Optional.empty() : Optional.of(new byte[9]);
-            replaceObject(keys.reversed().get(distance), content, duration);
+            String key = keys.reversed().get(distance);
+            replaceObjects(List.of(key, getCopyKey(key)), drawDamagedContent(), duration);
         }
+    }
+
+    private Optional<byte[]> drawDamagedContent() {
+        return simulator.drawBoolean(0.8) ? Optional.empty() : Optional.of(new byte[9]);
     }
 
     private LogSlot readSlot(String key) {
         return StoredMessages.decodeMessage(key, bucket.readObject(key).orElseThrow(), LogSlot.parser());
     }
 
-    private void replaceObject(String key, Optional<byte[]> content, Duration duration) {
-        simulator.recordEvent("log damaged", key);
-        Optional<byte[]> original = bucket.readObject(key);
+    private void replaceObjects(List<String> keys, Optional<byte[]> content, Duration duration) {
+        simulator.recordEvent("log damaged", keys.toString());
         isDamaged = true;
-        expectDamage(key);
-        setObject(key, content);
-        simulator.loop.schedule(duration, () -> {
-            setObject(key, original);
-            isDamaged = false;
-        });
+        for (String key : keys) {
+            bucket.readObject(key).ifPresent(original -> {
+                expectDamage(key);
+                setObject(key, content);
+                simulator.loop.schedule(duration, () -> setObject(key, Optional.of(original)));
+            });
+        }
+        simulator.loop.schedule(duration, () -> isDamaged = false);
     }
 
     private void setObject(String key, Optional<byte[]> content) {

@@ -33,6 +33,7 @@ final class SimulatedCluster {
     final BucketChecker bucketChecker;
     final AttemptChecker attemptChecker;
     final LogDamage logDamage;
+    final ManifestDamage manifestDamage;
 
     private final Function<String, ShardHostConfiguration> configurationFactory;
     private final Map<String, SimulatedNode> nodesByName = new TreeMap<>();
@@ -55,6 +56,8 @@ final class SimulatedCluster {
         bucket.addListener(bucketChecker);
         logDamage = new LogDamage(simulator, bucket);
         bucket.addListener(logDamage);
+        manifestDamage = new ManifestDamage(simulator, bucket, logDamage);
+        bucket.addListener(manifestDamage);
         schedulerProcess = new SimulatedProcess(simulator, SCHEDULER_NAME);
         schedulerProcess.kill();
     }

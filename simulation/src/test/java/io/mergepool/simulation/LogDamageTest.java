@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.protocol.LogSlot;
+import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StreamRecord;
 import io.mergepool.protocol.WalObject;
@@ -18,11 +20,11 @@ import io.mergepool.shard.BucketLayout;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
 import io.mergepool.store.StoredMessages;
-import io.mergepool.testsupport.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
@@ -33,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A missing, damaged or foreign object fails the shard with its name, and nothing is lost once it is restored. */
 class LogDamageTest {
     private static final int ROW_COUNT = 40;
+    private static final String MANIFEST_KEY = BucketLayout.getManifestKey(SHARD);
 
     private final ScriptedCluster script = new ScriptedCluster();
     private final Simulator simulator = script.simulator;
@@ -61,6 +64,15 @@ class LogDamageTest {
 
     private void deleteObjects(List<String> keys) {
         bucket.getContents().delete(keys).join();
+    }
+
+    private void deleteSlot(String key) {
+        deleteObjects(List.of(key, LogDamage.getCopyKey(key)));
+    }
+
+    private void replaceSlot(String key, byte[] body) {
+        script.putObject(key, body);
+        script.putObject(LogDamage.getCopyKey(key), body);
     }
 
     /** Asks for the shard for 45 s, as the node's reconciler does. */
@@ -95,22 +107,58 @@ class LogDamageTest {
     void reportsMissingSlot(int index) {
         String key = crashWithUnflushedRows(Duration.ZERO).get(index);
 
-        assertFailsUntilRestored(key, () -> deleteObjects(List.of(key)));
+        assertFailsUntilRestored(key, () -> deleteSlot(key));
     }
 
     @Test
     void reportsMissingLastSlotOfIdleStream() {
         String key = crashWithUnflushedRows(Duration.ofMillis(700)).getLast();
 
-        assertFailsUntilRestored(key, () -> deleteObjects(List.of(key)));
+        assertFailsUntilRestored(key, () -> deleteSlot(key));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, ROW_COUNT})
+    void recoversMissingLastSlotsAfterImmediateCrash(int slotCount) {
+        deleteObjects(crashWithUnflushedRows(Duration.ZERO).subList(ROW_COUNT - slotCount, ROW_COUNT));
+
+        script.acquireOnNewNode("second");
+
+        script.verifyRows();
     }
 
     @Test
-    @ExpectedFailure("No stored object records the commit of the last slot before a crash, so its loss is not detected")
-    void reportsMissingLastSlotAfterImmediateCrash() {
-        String key = crashWithUnflushedRows(Duration.ZERO).getLast();
+    void recoversDamagedSlotsFromTheirCopies() {
+        crashWithUnflushedRows(Duration.ZERO).forEach(key -> script.putObject(key, new byte[50]));
 
-        assertFailsUntilRestored(key, () -> deleteObjects(List.of(key)));
+        script.acquireOnNewNode("second");
+
+        script.verifyRows();
+    }
+
+    @Test
+    void acknowledgesNoWriteBeforeItsCopyIsStored() {
+        bucket.setFaultScript(request -> request.key().startsWith(LogDamage.COPY_PREFIX) ? Fault.HOLD : Fault.NONE);
+        CompletableFuture<Void> write =
+                script.owner.host.write(SHARD, BatchCodec.encode(script.createUpserts(1, 1)), null);
+
+        assertThat(simulator.runUntil(write::isDone, Duration.ofSeconds(2))).isFalse();
+
+        bucket.releaseHeldRequests();
+        simulator.waitForResult(write);
+    }
+
+    @Test
+    void ignoresObjectsThatAreNotSlots() {
+        String key = crashWithUnflushedRows(Duration.ZERO).getLast();
+        script.putObject(SLOT_PREFIX, new byte[0]);
+        script.putObject(key + ".backup", bucket.readObject(key).orElseThrow());
+
+        script.acquireOnNewNode("second");
+        simulator.advanceTime(ScriptedCluster.COLLECTION_DURATION);
+
+        assertThat(readRecord().getTerm()).isEqualTo(2);
+        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
     }
 
     @ParameterizedTest
@@ -118,7 +166,7 @@ class LogDamageTest {
     void reportsDamagedSlot(int index) {
         String key = crashWithUnflushedRows(Duration.ZERO).get(index);
 
-        assertFailsUntilRestored(key, () -> script.putObject(key, new byte[50]));
+        assertFailsUntilRestored(key, () -> replaceSlot(key, new byte[50]));
     }
 
     @Test
@@ -127,13 +175,13 @@ class LogDamageTest {
 
         assertFailsUntilRestored(
                 keys.get(10),
-                () -> script.putObject(
-                        keys.get(10), bucket.readObject(keys.get(9)).orElseThrow()));
+                () -> replaceSlot(keys.get(10), bucket.readObject(keys.get(9)).orElseThrow()));
     }
 
     @Test
     void reportsMissingSlotOfFormatVersion2() {
         List<String> keys = crashWithUnflushedRows(Duration.ZERO);
+        deleteObjects(bucket.listKeys(LogDamage.COPY_PREFIX));
         for (String key : keys) {
             LogSlot slot =
                     StoredMessages.decodeMessage(key, bucket.readObject(key).orElseThrow(), LogSlot.parser());
@@ -202,22 +250,95 @@ class LogDamageTest {
         assertFailsUntilRestored(key, () -> deleteObjects(List.of(key)));
     }
 
-    @Test
-    @ExpectedFailure("A manifest that is replaced by an earlier version of itself is taken for the current one")
-    void reportsRolledBackManifest() {
-        String key = BucketLayout.getManifestKey(SHARD);
+    /** Flushes two rows one after the other, and returns the manifest that has only the first. */
+    private byte[] flushTwice() {
         script.upsertRows(1, 1);
         script.requestCompaction(false);
-        byte[] earlierManifest = bucket.readObject(key).orElseThrow();
+        byte[] earlierManifest = bucket.readObject(MANIFEST_KEY).orElseThrow();
         script.upsertRows(1, 2);
         script.requestCompaction(false);
+        return earlierManifest;
+    }
+
+    @Test
+    void reportsRolledBackManifest() {
+        byte[] earlierManifest = flushTwice();
         simulator.advanceTime(ScriptedCluster.COLLECTION_DURATION);
         script.owner.process.kill();
-        // The checker would take the rollback for an invalid install, before any query.
-        bucket.removeListener(script.cluster.bucketChecker);
-        script.putObject(key, earlierManifest);
 
-        assertFailsOnNewNode(key);
+        assertFailsUntilRestored(MANIFEST_KEY, () -> script.putObject(MANIFEST_KEY, earlierManifest));
+    }
+
+    @Test
+    void reportsManifestFromBeforeTruncation() {
+        flushTwice();
+        byte[] earlierManifest = bucket.readObject(MANIFEST_KEY).orElseThrow();
+        bucket.removeListener(script.cluster.bucketChecker);
+        simulator.waitForResult(script.owner.host.dropPartitions(
+                SHARD, PartitionRange.getDefaultInstance(), ScriptedCluster.createRequestId("producer", 1)));
+        script.owner.process.kill();
+        script.putObject(MANIFEST_KEY, earlierManifest);
+
+        assertFailsOnNewNode(MANIFEST_KEY);
+
+        assertThat(bucket.readObject(MANIFEST_KEY)).contains(earlierManifest);
+    }
+
+    @Test
+    void recordsManifestVersionBeforeTrimmingForCrashedOwner() {
+        SimulatedNode leader = script.owner;
+        script.createShard(SHARD.toBuilder().setShardIndex(1).build(), "tenant");
+        simulator.waitForResult(leader.host.releaseShard(SHARD));
+        script.acquireOnNewNode("owner");
+        script.upsertRows(1, 1);
+        byte[] earlierManifest = bucket.readObject(MANIFEST_KEY).orElseThrow();
+        bucket.setFaultScript(request ->
+                request.processName().equals("owner") && request.key().endsWith("/version") ? Fault.FAIL : Fault.NONE);
+        script.waitUntil(() -> script.getManifest().getFlushedSequence() == 1);
+        script.owner.process.kill();
+        simulator.advanceTime(ScriptedCluster.COLLECTION_DURATION);
+
+        assertFailsUntilRestored(MANIFEST_KEY, () -> script.putObject(MANIFEST_KEY, earlierManifest));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void runningOwnerReplacesRolledBackOrMissingManifest(boolean isMissing) {
+        script.putObject(MANIFEST_KEY, flushTwice());
+        deleteObjects(isMissing ? List.of(MANIFEST_KEY) : List.of());
+
+        simulator.waitForResult(script.owner.host.releaseShard(SHARD));
+        script.acquireOnNewNode("second");
+
+        script.verifyRows();
+    }
+
+    @Test
+    void dropsShardWhoseManifestIsRolledBack() {
+        byte[] earlierManifest = flushTwice();
+        script.owner.process.kill();
+        script.putObject(MANIFEST_KEY, earlierManifest);
+        assertFailsOnNewNode(MANIFEST_KEY);
+
+        simulator.waitForResult(script.owner.host.dropShard(SHARD));
+        simulator.advanceTime(ScriptedCluster.COLLECTION_DURATION.multipliedBy(2));
+
+        assertThat(script.getManifest().getIsDropped()).isTrue();
+        assertThat(script.cluster.bucketChecker.listGarbage()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacesDamagedOrMissingVersionRecord(boolean isMissing) {
+        String key = BucketLayout.getManifestVersionKey(SHARD);
+        byte[] earlierManifest = flushTwice();
+        script.putObject(key, new byte[50]);
+        deleteObjects(isMissing ? List.of(key) : List.of());
+
+        script.restartOwner();
+        script.owner.process.kill();
+
+        assertFailsUntilRestored(MANIFEST_KEY, () -> script.putObject(MANIFEST_KEY, earlierManifest));
     }
 
     @Test
@@ -243,6 +364,7 @@ class LogDamageTest {
                         .clearLog()
                         .setOwnerId("old")
                         .build()));
+        deleteObjects(List.of(BucketLayout.getManifestVersionKey(SHARD)));
         String prefix = BucketLayout.getLogPrefix("old");
         byte[] slot = StoredMessages.encodeMessage(WalObject.newBuilder()
                 .addSections(WalSection.newBuilder().setShard(SHARD))
@@ -260,13 +382,36 @@ class LogDamageTest {
     @ValueSource(ints = {10, ROW_COUNT - 2})
     void dropsShardWhoseSlotIsMissing(int index) {
         String key = crashWithUnflushedRows(Duration.ZERO).get(index);
-        deleteObjects(List.of(key));
+        deleteSlot(key);
         assertFailsOnNewNode(key);
 
         simulator.waitForResult(script.owner.host.dropShard(SHARD));
 
         assertThat(script.getManifest().getIsDropped()).isTrue();
         simulator.waitForResult(script.owner.host.stop());
+    }
+
+    /** The procedure of "Lost objects" in docs/operations.md. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void servesNewShardAfterUnreadableStreamIsDeleted(boolean isRecordLost) {
+        String slotKey = crashWithUnflushedRows(Duration.ZERO).get(ROW_COUNT - 2);
+        deleteObjects(isRecordLost ? List.of(RECORD_KEY) : List.of(slotKey, LogDamage.getCopyKey(slotKey)));
+        assertFailsOnNewNode(isRecordLost ? RECORD_KEY : slotKey);
+        ShardId failingShard = SHARD.toBuilder().setShardIndex(1).build();
+        assertThatThrownBy(() -> script.createShard(failingShard, "tenant")).isInstanceOf(RuntimeException.class);
+
+        simulator.waitForResult(script.owner.host.dropShard(SHARD));
+        simulator.waitForResult(script.owner.host.dropShard(failingShard));
+        simulator.waitForResult(script.owner.host.stop());
+        deleteObjects(bucket.listKeys(BucketLayout.getStreamPrefix(SimulatedCluster.GROUP_NAME, 0)));
+        script.owner = script.startNode("third");
+
+        ShardId newShard = SHARD.toBuilder().setShardIndex(2).build();
+        script.createShard(newShard, "tenant");
+        simulator.waitForResult(script.owner.host.write(newShard, BatchCodec.encode(script.createUpserts(1, 1)), null));
+        assertThat(TestTable.readRows(simulator, script.owner.host.acquireSnapshot(newShard)))
+                .containsOnlyKeys(1L);
     }
 
     @Test

@@ -22,6 +22,7 @@ import io.mergepool.simulation.SimulatedBucket.Operation;
 import io.mergepool.storage.scan.RowMutation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
@@ -131,6 +132,11 @@ class ShardHostTest {
         script.upsertRows(1, 1);
         script.startNode("second");
         simulator.advanceTime(Duration.ofSeconds(2));
+        // The lease outlasts an outage of 2 s only if that starts within 0.4 s of a renewal.
+        String leaseKey = BucketLayout.getLeasePrefix(SimulatedCluster.GROUP_NAME) + script.owner.host.getNodeId();
+        byte[] earlierLease = bucket.readObject(leaseKey).orElseThrow();
+        script.waitUntil(
+                () -> !Arrays.equals(earlierLease, bucket.readObject(leaseKey).orElseThrow()));
         bucket.setFaultScript(_ -> Fault.FAIL);
         simulator.advanceTime(Duration.ofSeconds(outageSeconds));
         assertThat(script.owner

@@ -87,12 +87,12 @@ public final class BucketAudit {
                 .toList();
     }
 
-    /** An idle log stream keeps its record and one checkpoint without rows, in the record's start slot. */
+    /** An idle log stream keeps its record and one checkpoint without rows, in the record's start slot and its copy. */
     private static boolean isStreamState(ObjectStore store, String key) {
-        if (!key.contains("/slots/")) {
+        String recordKey = key.replaceFirst("/(slots|copies)/[^/]*$", "/leader");
+        if (recordKey.equals(key)) {
             return key.endsWith("/leader");
         }
-        String recordKey = key.substring(0, key.indexOf("/slots/")) + "/leader";
         boolean isStartSlot = store.get(recordKey)
                 .join()
                 .map(object -> StoredMessages.decodeMessage(recordKey, object.body(), StreamRecord.parser()))

@@ -123,8 +123,8 @@ public final class GroupCollector {
             loggedShardsByNodeId.put(nodeId, shards);
             List<CompletableFuture<Boolean>> checks = shards.stream()
                     .map(shard -> StoredManifest.readManifest(context.store, shard)
-                            .thenApply(stored ->
-                                    stored.orElseThrow().manifest().getOwnerId().equals(nodeId)))
+                            .thenApply(
+                                    stored -> stored.orElseThrow().getOwnerId().equals(nodeId)))
                     .toList();
             return HostContext.combineFutures(checks)
                     .thenApply(_ -> checks.stream().anyMatch(CompletableFuture::join));
@@ -151,7 +151,7 @@ public final class GroupCollector {
         PreviousEpochPins gate = gatesByMarker.get(marker);
         if (gate == null) {
             return StoredManifest.readManifest(context.store, shard).thenAccept(stored -> {
-                if (stored.isPresent() && stored.get().manifest().getIsDropped()) {
+                if (stored.isPresent() && stored.get().getIsDropped()) {
                     gatesByMarker.put(marker, new PreviousEpochPins(context, membership, shard));
                 }
             });

@@ -40,13 +40,23 @@ final class ShardClaims {
 
     /** Makes this node the owner under a new epoch. Every acknowledged row is in the manifest's files or its log stream. */
     CompletableFuture<StoredManifest> claimShard(ShardId shard) {
-        return StoredManifest.readManifest(context.store, shard).thenCompose(result -> {
+        return StoredManifest.readWithVersion(context.store, shard).thenCompose(result -> {
             // A manifest is created before the catalog names its table, and is never deleted.
             StoredManifest previous = result.orElseThrow(() -> new MergepoolException(
                     ErrorCode.CORRUPT_DATA, "Manifest " + BucketLayout.getManifestKey(shard) + " is missing"));
             if (previous.manifest().getIsDropped()) {
                 throw new MergepoolException(
                         ErrorCode.NOT_FOUND, "Shard " + BucketLayout.formatShard(shard) + " is dropped");
+            }
+            if (previous.isRolledBack()) {
+                throw new MergepoolException(
+                        ErrorCode.CORRUPT_DATA,
+                        "Manifest %s has been rolled back: its version=%d is not the version=%d that %s records"
+                                .formatted(
+                                        BucketLayout.getManifestKey(shard),
+                                        previous.manifest().getVersion(),
+                                        previous.version().content().getVersion(),
+                                        previous.version().key()));
             }
             return recoverRows(previous.manifest())
                     .thenCompose(recovered -> previous.swapManifest(context.store, setOwner(recovered)))
@@ -65,7 +75,7 @@ final class ShardClaims {
             return CompletableFuture.failedFuture(error);
         }
         return StoredManifest.readManifest(context.store, previous.manifest().getShard())
-                .thenCompose(current -> current.equals(Optional.of(previous))
+                .thenCompose(current -> current.equals(Optional.of(previous.manifest()))
                         ? CompletableFuture.failedFuture(error)
                         : CompletableFuture.completedFuture(Optional.empty()));
     }
@@ -81,7 +91,7 @@ final class ShardClaims {
 
     /** Marks a shard dropped without opening it, so that a shard with damaged files can be dropped too. */
     CompletableFuture<Void> dropShard(ShardId shard) {
-        return StoredManifest.readManifest(context.store, shard).thenCompose(result -> {
+        return StoredManifest.readWithVersion(context.store, shard).thenCompose(result -> {
             if (result.isEmpty()) {
                 return StoredManifest.createManifest(
                                 context.store,
@@ -95,6 +105,9 @@ final class ShardClaims {
             if (manifest.getIsDropped()) {
                 return CompletableFuture.completedFuture(null);
             }
+            if (result.get().isRolledBack()) {
+                return dropRolledBackShard(result.get()).thenCompose(_ -> dropShard(shard));
+            }
             return findRevokedOwner(manifest)
                     .thenCompose(lease -> lease.filter(_ -> !manifest.hasLog())
                             .map(this::fenceLog)
@@ -105,6 +118,17 @@ final class ShardClaims {
                     .thenCompose(dropped ->
                             dropped.isPresent() ? CompletableFuture.completedFuture(null) : dropShard(shard));
         });
+    }
+
+    /** The log would refuse the manifest's attachment. Its leader removes the shard when it finds the manifest dropped. */
+    private CompletableFuture<Optional<StoredManifest>> dropRolledBackShard(StoredManifest stored) {
+        String ownerId = stored.version().content().getOwnerId();
+        return findRevokedOwner(stored.manifest().toBuilder()
+                        .setOwnerId(ownerId)
+                        .setOwnerName(ownerId)
+                        .build())
+                .thenCompose(
+                        _ -> stored.swapManifest(context.store, StoredManifest.removeOwner(stored.manifest(), true)));
     }
 
     /** If this node cannot close the shard in the log, it gives up its claim, so that another node can. */

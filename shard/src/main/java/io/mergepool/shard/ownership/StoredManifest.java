@@ -13,6 +13,7 @@ import io.mergepool.protocol.SchemaMessage;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.ShardLogState;
 import io.mergepool.shard.BucketLayout;
+import io.mergepool.store.ObjectStore.StoredObject;
 import io.mergepool.store.RetryingStore;
 import io.mergepool.store.StoredMessages;
 import java.util.HashSet;
@@ -20,26 +21,67 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A manifest and the ETag under which it is stored. */
-public record StoredManifest(Manifest manifest, String etag) {
+/** A manifest, the ETag under which it is stored, and the shard's version record as it was last read or written. */
+public record StoredManifest(Manifest manifest, String etag, StoredManifestVersion version) {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StoredManifest.class);
+
     /** The shards of a table share one copy of its schema. */
     private static final Interner<SchemaMessage> SCHEMAS = Interners.newWeakInterner();
 
-    public static CompletableFuture<Optional<StoredManifest>> readManifest(RetryingStore store, ShardId shard) {
+    /** Does not detect a manifest that has been rolled back. */
+    public static CompletableFuture<Optional<Manifest>> readManifest(RetryingStore store, ShardId shard) {
+        String key = BucketLayout.getManifestKey(shard);
+        return store.get(key).thenApply(result -> result.map(object -> decodeManifest(key, object)));
+    }
+
+    /** Reads the manifest and the version record. See {@link #isRolledBack}. */
+    static CompletableFuture<Optional<StoredManifest>> readWithVersion(RetryingStore store, ShardId shard) {
+        CompletableFuture<StoredManifestVersion> version = StoredManifestVersion.readVersion(store, shard);
+        // The first read of the manifest may precede a swap that the version record reflects.
+        return readWithVersion(store, shard, version)
+                .thenCompose(
+                        stored -> stored.filter(StoredManifest::isRolledBack).isPresent()
+                                ? readWithVersion(store, shard, version)
+                                : CompletableFuture.completedFuture(stored));
+    }
+
+    private static CompletableFuture<Optional<StoredManifest>> readWithVersion(
+            RetryingStore store, ShardId shard, CompletableFuture<StoredManifestVersion> versionRead) {
         String key = BucketLayout.getManifestKey(shard);
         return store.get(key)
-                .thenApply(result -> result.map(object -> {
-                    Manifest manifest = StoredMessages.decodeMessage(key, object.body(), Manifest.parser());
-                    validateManifest(manifest);
-                    return new StoredManifest(
-                            manifest.hasSchema()
-                                    ? manifest.toBuilder()
-                                            .setSchema(SCHEMAS.intern(manifest.getSchema()))
-                                            .build()
-                                    : manifest,
-                            object.etag());
-                }));
+                .thenCombine(
+                        versionRead,
+                        (result, version) -> result.map(
+                                object -> new StoredManifest(decodeManifest(key, object), object.etag(), version)));
+    }
+
+    /** Returns the manifest if it is dropped, or once the version record names it. Its writer may have crashed before that. */
+    public static CompletableFuture<Optional<Manifest>> readRecordedManifest(RetryingStore store, ShardId shard) {
+        return readWithVersion(store, shard)
+                .thenCompose(
+                        result -> result.filter(stored -> !stored.manifest().getIsDropped())
+                                .map(stored -> stored.recordVersion(store))
+                                .orElseGet(() -> CompletableFuture.completedFuture(result)))
+                .thenApply(result -> result.map(StoredManifest::manifest));
+    }
+
+    private static Manifest decodeManifest(String key, StoredObject object) {
+        Manifest manifest = StoredMessages.decodeMessage(key, object.body(), Manifest.parser());
+        validateManifest(manifest);
+        return manifest.hasSchema()
+                ? manifest.toBuilder()
+                        .setSchema(SCHEMAS.intern(manifest.getSchema()))
+                        .build()
+                : manifest;
+    }
+
+    /** A drop is final, and may replace a missing or earlier manifest. */
+    boolean isRolledBack() {
+        return !manifest.getIsDropped() && version.supersedesManifest(manifest);
     }
 
     /** Does nothing if the shard already has a manifest. */
@@ -50,16 +92,58 @@ public record StoredManifest(Manifest manifest, String etag) {
                 .thenAccept(_ -> {});
     }
 
-    /** Replaces this manifest with {@code content} under the next version. The result is empty on a conflict. */
+    /**
+     * Replaces this manifest with {@code content} under the next version, and then records that version. The result is empty on
+     * a conflict, or if another writer has recorded a later version meanwhile.
+     */
     CompletableFuture<Optional<StoredManifest>> swapManifest(RetryingStore store, Manifest content) {
         Manifest next =
                 content.toBuilder().setVersion(manifest.getVersion() + 1).build();
         validateManifest(next);
-        return store.writeConditionally(
-                        BucketLayout.getManifestKey(next.getShard()), StoredMessages.encodeMessage(next), etag)
-                .thenApply(result -> result.current()
-                        .filter(_ -> result.isApplied())
-                        .map(object -> new StoredManifest(next, object.etag())));
+        return writeManifest(store, next, etag);
+    }
+
+    private CompletableFuture<Optional<StoredManifest>> writeManifest(
+            RetryingStore store, Manifest next, @Nullable String expectedEtag) {
+        String key = BucketLayout.getManifestKey(next.getShard());
+        return store.writeConditionally(key, StoredMessages.encodeMessage(next), expectedEtag)
+                .thenCompose(result -> result.isApplied()
+                        ? new StoredManifest(
+                                        next, result.current().orElseThrow().etag(), version)
+                                .recordVersion(store)
+                        : replaceIfRolledBack(store, next, result.current()));
+    }
+
+    /** If the version record still names this manifest, an earlier or missing one is damage, which {@code next} repairs. */
+    private CompletableFuture<Optional<StoredManifest>> replaceIfRolledBack(
+            RetryingStore store, Manifest next, Optional<StoredObject> current) {
+        String key = BucketLayout.getManifestKey(next.getShard());
+        if (current.filter(object -> isSuccessor(key, object)).isPresent()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return StoredManifestVersion.readVersion(store, next.getShard()).thenCompose(recorded -> {
+            if (!recorded.matchesManifest(manifest)) {
+                return CompletableFuture.completedFuture(Optional.empty());
+            }
+            LOGGER.warn("Replacing manifest {}, which is missing or older than version={}", key, manifest.getVersion());
+            return writeManifest(store, next, current.map(StoredObject::etag).orElse(null));
+        });
+    }
+
+    /** An object that cannot be decoded may be a later manifest too. */
+    private boolean isSuccessor(String key, StoredObject object) {
+        try {
+            Manifest other = decodeManifest(key, object);
+            return other.getIsDropped() || other.getVersion() > manifest.getVersion();
+        } catch (MergepoolException _) {
+            return true;
+        }
+    }
+
+    private CompletableFuture<Optional<StoredManifest>> recordVersion(RetryingStore store) {
+        return version.raiseVersion(store, manifest)
+                .thenApply(recorded -> Optional.of(new StoredManifest(manifest, etag, recorded))
+                        .filter(_ -> recorded.matchesManifest(manifest)));
     }
 
     /** Returns {@code manifest} with a delta file that continues its sequences. */

@@ -68,8 +68,7 @@ final class TableOpener {
 
     private CompletableFuture<Optional<Prefetch>> startPrefetch(ShardId id) {
         CompletableFuture<Optional<Prefetch>> prefetch = StoredManifest.readManifest(context.store, id)
-                .thenCompose(stored -> stored.map(StoredManifest::manifest)
-                        .filter(manifest -> !manifest.getIsDropped())
+                .thenCompose(stored -> stored.filter(manifest -> !manifest.getIsDropped())
                         .map(this::readIfMemoryIsFree)
                         .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())))
                 .exceptionally(error -> {

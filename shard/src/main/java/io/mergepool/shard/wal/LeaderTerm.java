@@ -73,22 +73,42 @@ final class LeaderTerm {
                         .filter(_ -> stream.record().getRefusedSlotBytes() > 0));
     }
 
-    /** A refused slot blocks all later ones, so another object tests whether the store accepts one of that size again. */
+    /** A refused slot blocks all later ones, so another object tests whether the store accepts its size and that of its copy again. */
     void clearRefusalWhenWritable() {
         int sizeBytes = stream.record().getRefusedSlotBytes();
         if (sizeBytes > 0) {
             String key = stream.prefix() + "space-check";
             handleResult(
-                    store.put(key, ByteBuffer.allocate(sizeBytes))
+                    store.put(key, ByteBuffer.allocate(2 * sizeBytes))
                             .thenCompose(_ -> editRecord(StreamRecord.Builder::clearRefusedSlotBytes))
                             .thenCompose(_ -> store.delete(List.of(key))),
                     _ -> {});
         }
     }
 
-    /** Fails with CORRUPT_DATA if the slot is damaged or missing. A later leader may have trimmed it. */
+    /** Fails with CORRUPT_DATA if both the slot and its copy are damaged or missing. A later leader may have trimmed them. */
     CompletableFuture<LogSlot> readSlot(long slot) {
-        String key = stream.getSlotKey(slot);
+        List<String> keys = stream.getObjectKeys(slot);
+        return readObject(keys.getFirst(), slot)
+                .exceptionallyCompose(error -> readObject(keys.getLast(), slot).handle((content, copyError) -> {
+                    if (copyError == null) {
+                        // A crash between the two PUTs leaves this state too.
+                        LOGGER.info("Read the copy {} in place of its slot", keys.getLast());
+                        return content;
+                    }
+                    throw MergepoolException.hasCode(copyError, ErrorCode.CORRUPT_DATA)
+                            ? new MergepoolException(
+                                    ErrorCode.CORRUPT_DATA,
+                                    "%s, and its copy %s is not readable either"
+                                            .formatted(
+                                                    HostContext.unwrapError(error)
+                                                            .getMessage(),
+                                                    keys.getLast()))
+                            : createEndedError();
+                }));
+    }
+
+    private CompletableFuture<LogSlot> readObject(String key, long slot) {
         return store.get(key).thenApply(object -> {
             LogSlot content = object.map(stored -> StoredMessages.decodeMessage(key, stored.body(), LogSlot.parser()))
                     .orElseThrow(

@@ -23,8 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A leader's pipelined group commit into numbered objects. A slot is committed when it and all earlier slots are stored.
- * A slot that holds anything else is a fence, and ends the term.
+ * A leader's pipelined group commit into numbered objects. A slot is committed when it and all earlier slots are stored, each
+ * with its copy. An object that holds anything else is a fence, and ends the term.
  */
 final class SlotPipeline {
     private static final class Slot {
@@ -282,7 +282,7 @@ final class SlotPipeline {
         double load = SlotBudget.computeLoad(body.length, slot.rowCount, slot.commitHandlers.size());
         slot.sendNanos = term.loop.getNanoTime();
         term.handleResultUnordered(
-                uploader.uploadSlot(term.getStream().getSlotKey(slot.number), body, load), isStored -> {
+                uploader.uploadSlot(term.getStream().getObjectKeys(slot.number), body, load), isStored -> {
                     if (!isStored) {
                         LOGGER.info("Found a fence in slot {} of log stream {}", slot.number, term.streamIndex);
                         term.endTerm();

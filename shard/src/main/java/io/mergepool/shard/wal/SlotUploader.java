@@ -6,6 +6,7 @@ import io.mergepool.store.ObjectStore;
 import io.mergepool.store.RetryingStore;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -28,7 +29,7 @@ final class SlotUploader {
 
     private static final long TRANSFER_BYTES_PER_MILLI = 200_000;
 
-    /** Under a higher load, a second copy of every slot would slow the store down. */
+    /** Under a higher load, a second PUT of every slot would slow the store down. */
     private static final double MAX_DUPLICATED_PUTS_PER_SECOND = 160;
 
     private static final int SPREAD_SAMPLE_COUNT = 64;
@@ -53,19 +54,29 @@ final class SlotUploader {
     }
 
     /**
-     * Completes on the event loop: with true once {@code key} holds {@code body}, with false if it holds another.
+     * Completes on the event loop: with true once each of {@code keys} holds {@code body}, with false if one holds another. The
+     * budget counts only the PUTs of the first key.
      *
      * @param load see {@link SlotBudget#computeLoad}
      */
-    CompletableFuture<Boolean> uploadSlot(String key, byte[] body, double load) {
-        Upload upload = new Upload(key, body);
-        long startNanos = loop.getNanoTime();
+    CompletableFuture<Boolean> uploadSlot(List<String> keys, byte[] body, double load) {
         boolean isDuplicated = shouldDuplicate();
-        Duration median = Duration.ofNanos((long) medianNanos);
         budget.recordSlot(load, isDuplicated ? 2 : 1, computeStoreInterval());
         if (retryingStore.isThrottled()) {
             budget.recordThrottling();
         }
+        CompletableFuture<Boolean> result = uploadObject(keys.getFirst(), body, isDuplicated, budget::recordHedge);
+        for (String key : keys.subList(1, keys.size())) {
+            result = result.thenCombine(uploadObject(key, body, isDuplicated, () -> {}), Boolean::logicalAnd);
+        }
+        return result;
+    }
+
+    private CompletableFuture<Boolean> uploadObject(
+            String key, byte[] body, boolean isDuplicated, Runnable hedgeListener) {
+        Upload upload = new Upload(key, body);
+        long startNanos = loop.getNanoTime();
+        Duration median = Duration.ofNanos((long) medianNanos);
         hedgeAllowance = Math.min(MAX_HEDGE_BURST_COUNT, hedgeAllowance + MAX_HEDGED_FRACTION);
         Duration hedgeDelay = Comparators.max(
                         Duration.ofNanos((long) (HEDGE_LATENCY_FACTOR * medianNanos)), median.plus(MIN_HEDGE_MARGIN))
@@ -77,7 +88,7 @@ final class SlotUploader {
         EventLoop.Timer hedge = loop.schedule(hedgeDelay, () -> {
             if (!isDuplicated && hedgeAllowance >= 1 && !retryingStore.isThrottled()) {
                 hedgeAllowance--;
-                budget.recordHedge();
+                hedgeListener.run();
                 upload.sendPut();
             }
         });
@@ -112,7 +123,7 @@ final class SlotUploader {
         lastPutNanos = latencyNanos;
     }
 
-    /** The PUTs of one slot. */
+    /** The PUTs of one object. */
     private final class Upload {
         final CompletableFuture<Boolean> result = new CompletableFuture<>();
         private final String key;

@@ -13,11 +13,17 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A stream's record and the ETag under which it is stored, which is null before the stream's first leader. */
 record StoredStream(
         String prefix, StreamRecord record, @Nullable String etag) {
+    private static final String SLOT_DIRECTORY = "slots/";
+    private static final String COPY_DIRECTORY = "copies/";
+    private static final Pattern SLOT_KEY = Pattern.compile("/\\p{XDigit}{16}-\\p{XDigit}{16}$");
+
     static String getRecordKey(String prefix) {
         return prefix + "leader";
     }
@@ -34,9 +40,19 @@ record StoredStream(
         return store.get(getRecordKey(prefix)).thenApply(object -> decodeStream(prefix, object));
     }
 
+    /** Lists the slots and their copies, and no object with another name. */
+    static CompletableFuture<List<ObjectSummary>> listObjects(RetryingStore store, String prefix) {
+        return store.list(prefix + SLOT_DIRECTORY)
+                .thenCombine(
+                        store.list(prefix + COPY_DIRECTORY),
+                        (slots, copies) -> Stream.concat(slots.stream(), copies.stream())
+                                .filter(object -> SLOT_KEY.matcher(object.key()).find())
+                                .toList());
+    }
+
     /** Reads the record after a listing of the slots, and applies {@link #checkSlotTerms}. */
     static CompletableFuture<StoredStream> readCheckedStream(RetryingStore store, String prefix) {
-        return store.list(getSlotPrefix(prefix))
+        return listObjects(store, prefix)
                 .thenCompose(objects -> readRecord(store, prefix).thenApply(stream -> {
                     stream.checkSlotTerms(objects);
                     return stream;
@@ -49,7 +65,7 @@ record StoredStream(
                 ? 0
                 : record.getSegmentsList().getLast().getTerm();
         for (ObjectSummary slot : slots) {
-            if (slot.key().compareTo(getTermPrefix(lastTerm + 1)) >= 0) {
+            if (parseTerm(slot.key()) > lastTerm) {
                 throw new MergepoolException(
                         ErrorCode.CORRUPT_DATA,
                         etag == null
@@ -77,32 +93,29 @@ record StoredStream(
                 .thenApply(result -> decodeStream(prefix, result.current()));
     }
 
-    /** Keys sort by term and then by slot. */
-    String getTermPrefix(long term) {
-        return getSlotPrefix() + HexFormat.of().toHexDigits(term) + "-";
+    /** @param key of a slot or a copy */
+    static long parseTerm(String key) {
+        return HexFormat.fromHexDigitsToLong(key, key.lastIndexOf('/') + 1, key.lastIndexOf('-'));
     }
 
-    String getSlotPrefix() {
-        return getSlotPrefix(prefix);
-    }
-
-    private static String getSlotPrefix(String prefix) {
-        return prefix + "slots/";
-    }
-
-    /** @param slot at least start_slot */
-    String getSlotKey(long slot) {
+    /**
+     * Returns the key of {@code slot} and that of its copy.
+     *
+     * @param slot at least start_slot
+     */
+    List<String> getObjectKeys(long slot) {
         for (LogSegment segment : record.getSegmentsList().reversed()) {
             if (segment.getFirstSlot() <= slot) {
-                return BucketLayout.getSlotKey(getTermPrefix(segment.getTerm()), slot);
+                String name = BucketLayout.getSlotKey(HexFormat.of().toHexDigits(segment.getTerm()) + "-", slot);
+                return List.of(prefix + SLOT_DIRECTORY + name, prefix + COPY_DIRECTORY + name);
             }
         }
         throw new IllegalArgumentException("Stream %s has no segment with slot=%d".formatted(prefix, slot));
     }
 
-    /** Returns whether {@code slotKey} is part of the log, as opposed to trimmed or written beyond a fence. */
-    boolean containsSlotKey(String slotKey) {
-        long slot = BucketLayout.parseSlot(slotKey);
-        return slot >= record.getStartSlot() && getSlotKey(slot).equals(slotKey);
+    /** Returns whether the slot or copy at {@code key} is part of the log, as opposed to trimmed or written beyond a fence. */
+    boolean containsObjectKey(String key) {
+        long slot = BucketLayout.parseSlot(key);
+        return slot >= record.getStartSlot() && getObjectKeys(slot).contains(key);
     }
 }

@@ -189,11 +189,9 @@ final class StreamAdmission {
                         .formatted(term.streamIndex, BucketLayout.formatShard(append.getShard()), cause)));
     }
 
-    /** The result is empty for a damaged manifest, which must not stop the stream's other shards. */
+    /** The result is empty for a damaged or outdated manifest, which must not stop the stream's other shards. */
     CompletableFuture<Optional<Manifest>> readManifest(ShardId shard) {
-        return StoredManifest.readManifest(term.store, shard)
-                .thenApply(stored -> stored.map(StoredManifest::manifest))
-                .exceptionally(_ -> Optional.empty());
+        return StoredManifest.readRecordedManifest(term.store, shard).exceptionally(_ -> Optional.empty());
     }
 
     /** Forgets a shard that has left the stream, unless it still has a section in the open slot. */

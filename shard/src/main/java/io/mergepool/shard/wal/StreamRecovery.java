@@ -16,13 +16,13 @@ import io.mergepool.store.ObjectStore.StoredObject;
 import io.mergepool.store.StoredMessages;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 
@@ -38,7 +38,9 @@ final class StreamRecovery {
 
     private final LeaderTerm term;
     private final StoredStream stream;
-    private final Map<String, Long> sizesByKey = new HashMap<>();
+    /** The slots of the log that have at least one object. */
+    private final NavigableMap<Long, Long> sizesBySlot = new TreeMap<>();
+
     /** The slots that end the log, in order. */
     private final Deque<LogSlot> lastSlots = new ArrayDeque<>();
 
@@ -58,12 +60,15 @@ final class StreamRecovery {
 
     private CompletableFuture<Long> findEndSlot() {
         StreamRecord record = stream.record();
-        return term.store.list(stream.getSlotPrefix()).thenCompose(objects -> {
+        return StoredStream.listObjects(term.store, stream.prefix()).thenCompose(objects -> {
             stream.checkSlotTerms(objects);
             if (record.getSegmentsCount() == 0) {
                 return CompletableFuture.completedFuture(0L);
             }
-            objects.forEach(object -> sizesByKey.put(object.key(), object.sizeBytes()));
+            objects.stream()
+                    .filter(object -> object.sizeBytes() > FENCE.length && stream.containsObjectKey(object.key()))
+                    .forEach(object ->
+                            sizesBySlot.merge(BucketLayout.parseSlot(object.key()), object.sizeBytes(), Math::max));
             long emptySlot = findEmptySlot(Longs.max(
                     record.getStartSlot(),
                     record.getSegmentsList().getLast().getFirstSlot(),
@@ -74,33 +79,33 @@ final class StreamRecovery {
 
     private long findEmptySlot(long startSlot) {
         return LongStream.iterate(startSlot, previous -> previous + 1)
-                .filter(slot -> sizesByKey.getOrDefault(stream.getSlotKey(slot), 0L) <= FENCE.length)
+                .filter(slot -> !sizesBySlot.containsKey(slot))
                 .findFirst()
                 .orElseThrow();
     }
 
-    /** A gap ends the log only if the slots beyond it were sent before it was committed. Otherwise its object is lost. */
+    /** A gap ends the log only if the slots beyond it were sent before it was committed. Otherwise its objects are lost. */
     private CompletableFuture<Long> skipCommittedSlots(long emptySlot) {
-        String lastKey = sizesByKey.keySet().stream()
-                .filter(key -> sizesByKey.getOrDefault(key, 0L) > FENCE.length)
-                .max(Comparator.naturalOrder())
-                .orElse("");
-        if (lastKey.compareTo(stream.getSlotKey(emptySlot)) <= 0) {
+        if (sizesBySlot.higherKey(emptySlot) == null) {
             return CompletableFuture.completedFuture(emptySlot);
         }
-        long lastSlot = BucketLayout.parseSlot(lastKey);
+        long lastSlot = sizesBySlot.lastKey();
         // A slot of format version 2 has no committed_end_slot.
         long firstInFlightSlot = lastSlot + 1 - term.configuration.maxInFlightSlotCount();
         return term.readSlot(lastSlot)
                 .thenApply(content -> Longs.max(emptySlot, firstInFlightSlot, content.getCommittedEndSlot()));
     }
 
+    /** A slot is part of the log if either of its objects has arrived, because the other one may have been lost. */
     private CompletableFuture<Long> fenceFirstEmptySlot(long startSlot) {
         long slot = findEmptySlot(startSlot);
-        String key = stream.getSlotKey(slot);
-        return term.store
-                .writeConditionally(key, FENCE, null)
-                .thenCompose(result -> isFence(key, result.current())
+        List<CompletableFuture<Boolean>> fences = stream.getObjectKeys(slot).stream()
+                .map(key -> term.store
+                        .writeConditionally(key, FENCE, null)
+                        .thenApply(result -> isFence(key, result.current())))
+                .toList();
+        return HostContext.combineFutures(fences)
+                .thenCompose(_ -> fences.stream().allMatch(CompletableFuture::join)
                         ? CompletableFuture.completedFuture(slot)
                         : fenceFirstEmptySlot(slot + 1));
     }
@@ -122,13 +127,14 @@ final class StreamRecovery {
                         && sizeBytes < TARGET_READ_BYTES;
                 slot--) {
             reads.add(term.readSlot(slot));
-            sizeBytes += sizesByKey.getOrDefault(stream.getSlotKey(slot), 0L);
+            sizeBytes += sizesBySlot.getOrDefault(slot, 0L);
         }
         if (reads.isEmpty()) {
             throw new MergepoolException(
                     ErrorCode.CORRUPT_DATA,
                     "Log slot %s is missing: no earlier slot has a checkpoint"
-                            .formatted(stream.getSlotKey(endSlot + lastSlots.size())));
+                            .formatted(stream.getObjectKeys(endSlot + lastSlots.size())
+                                    .getFirst()));
         }
         // The failed read of a slot before the checkpoint does not matter here.
         return HostContext.combineFutures(reads).exceptionally(_ -> null).thenCompose(_ -> {

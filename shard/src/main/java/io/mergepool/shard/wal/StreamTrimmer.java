@@ -38,7 +38,7 @@ final class StreamTrimmer {
     }
 
     void handleTick() {
-        // No later slot proves that the last one of an idle stream was stored.
+        // Otherwise the loss of both objects of an idle stream's last slot would look like the end of the log.
         if (recordedEndSlot < pipeline.getCommittedEndSlot()
                 && term.hasElapsed(pipeline.getLastCommitNanos(), IDLE_DURATION)) {
             term.handleResult(term.editRecord(this::setCommittedEndSlot), _ -> {});
@@ -81,7 +81,8 @@ final class StreamTrimmer {
         StoredStream stream = term.getStream();
         long startSlot = pipeline.getTrimmableEndSlot();
         List<String> keys = LongStream.range(stream.record().getStartSlot(), startSlot)
-                .mapToObj(stream::getSlotKey)
+                .mapToObj(stream::getObjectKeys)
+                .flatMap(List::stream)
                 .toList();
         if (keys.isEmpty()) {
             return CompletableFuture.completedFuture(null);
@@ -103,14 +104,12 @@ final class StreamTrimmer {
         nextSweepNanos = term.loop.getNanoTime()
                 + term.host.configuration.sweepInterval().toNanos();
         StoredStream stream = term.getStream();
-        String successorPrefix = stream.getTermPrefix(term.number + 1);
-        return term.store
-                .list(stream.getSlotPrefix())
+        return StoredStream.listObjects(term.store, stream.prefix())
                 .thenCompose(objects -> term.store.delete(objects.stream()
                         // Without its fence, a paused leader could acknowledge writes again.
                         .filter(object -> object.sizeBytes() != StreamRecovery.FENCE.length)
                         .map(ObjectSummary::key)
-                        .filter(key -> key.compareTo(successorPrefix) < 0 && !stream.containsSlotKey(key))
+                        .filter(key -> StoredStream.parseTerm(key) <= term.number && !stream.containsObjectKey(key))
                         .toList()));
     }
 }

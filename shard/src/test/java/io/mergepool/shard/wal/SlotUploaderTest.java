@@ -9,6 +9,7 @@ import io.mergepool.store.InMemoryObjectStore;
 import io.mergepool.store.ObjectStore;
 import io.mergepool.store.RetryingStore;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,7 +34,7 @@ class SlotUploaderTest {
         for (int slot = 0;
                 loop.getNanoTime() < Duration.ofSeconds(DURATION_SECONDS).toNanos();
                 slot++) {
-            var _ = uploader.uploadSlot("slot-" + slot, new byte[100], 0)
+            var _ = uploader.uploadSlot(List.of("slot-" + slot), new byte[100], 0)
                     .thenAccept(isStored -> storedSlotCount += isStored ? 1 : 0);
             loop.advanceTime(budget.getDelay());
         }

@@ -1,0 +1,68 @@
+package io.mergepool.shard.ownership;
+
+import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.Manifest;
+import io.mergepool.protocol.ManifestVersion;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.shard.BucketLayout;
+import io.mergepool.store.ObjectStore.StoredObject;
+import io.mergepool.store.RetryingStore;
+import io.mergepool.store.StoredMessages;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A shard's version record and its ETag, which is null if the record is absent. It is written after the manifest that it
+ * names, so an earlier manifest has been rolled back.
+ */
+record StoredManifestVersion(
+        String key, ManifestVersion content, @Nullable String etag) {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StoredManifestVersion.class);
+
+    static CompletableFuture<StoredManifestVersion> readVersion(RetryingStore store, ShardId shard) {
+        String key = BucketLayout.getManifestVersionKey(shard);
+        return store.get(key).thenApply(object -> decodeVersion(key, object));
+    }
+
+    private static StoredManifestVersion decodeVersion(String key, Optional<StoredObject> object) {
+        ManifestVersion content = ManifestVersion.getDefaultInstance();
+        try {
+            if (object.isPresent()) {
+                content = StoredMessages.decodeMessage(key, object.get().body(), ManifestVersion.parser());
+            }
+        } catch (MergepoolException error) {
+            LOGGER.warn("The next manifest swap replaces a damaged version record: {}", error.getMessage());
+        }
+        return new StoredManifestVersion(
+                key, content, object.map(StoredObject::etag).orElse(null));
+    }
+
+    private static ManifestVersion createContent(Manifest manifest) {
+        return ManifestVersion.newBuilder()
+                .setVersion(manifest.getVersion())
+                .setEpoch(manifest.getEpoch())
+                .setOwnerId(manifest.getOwnerId())
+                .build();
+    }
+
+    boolean matchesManifest(Manifest manifest) {
+        return content.equals(createContent(manifest));
+    }
+
+    /** Returns whether this record names a later manifest, or another one of the same version. */
+    boolean supersedesManifest(Manifest manifest) {
+        return content.getVersion() >= manifest.getVersion() && !matchesManifest(manifest);
+    }
+
+    /** Returns the record once it has at least the version of {@code manifest}, which must be durable. */
+    CompletableFuture<StoredManifestVersion> raiseVersion(RetryingStore store, Manifest manifest) {
+        return content.getVersion() >= manifest.getVersion()
+                ? CompletableFuture.completedFuture(this)
+                : store.writeConditionally(key, StoredMessages.encodeMessage(createContent(manifest)), etag)
+                        .thenCompose(
+                                result -> decodeVersion(key, result.current()).raiseVersion(store, manifest));
+    }
+}
