@@ -35,14 +35,14 @@ groups:
 
       - alert: MergepoolBacklogNearBound
         expr: >-
-          mergepool_backlog_rows / mergepool_backlog_bound_rows > 0.8
-          or mergepool_backlog_bytes / mergepool_backlog_bound_bytes > 0.8
-          or mergepool_backlog_files / mergepool_backlog_bound_files > 0.8
+          mergepool_backlog_rows / mergepool_admission_limit_rows > 0.8
+          or mergepool_backlog_bytes / mergepool_admission_limit_bytes > 0.8
+          or mergepool_backlog_files / mergepool_admission_limit_files > 0.8
         for: 1m
         labels:
           severity: warning
         annotations:
-          summary: The backlog of {{ $labels.instance }} is above 80% of its bound, at which writes are refused.
+          summary: The backlog of {{ $labels.instance }} is above 80% of its admission limit, at which writes are refused.
 
       - alert: MergepoolWritesRefused
         expr: increase(mergepool_refused_writes_total[1m]) > 0

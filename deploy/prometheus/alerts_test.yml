@@ -51,7 +51,7 @@ tests:
   - interval: 30s
     input_series:
       - {series: 'mergepool_backlog_files{instance="node-1"}', values: 50x9 90x20}
-      - {series: 'mergepool_backlog_bound_files{instance="node-1"}', values: 100x30}
+      - {series: 'mergepool_admission_limit_files{instance="node-1"}', values: 100x30}
     alert_rule_test:
       - {alertname: MergepoolBacklogNearBound, eval_time: 4m}
       - alertname: MergepoolBacklogNearBound
@@ -59,7 +59,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: node-1}
             exp_annotations:
-              summary: The backlog of node-1 is above 80% of its bound, at which writes are refused.
+              summary: The backlog of node-1 is above 80% of its admission limit, at which writes are refused.
   - interval: 30s
     input_series:
       - {series: 'mergepool_refused_writes_total{instance="node-1"}', values: 4x9 5+1x20}

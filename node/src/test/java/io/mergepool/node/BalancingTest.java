@@ -84,7 +84,7 @@ class BalancingTest {
     }
 
     @Test
-    @ExpectedFailure("A crashed node's backlog goes to the other nodes whatever their bounds")
+    @ExpectedFailure("No room is reserved for the backlog of a member with a larger bound")
     void staysWithinItsBoundAfterTakeover() throws Exception {
         StorageNode node = startReadyNode(250);
 

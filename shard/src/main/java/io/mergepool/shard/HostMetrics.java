@@ -69,6 +69,9 @@ public final class HostMetrics {
                 "node.jobs", NodeStatus::getJobsCount,
                 "quarantined.jobs", HostMetrics::countQuarantinedJobs,
                 "lease.valid", _ -> isLeaseValid.getAsBoolean() ? 1 : 0);
+        registerGauge("admission.limit.rows", () -> status.get().getAdmissionLimitRowCount());
+        registerGauge("admission.limit.bytes", () -> status.get().getAdmissionLimitBytes());
+        registerGauge("admission.limit.files", () -> status.get().getAdmissionLimitFileCount());
         figures.forEach((name, figure) -> registerGauge(name, () -> figure.applyAsLong(status.get())));
     }
 

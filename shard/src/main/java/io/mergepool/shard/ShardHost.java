@@ -183,6 +183,9 @@ public interface ShardHost {
     /** Fault injection; the caller checks that it is enabled. */
     CompletableFuture<Void> delayJobs(JobDelay delay);
 
+    /** Sets whether half of the backlog bound is reserved for the shards of a member that fails. At first it is not. */
+    void setTakeoverReserve(boolean hasReserve);
+
     /** Returns the current figures. */
     CompletableFuture<NodeStatus> readStatus();
 

@@ -455,6 +455,11 @@ public final class StorageShardHost implements ShardHost {
     }
 
     @Override
+    public void setTakeoverReserve(boolean hasReserve) {
+        context.executeOnLoop(() -> shards.backlog.setTakeoverReserve(hasReserve));
+    }
+
+    @Override
     public CompletableFuture<NodeStatus> readStatus() {
         return callAfterFetch(this::createStatus);
     }

@@ -56,6 +56,7 @@ public final class Membership implements AutoCloseable {
     private CompletableFuture<?> removal = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> linkUpdate = CompletableFuture.completedFuture(null);
 
+    private boolean hasTakeoverReserve;
     private long nextProbeNanos = System.nanoTime();
 
     public Membership(GroupMember self, Catalog catalog, Peers peers, ShardHost host) {
@@ -163,7 +164,10 @@ public final class Membership implements AutoCloseable {
                 removeDeadMembers();
                 reportBrokenLinks();
                 peers.pruneConnections();
+                // Read first, so that the missing shards include those of every member that this list lacks.
+                List<String> memberIds = listNodeIds(catalog.getSnapshot());
                 isReconciled = reconciler.reconcileShards();
+                updateTakeoverReserve(memberIds);
                 if (!balancer.takeShards(reconciler.getMissingShards())) {
                     isReady = true;
                 }
@@ -205,6 +209,16 @@ public final class Membership implements AutoCloseable {
             }
         }
         return false;
+    }
+
+    /** The last member keeps the reserve until it serves the inherited shards, because its backlog lacks them until then. */
+    private void updateTakeoverReserve(List<String> memberIds) {
+        boolean needsReserve = memberIds.stream().anyMatch(nodeId -> !nodeId.equals(self.getNodeId()))
+                || (hasTakeoverReserve && !reconciler.getMissingShards().isEmpty());
+        if (needsReserve != hasTakeoverReserve) {
+            hasTakeoverReserve = needsReserve;
+            host.setTakeoverReserve(needsReserve);
+        }
     }
 
     private void removeDeadMembers() {

@@ -13,12 +13,12 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.ShardHost;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +37,35 @@ final class ShardBalancer {
     }
 
     private record Selection(List<ShardId> shards, Outcome outcome) {}
+
+    /** @param ownerSize the total of all shards of the shard's owner */
+    private record OwnedBacklog(Size shardSize, Size ownerSize) {}
+
+    private record Size(long rowCount, long bytes, long fileCount) {
+        static final Size ZERO = new Size(0, 0, 0);
+
+        static Size fromMessage(ShardBacklogSize size) {
+            return new Size(size.getRowCount(), size.getBytes(), size.getFileCount());
+        }
+
+        Size addSize(Size other) {
+            return new Size(rowCount + other.rowCount, bytes + other.bytes, fileCount + other.fileCount);
+        }
+
+        Size computeMaximum(Size other) {
+            return new Size(
+                    Math.max(rowCount, other.rowCount),
+                    Math.max(bytes, other.bytes),
+                    Math.max(fileCount, other.fileCount));
+        }
+
+        /** Returns whether {@code other} fits below {@code limit} in each unit in which it is not 0. */
+        boolean canAdd(Size other, Size limit) {
+            return other.rowCount <= Math.max(0, limit.rowCount - rowCount)
+                    && other.bytes <= Math.max(0, limit.bytes - bytes)
+                    && other.fileCount <= Math.max(0, limit.fileCount - fileCount);
+        }
+    }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardBalancer.class);
     private static final Duration MAX_PAUSE = Duration.ofSeconds(2);
@@ -164,21 +193,23 @@ final class ShardBalancer {
     }
 
     private static Selection selectWithinBound(
-            List<ShardId> candidates, Map<ShardId, ShardBacklogSize> sizes, NodeStatus status, int maxCount) {
-        long freeRowCount = Math.max(0, status.getMaxBacklogRowCount() - status.getBacklogRowCount());
-        long freeBytes = Math.max(0, status.getMaxBacklogBytes() - status.getBacklogBytes());
-        long freeFileCount = Math.max(0, status.getMaxBacklogFileCount() - status.getBacklogFileCount());
+            List<ShardId> candidates, Map<ShardId, OwnedBacklog> sizes, NodeStatus status, int maxCount) {
+        Size bound =
+                new Size(status.getMaxBacklogRowCount(), status.getMaxBacklogBytes(), status.getMaxBacklogFileCount());
+        Size limit = new Size(
+                status.getAdmissionLimitRowCount(),
+                status.getAdmissionLimitBytes(),
+                status.getAdmissionLimitFileCount());
+        Size backlog = new Size(status.getBacklogRowCount(), status.getBacklogBytes(), status.getBacklogFileCount());
         List<ShardId> shards = new ArrayList<>();
         for (ShardId shard : candidates) {
-            ShardBacklogSize size = sizes.get(shard);
+            OwnedBacklog size = sizes.get(shard);
+            // Up to the owner's backlog, a move leaves no less room for a takeover than the group had.
             if (size != null
                     && shards.size() < maxCount
-                    && size.getRowCount() <= freeRowCount
-                    && size.getBytes() <= freeBytes
-                    && size.getFileCount() <= freeFileCount) {
-                freeRowCount -= size.getRowCount();
-                freeBytes -= size.getBytes();
-                freeFileCount -= size.getFileCount();
+                    && backlog.canAdd(size.shardSize(), bound)
+                    && backlog.canAdd(size.shardSize(), limit.computeMaximum(size.ownerSize()))) {
+                backlog = backlog.addSize(size.shardSize());
                 shards.add(shard);
             }
         }
@@ -189,8 +220,7 @@ final class ShardBalancer {
     }
 
     /** Asks the owners of {@code shards}. The result lacks the shards of one that fails. */
-    private CompletableFuture<Map<ShardId, ShardBacklogSize>> readBacklogs(
-            CatalogSnapshot snapshot, List<ShardId> shards) {
+    private CompletableFuture<Map<ShardId, OwnedBacklog>> readBacklogs(CatalogSnapshot snapshot, List<ShardId> shards) {
         return Futures.collectResults(shards.stream()
                         .flatMap(shard -> snapshot
                                 .findTable(shard.getTableId())
@@ -204,8 +234,18 @@ final class ShardBalancer {
                                                 .getShardBacklogs(Empty.getDefaultInstance(), observer))
                                 .exceptionally(_ -> ShardBacklogSizes.getDefaultInstance()))
                         .toList())
-                .thenApply(responses -> responses.stream()
-                        .flatMap(response -> response.getShardsList().stream())
-                        .collect(Collectors.toMap(ShardBacklogSize::getShard, size -> size, (first, _) -> first)));
+                .thenApply(ShardBalancer::indexBacklogs);
+    }
+
+    private static Map<ShardId, OwnedBacklog> indexBacklogs(List<ShardBacklogSizes> responses) {
+        Map<ShardId, OwnedBacklog> backlogs = new HashMap<>();
+        for (ShardBacklogSizes response : responses) {
+            Size ownerSize =
+                    response.getShardsList().stream().map(Size::fromMessage).reduce(Size.ZERO, Size::addSize);
+            for (ShardBacklogSize shard : response.getShardsList()) {
+                backlogs.putIfAbsent(shard.getShard(), new OwnedBacklog(Size.fromMessage(shard), ownerSize));
+            }
+        }
+        return backlogs;
     }
 }

@@ -201,16 +201,33 @@ record DashboardData(
     private static NodeEntry createNodeEntry(NodeStatus node) {
         Map.Entry<String, Double> nearestBound = Collections.max(
                 List.of(
-                        Map.entry("row", computeFraction(node.getBacklogRowCount(), node.getMaxBacklogRowCount())),
-                        Map.entry("byte", computeFraction(node.getBacklogBytes(), node.getMaxBacklogBytes())),
-                        Map.entry("file", computeFraction(node.getBacklogFileCount(), node.getMaxBacklogFileCount()))),
+                        Map.entry(
+                                "row",
+                                computeFraction(
+                                        node.getBacklogRowCount(),
+                                        node.getAdmissionLimitRowCount(),
+                                        node.getMaxBacklogRowCount())),
+                        Map.entry(
+                                "byte",
+                                computeFraction(
+                                        node.getBacklogBytes(),
+                                        node.getAdmissionLimitBytes(),
+                                        node.getMaxBacklogBytes())),
+                        Map.entry(
+                                "file",
+                                computeFraction(
+                                        node.getBacklogFileCount(),
+                                        node.getAdmissionLimitFileCount(),
+                                        node.getMaxBacklogFileCount()))),
                 Map.Entry.comparingByValue());
         return new NodeEntry(
                 node.getNodeName(), node.getBacklogRowCount(), nearestBound.getValue(), nearestBound.getKey());
     }
 
-    private static double computeFraction(long value, long bound) {
-        return bound > 0 ? value / (double) bound : 0;
+    /** @param admissionLimit 0 from a node of an earlier release, which admits writes up to {@code bound} */
+    private static double computeFraction(long value, long admissionLimit, long bound) {
+        long limit = admissionLimit > 0 ? admissionLimit : bound;
+        return limit > 0 ? value / (double) limit : 0;
     }
 
     private static JobEntry createJobEntry(JobStatus status) {

@@ -53,7 +53,7 @@ public final class ShardSet {
     public final NodeLease lease;
     public final GroupLeases membership;
     public final GroupLog log;
-    final Backlog backlog;
+    public final Backlog backlog;
     final FlushPolicy flushPolicy;
     final ShardCollectors collectors;
     final SnapshotTracker snapshotTracker;

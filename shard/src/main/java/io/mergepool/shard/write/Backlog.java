@@ -14,8 +14,8 @@ import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /**
- * The node's un-compacted backlog by tenant, and admission below its bound; see docs/backpressure.md. A tenant's share
- * is a multiple of the part of the bound that is still free, so it always leaves some to tenants that hold less.
+ * The node's un-compacted backlog by tenant, and admission below its limit; see docs/backpressure.md. A tenant's share
+ * is a multiple of the part of the limit that is still free, so it always leaves some to tenants that hold less.
  */
 public final class Backlog {
     private static final int SHARE_TO_FREE_RATIO = 16;
@@ -23,7 +23,7 @@ public final class Backlog {
     /** Takeovers load delta files up to this multiple of the byte bound, and keys up to that of the metadata limit. */
     private static final double LOAD_LIMIT_FACTOR = 1.2;
 
-    /** Below this fraction of the bound, a write may exceed its tenant's share: waiting would free no more. */
+    /** Below this fraction of the limit, a write may exceed its tenant's share: waiting would free no more. */
     private static final double OVERSIZED_WRITE_FRACTION = 0.5;
 
     /** The part of the heap capacity that the default byte bound leaves. */
@@ -40,8 +40,11 @@ public final class Backlog {
     private final MeterRegistry registry;
     private final BacklogSize bound;
 
+    /** The part of the bound that writes may fill. */
+    private BacklogSize limit;
+
     /** The share of a tenant that is alone on the node. */
-    private final BacklogSize maxShare;
+    private BacklogSize maxShare;
 
     private final Map<String, TenantUsage> tenants = new LinkedHashMap<>();
     private BacklogSize total = BacklogSize.ZERO;
@@ -59,15 +62,41 @@ public final class Backlog {
         this.registry = registry;
         long maxMetadataBytes = (long) (METADATA_CAPACITY_FRACTION * heapCapacityBytes);
         this.bound = new BacklogSize(bound.maxRowCount(), bound.maxBytes(), bound.maxFileCount(), maxMetadataBytes);
-        this.maxShare = new BacklogSize(
-                computeMaxShare(bound.maxRowCount()),
-                computeMaxShare(bound.maxBytes()),
-                computeMaxShare(bound.maxFileCount()),
-                computeMaxShare(maxMetadataBytes));
+        this.limit = this.bound;
+        this.maxShare = computeMaxShare(limit);
     }
 
-    private static long computeMaxShare(long limit) {
-        return limit - limit / (SHARE_TO_FREE_RATIO + 1);
+    /**
+     * Sets whether writes may fill only half of the bound. All of another member's backlog may be in one shard, so the other
+     * half is the room that its failure needs.
+     */
+    public void setTakeoverReserve(boolean hasReserve) {
+        int divisor = hasReserve ? 2 : 1;
+        limit = new BacklogSize(
+                Math.ceilDiv(bound.rowCount(), divisor),
+                Math.ceilDiv(bound.bytes(), divisor),
+                Math.ceilDiv(bound.fileCount(), divisor),
+                bound.metadataBytes());
+        maxShare = computeMaxShare(limit);
+        sharedTotal = tenants.values().stream()
+                .map(tenant -> tenant.loadedSize.limitSize(maxShare))
+                .reduce(BacklogSize.ZERO, BacklogSize::addSize);
+    }
+
+    BacklogSize getAdmissionLimit() {
+        return limit;
+    }
+
+    private static BacklogSize computeMaxShare(BacklogSize size) {
+        return new BacklogSize(
+                computeMaxShare(size.rowCount()),
+                computeMaxShare(size.bytes()),
+                computeMaxShare(size.fileCount()),
+                computeMaxShare(size.metadataBytes()));
+    }
+
+    private static long computeMaxShare(long amount) {
+        return amount - amount / (SHARE_TO_FREE_RATIO + 1);
     }
 
     TenantUsage getTenant(String tenantName) {
@@ -100,7 +129,7 @@ public final class Backlog {
     }
 
     public double getFileFraction() {
-        return (double) total.fileCount() / bound.fileCount();
+        return (double) total.fileCount() / limit.fileCount();
     }
 
     /** Returns whether a tenant that is alone on the node would be refused with {@code fileCount} more files. */
@@ -115,7 +144,7 @@ public final class Backlog {
 
     /** Returns the fraction of the row or byte limit, whichever is higher, that the given amounts make up. */
     public double computeFraction(long rowCount, long bytes) {
-        return Math.max((double) rowCount / bound.rowCount(), (double) bytes / bound.bytes());
+        return Math.max((double) rowCount / limit.rowCount(), (double) bytes / limit.bytes());
     }
 
     /** Returns the fraction of the nearest limit that {@code tenantName} may still add, or 0 if it is refused. */
@@ -124,14 +153,14 @@ public final class Backlog {
         BacklogSize size = tenant == null ? BacklogSize.ZERO : tenant.getSize();
         double fraction = 1;
         for (Unit unit : UNITS) {
-            fraction = Math.min(fraction, computeHeadroom(size, unit) / bound.getAmount(unit));
+            fraction = Math.min(fraction, computeHeadroom(size, unit) / limit.getAmount(unit));
         }
         return Math.max(0, fraction);
     }
 
     private double computeHeadroom(BacklogSize tenantSize, Unit unit) {
         double headroom = computeHeadroom(
-                tenantSize.getAmount(unit), (double) bound.getAmount(unit) - sharedTotal.getAmount(unit));
+                tenantSize.getAmount(unit), (double) limit.getAmount(unit) - sharedTotal.getAmount(unit));
         return unit == Unit.METADATA
                 ? Math.max(headroom, MIN_METADATA_SHARE_FRACTION * bound.metadataBytes() - tenantSize.metadataBytes())
                 : headroom;
@@ -186,7 +215,7 @@ public final class Backlog {
                                     tenant.getSize().getAmount(unit),
                                     name,
                                     total.getAmount(unit),
-                                    bound.getAmount(unit)));
+                                    limit.getAmount(unit)));
         });
     }
 
@@ -195,7 +224,7 @@ public final class Backlog {
             double headroom = computeHeadroom(size, unit);
             if (headroom <= 0
                     || (writeSize.getAmount(unit) > headroom
-                            && sharedTotal.getAmount(unit) >= OVERSIZED_WRITE_FRACTION * bound.getAmount(unit))) {
+                            && sharedTotal.getAmount(unit) >= OVERSIZED_WRITE_FRACTION * limit.getAmount(unit))) {
                 return Optional.of(unit);
             }
         }
@@ -220,7 +249,10 @@ public final class Backlog {
                 .setInheritedBacklogRowCount(inheritedRowCount)
                 .setMaxBacklogRowCount(bound.rowCount())
                 .setMaxBacklogBytes(bound.bytes())
-                .setMaxBacklogFileCount(bound.fileCount());
+                .setMaxBacklogFileCount(bound.fileCount())
+                .setAdmissionLimitRowCount(limit.rowCount())
+                .setAdmissionLimitBytes(limit.bytes())
+                .setAdmissionLimitFileCount(limit.fileCount());
         tenants.forEach((tenantName, tenant) -> {
             BacklogSize size = tenant.getSize();
             boolean isRefusingWrites =

@@ -42,7 +42,6 @@ public final class ShardBacklog implements AutoCloseable {
     private static final Duration UNLOADED_READ_RETRY_AFTER = Duration.ofSeconds(1);
 
     private final Backlog backlog;
-    private final BacklogBound bound;
     private final String tenantName;
     private final TenantUsage tenant;
     private final TableSchema schema;
@@ -71,7 +70,6 @@ public final class ShardBacklog implements AutoCloseable {
     /** Counts the files of a claimed shard, and decides whether it is loaded. */
     public ShardBacklog(HostContext context, Backlog backlog, Manifest manifest) {
         this.backlog = backlog;
-        this.bound = context.configuration.backlogBound();
         this.tenantName = manifest.getTenantName();
         this.tenant = backlog.getTenant(manifest.getTenantName());
         this.schema = TableSchema.fromMessage(manifest.getSchema());
@@ -169,10 +167,10 @@ public final class ShardBacklog implements AutoCloseable {
     /** Returns an amount of rows that the tenant may still add. Its rows and its bytes each get half of the byte bound's rest. */
     LogVolume computeCredit() {
         double fraction = largeRowBytes >= MAX_ADMITTED_LARGE_ROW_BYTES ? 0 : backlog.getHeadroomFraction(tenantName);
-        double heapBytes = fraction * bound.maxBytes() / 2;
+        BacklogSize limit = backlog.getAdmissionLimit();
+        double heapBytes = fraction * limit.bytes() / 2;
         return LogVolume.newBuilder()
-                .setRowCount(
-                        (long) Math.min(fraction * bound.maxRowCount(), heapBytes / estimator.estimateRowBytes(1, 0)))
+                .setRowCount((long) Math.min(fraction * limit.rowCount(), heapBytes / estimator.estimateRowBytes(1, 0)))
                 .setExpandedBytes((long) (heapBytes / (estimator.estimateRowBytes(0, 1) + 1)))
                 .build();
     }

@@ -60,6 +60,21 @@ class BacklogTest {
     }
 
     @Test
+    void dividesAdmissionLimitAndLoadsShardsUpToBound() {
+        countAdmittedWrites(large, ONE_ROW);
+
+        backlog.setTakeoverReserve(true);
+
+        assertThat(countAdmittedWrites(large, ONE_ROW)).isZero();
+        assertThat(countAdmittedWrites(small, ONE_ROW)).isEqualTo(47);
+        assertThat(backlog.canLoadBytes(large, 1700)).isTrue();
+
+        backlog.setTakeoverReserve(false);
+
+        assertThat(countAdmittedWrites(small, ONE_ROW)).isEqualTo(47);
+    }
+
+    @Test
     void admitsWriteAboveShareOnlyWhileBacklogIsLow() {
         assertThat(countAdmittedWrites(large, new BacklogSize(5000, 0, 0))).isEqualTo(1);
         assertThat(countAdmittedWrites(small, new BacklogSize(5000, 0, 0))).isZero();
