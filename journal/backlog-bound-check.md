@@ -34,3 +34,8 @@ stays. `LimitCheckTest` has the cases, including growth by one row behind an ins
 
 Inferring takeovers from the owned shard count needs no new field, but gives no ceiling and misses a shard that arrives and
 leaves between two samples.
+
+## Removal
+
+Nodes now [reserve room for a takeover](bug-takeover-exceeds-backlog-bound.md), so the exception is gone, and `bench faults` has the
+check of `bench run`.

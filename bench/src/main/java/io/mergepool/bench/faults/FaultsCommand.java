@@ -95,11 +95,6 @@ public final class FaultsCommand implements Callable<Integer> {
             }
 
             @Override
-            public boolean allowsInheritedBacklog() {
-                return true;
-            }
-
-            @Override
             public void checkCluster(RunContext context) throws InterruptedException {
                 BucketAudit.auditBucket(context, cluster);
             }

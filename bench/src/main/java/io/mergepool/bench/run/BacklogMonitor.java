@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Follows the storage nodes' status: backlog against its bound, refusals and merges. Thread-safe. */
 final class BacklogMonitor {
@@ -17,7 +16,6 @@ final class BacklogMonitor {
     private record Sample(double seconds, long backlogRows) {}
 
     private final Workload workload;
-    private final boolean allowsInheritedBacklog;
     private final Failures failures;
     private final long maxInFlightRows;
     private final Map<String, List<Sample>> samplesByNode = new TreeMap<>();
@@ -28,8 +26,7 @@ final class BacklogMonitor {
     private final RestartingCounter refusedWrites = new RestartingCounter();
     private long peakBacklogRows;
 
-    BacklogMonitor(Workload workload, boolean allowsInheritedBacklog, Failures failures) {
-        this.allowsInheritedBacklog = allowsInheritedBacklog;
+    BacklogMonitor(Workload workload, Failures failures) {
         this.workload = workload;
         this.failures = failures;
         this.maxInFlightRows = workload.tenantGroups().stream()
@@ -66,25 +63,14 @@ final class BacklogMonitor {
         peakBacklogRows = Math.max(peakBacklogRows, backlogRows);
         long bound = workload.limits().maxBacklogRowsPerNode();
         checkWritesAboveBound(seconds, status);
-        long maxRows =
-                allowsInheritedBacklog ? computeMaxRowsAfterTakeovers(previous, status) : bound + maxInFlightRows;
+        long maxRows = bound + maxInFlightRows;
         if (backlogRows > maxRows) {
             failures.addFailure(
                     Failures.Kind.BACKLOG_BOUND,
                     name,
-                    "%s had a backlog of %d rows at %.1f s; the bound of %d, %d rows in flight and takeovers allow %d"
+                    "%s had a backlog of %d rows at %.1f s; the bound of %d and %d rows in flight allow %d"
                             .formatted(name, backlogRows, seconds, bound, maxInFlightRows, maxRows));
         }
-    }
-
-    /** Writes can raise the backlog only to the bound. Beyond it, only the rows of a claimed shard can add to it. */
-    private long computeMaxRowsAfterTakeovers(@Nullable NodeStatus previous, NodeStatus status) {
-        NodeStatus start = previous != null && previous.getNodeId().equals(status.getNodeId())
-                ? previous
-                : NodeStatus.getDefaultInstance();
-        return Math.max(workload.limits().maxBacklogRowsPerNode() + maxInFlightRows, start.getBacklogRowCount())
-                + status.getInheritedBacklogRowCount()
-                - start.getInheritedBacklogRowCount();
     }
 
     /** Follows each interval in which a node is above the bound, and no install or move can have lowered its backlog. */

@@ -24,9 +24,9 @@ final class ClusterMonitor implements AutoCloseable {
     private Map<String, Double> previousCpuSeconds = Map.of();
 
     /** Takes the samples from which the totals count. */
-    ClusterMonitor(BenchCluster cluster, Workload workload, boolean allowsInheritedBacklog, Failures failures) {
+    ClusterMonitor(BenchCluster cluster, Workload workload, Failures failures) {
         this.cluster = cluster;
-        this.backlog = new BacklogMonitor(workload, allowsInheritedBacklog, failures);
+        this.backlog = new BacklogMonitor(workload, failures);
         this.resources = cluster.findLocalCluster().map(local -> new ResourceMonitor(local, workload, failures));
         this.blobs = Optional.of(cluster.listBlobStatusUrls())
                 .filter(urls -> !urls.isEmpty())

@@ -7,14 +7,6 @@ public interface Scenario {
     /** Runs beside the phases, on a local cluster only. The drain starts after it has returned, with every fault undone. */
     void injectFaults(RunContext context, ProcessFaults processes) throws Exception;
 
-    /**
-     * Returns whether a node may exceed its backlog bound by the rows of the shards that it takes over. It must then
-     * acknowledge no further writes, which is checked in either case.
-     */
-    default boolean allowsInheritedBacklog() {
-        return false;
-    }
-
     /** Returns false for a system that has no manifests. */
     default boolean auditsBacklog() {
         return true;

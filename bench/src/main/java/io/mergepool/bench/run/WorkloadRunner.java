@@ -59,7 +59,7 @@ public final class WorkloadRunner {
         this.generator = generator;
         this.stepSeconds = stepSeconds;
         failures = new Failures();
-        monitor = new ClusterMonitor(cluster, workload, scenario.allowsInheritedBacklog(), failures);
+        monitor = new ClusterMonitor(cluster, workload, failures);
         clock = RunClock.startAfter(START_DELAY);
         context =
                 new RunContext(workload, cluster, generator, clock, new EventLog(clock, options.listener()), failures);

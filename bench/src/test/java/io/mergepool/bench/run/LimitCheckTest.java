@@ -57,7 +57,7 @@ final class LimitCheckTest {
     @ParameterizedTest
     @CsvSource({"1600, true", "1700, false"})
     void requiresBacklogToLevelOff(long growthRowsPerSecond, boolean isSustained) {
-        BacklogMonitor monitor = new BacklogMonitor(workload, false, failures);
+        BacklogMonitor monitor = new BacklogMonitor(workload, failures);
         for (int second = 0; second < 300; second++) {
             monitor.addStatus(
                     second,
@@ -109,7 +109,7 @@ final class LimitCheckTest {
 
     @Test
     void reportsPeakBetweenSamplesAndRefusals() {
-        BacklogMonitor monitor = new BacklogMonitor(workload, false, failures);
+        BacklogMonitor monitor = new BacklogMonitor(workload, failures);
         monitor.addStatus(
                 0,
                 NodeStatus.newBuilder()
@@ -132,48 +132,29 @@ final class LimitCheckTest {
     }
 
     @Test
-    void allowsInheritedBacklogButNoWritesOnTopOfIt() {
-        BacklogMonitor monitor = new BacklogMonitor(workload, true, failures);
-        NodeStatus inherited = createStatus("first", 2_000_000, 2_000_000).build();
-        monitor.addStatus(0, inherited);
-        assertThat(failures.isEmpty()).isTrue();
-
-        monitor.addStatus(
-                1, inherited.toBuilder().setAcknowledgedRowCount(500_000).build());
+    void failsOnInheritedBacklogAboveTheBound() {
+        new BacklogMonitor(workload, failures)
+                .addStatus(
+                        0,
+                        NodeStatus.newBuilder()
+                                .setBacklogRowCount(2_000_000)
+                                .setInheritedBacklogRowCount(2_000_000)
+                                .build());
 
         assertThat(failures.findFirstKind()).contains(Failures.Kind.BACKLOG_BOUND);
     }
 
-    @ParameterizedTest
-    @CsvSource({
-        // The backlog stays, or grows by exactly the newly inherited rows.
-        "first, 3000000, 2000000, true",
-        "first, 3500000, 2500000, true",
-        // It grows by one row more, while an install hides the acknowledged rows.
-        "first, 3000001, 2000000, false",
-        "first, 3500001, 2500000, false",
-        // A new incarnation is allowed only what it has inherited itself.
-        "second, 3000000, 2000000, true",
-        "second, 3000000, 0, false"
-    })
-    void allowsOnlyInheritedRowsAboveTheBound(String nodeId, long backlogRows, long inheritedRows, boolean passes) {
-        BacklogMonitor monitor = new BacklogMonitor(workload, true, failures);
-        monitor.addStatus(0, createStatus("first", 3_000_000, 2_000_000).build());
+    @Test
+    void failsOnWritesAboveTheBound() {
+        BacklogMonitor monitor = new BacklogMonitor(workload, failures);
+        NodeStatus status = NodeStatus.newBuilder()
+                .setBacklogRowCount(workload.limits().maxBacklogRowsPerNode() + 1)
+                .build();
+        monitor.addStatus(0, status);
         assertThat(failures.isEmpty()).isTrue();
 
-        monitor.addStatus(
-                1,
-                createStatus(nodeId, backlogRows, inheritedRows)
-                        .setInstalledJobCount(1)
-                        .build());
+        monitor.addStatus(1, status.toBuilder().setAcknowledgedRowCount(500_000).build());
 
-        assertThat(failures.isEmpty()).isEqualTo(passes);
-    }
-
-    private static NodeStatus.Builder createStatus(String nodeId, long backlogRows, long inheritedRows) {
-        return NodeStatus.newBuilder()
-                .setNodeId(nodeId)
-                .setBacklogRowCount(backlogRows)
-                .setInheritedBacklogRowCount(inheritedRows);
+        assertThat(failures.findFirstKind()).contains(Failures.Kind.BACKLOG_BOUND);
     }
 }
