@@ -12,7 +12,7 @@
 
 **Cost:** With unchanged flags, a group of several tolerates a pool outage for half as long, and merges smaller deltas. The recorded figures of such groups were not measured again.
 
-**Measured:** Three nodes with a bound of 100,000 rows, three tenants of one shard, the pool down, and the busiest node killed at the bound. The peak was 188,284 rows before, and AFTER after.
+**Measured:** Three nodes with a bound of 100,000 rows, three tenants of one shard, the pool down, and the busiest node killed at the bound. The peak was 188,284 rows before, and 94,009 after.
 
 **Open:** The reserve covers one member with the same bound. It does not cover a second loss before the pool has merged the backlog, which would take a limit of the bound divided by the group's size.
 

@@ -22,7 +22,8 @@ final class NodeCommand {
                         "backlog_rows",
                         "max_backlog_rows",
                         "refused_writes",
-                        "installed_jobs"),
+                        "installed_jobs",
+                        "is_backlog_stale"),
                 connection
                         .callNodes(AdminServiceGrpc.getGetGroupStatusMethod(), Empty.getDefaultInstance())
                         .getNodesList(),
@@ -34,7 +35,8 @@ final class NodeCommand {
                         node.getBacklogRowCount(),
                         node.getMaxBacklogRowCount(),
                         node.getRefusedWriteCount(),
-                        node.getInstalledJobCount()));
+                        node.getInstalledJobCount(),
+                        node.getIsBacklogStale()));
     }
 
     @Command(

@@ -44,6 +44,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -461,22 +462,26 @@ public final class StorageShardHost implements ShardHost {
 
     @Override
     public CompletableFuture<NodeStatus> readStatus() {
-        return callAfterFetch(this::createStatus);
+        return callAfterFetch(isFetched ->
+                createStatus().toBuilder().setIsBacklogStale(!isFetched).build());
     }
 
     @Override
     public CompletableFuture<ShardBacklogSizes> readShardBacklogs() {
-        return callAfterFetch(shards::listBacklogSizes);
+        return callAfterFetch(_ -> shards.listBacklogSizes());
     }
 
-    private <T> CompletableFuture<T> callAfterFetch(Supplier<T> call) {
+    /** @param call receives whether the served shards have every row that was acknowledged before this call */
+    private <T> CompletableFuture<T> callAfterFetch(Function<Boolean, T> call) {
         return callAsync(() -> {
             // The backlog includes acknowledged rows that this node has yet to fetch.
-            CompletableFuture<Void> fetch = new CompletableFuture<>();
-            context.scheduleTask(STATUS_FETCH_TIMEOUT, () -> fetch.complete(null));
+            CompletableFuture<Boolean> fetch = new CompletableFuture<>();
+            context.scheduleTask(STATUS_FETCH_TIMEOUT, () -> fetch.complete(false));
             context.handleResult(
-                    ShardLog.awaitFetch(shards.listServingLogs(), false), fetch::complete, _ -> fetch.complete(null));
-            return fetch.thenApply(_ -> call.get());
+                    ShardLog.awaitFetch(shards.listServingLogs(), false),
+                    _ -> fetch.complete(true),
+                    _ -> fetch.complete(false));
+            return fetch.thenApply(call);
         });
     }
 

@@ -10,6 +10,7 @@ import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.DirectAppend;
 import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.protocol.NodeLeaseState;
+import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.ledger.LedgerStates;
@@ -298,6 +299,34 @@ class GroupLogTest {
         first.process.pause(false);
 
         assertThat(backlogRowCount + appendManyRows(second)).isLessThanOrEqualTo(1000);
+    }
+
+    /** The first node owns the shard, and the second accepts a batch for it that the first cannot fetch. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void marksBacklogAsStaleWhileAcknowledgedRowsCannotBeFetched(boolean isOwnerDeposedLeader) {
+        followStream(second, 1);
+        appendRows(second, 1, 0);
+        if (!isOwnerDeposedLeader) {
+            first.process.pause(false);
+            appendRows(second, 1, 1);
+            first.process.resume();
+            simulator.advanceTime(Duration.ofSeconds(1));
+        }
+        NodeStatus earlierStatus = simulator.waitForResult(first.host.readStatus());
+        assertThat(earlierStatus.getIsBacklogStale()).isFalse();
+        assertThat(earlierStatus.getBacklogRowCount()).isEqualTo(script.expectedRows.size());
+
+        for (String name : List.of("second", SimulatedNetwork.STORE_NAME)) {
+            script.cluster.network.blockLink("first", name);
+            script.cluster.network.blockLink(name, "first");
+        }
+        appendRows(second, 1, 2);
+
+        NodeStatus status = simulator.waitForResult(first.host.readStatus());
+        assertThat(status.getOwnedShardCount()).isEqualTo(1);
+        assertThat(status.getBacklogRowCount()).isLessThan(script.expectedRows.size());
+        assertThat(status.getIsBacklogStale()).isTrue();
     }
 
     @Test

@@ -39,7 +39,8 @@ final class BacklogAudit {
 
     /**
      * Under load, requires the reported backlog to be at least the operations acknowledged before the report less those
-     * covered after it. Does nothing if a node is unreachable or a shard changes its owner meanwhile.
+     * covered after it. Does nothing if a node is unreachable or reports its backlog as stale, or if a shard changes
+     * its owner meanwhile.
      */
     void auditUnderLoad(long acknowledgedCount, double seconds) {
         try {
@@ -52,7 +53,7 @@ final class BacklogAudit {
             List<ManifestSummary> manifests = fetchManifests(client);
             boolean isOwnershipStable = listOwners(earlierManifests).equals(listOwners(manifests))
                     && nodes.stream().mapToInt(NodeStatus::getOwnedShardCount).sum() == manifests.size();
-            if (!isOwnershipStable) {
+            if (!isOwnershipStable || nodes.stream().anyMatch(NodeStatus::getIsBacklogStale)) {
                 return;
             }
             auditCount.incrementAndGet();

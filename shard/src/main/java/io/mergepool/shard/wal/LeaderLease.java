@@ -64,8 +64,6 @@ final class LeaderLease {
      * @param earlierRenewalCount the result of {@link #getSentRenewalCount} when the read arrived
      */
     boolean confirmRead(long earlierRenewalCount) {
-        lastUseNanos = term.loop.getNanoTime();
-
         boolean isValid = lastRenewal != null
                 && (lastRenewal.number() > earlierRenewalCount
                         || lastRenewal.sendTime().isWithin(term.loop, duration));
@@ -73,6 +71,11 @@ final class LeaderLease {
             renewLease();
         }
         return isValid;
+    }
+
+    /** Keeps the lease valid for a while, so that further reads need not wait for a renewal. */
+    void recordUse() {
+        lastUseNanos = term.loop.getNanoTime();
     }
 
     /** The timeout is longer by the store's last latency, so a store that is slow for every node deposes no leader. */

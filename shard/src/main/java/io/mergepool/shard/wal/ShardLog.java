@@ -66,7 +66,7 @@ public final class ShardLog {
     /** Appended while the shard changes its stream. */
     private final List<PendingEntry> deferredEntries = new ArrayList<>();
 
-    /** With whether each needs the leader to confirm its lease. */
+    /** With whether each is for a query, and not for a status. */
     private final Map<CompletableFuture<Void>, Boolean> waitingReads = new LinkedHashMap<>();
 
     private StreamFollower follower;
@@ -301,12 +301,12 @@ public final class ShardLog {
         return awaitFetch(shards, true);
     }
 
-    /** @param needsLease if false, a deposed leader may answer, and an idle leader need not renew its lease */
-    public static CompletableFuture<Void> awaitFetch(List<ShardLog> shards, boolean needsLease) {
+    /** @param isForQuery if false, an idle leader renews its lease only for this fetch */
+    public static CompletableFuture<Void> awaitFetch(List<ShardLog> shards, boolean isForQuery) {
         List<CompletableFuture<Void>> reads = new ArrayList<>(shards.size());
         for (ShardLog shard : shards) {
             reads.add(new CompletableFuture<>());
-            shard.waitingReads.put(reads.getLast(), needsLease);
+            shard.waitingReads.put(reads.getLast(), isForQuery);
             shard.follower.addWaitingShard(shard);
         }
         shards.forEach(shard -> shard.follower.startFetch());
@@ -317,7 +317,7 @@ public final class ShardLog {
         return waitingReads.isEmpty() ? List.of() : List.copyOf(waitingReads.keySet());
     }
 
-    boolean hasReadThatNeedsLease() {
+    boolean hasWaitingQuery() {
         return waitingReads.containsValue(true);
     }
 

@@ -110,7 +110,8 @@ final class StreamFollower {
         for (ShardLog shard : selectedShards) {
             FetchPosition position = shard.createPosition(isFull);
             List<CompletableFuture<Void>> reads = shard.listWaitingReads();
-            fetch.addPositions(position).setIsForRead(fetch.getIsForRead() || shard.hasReadThatNeedsLease());
+            fetch.addPositions(position).setIsForRead(fetch.getIsForRead() || shard.hasWaitingQuery());
+            fetch.setIsForStatus(fetch.getIsForStatus() || !reads.isEmpty());
             shardFetches.add(new ShardFetch(shard, position.getAttachment(), reads));
         }
         if (isFull) {

@@ -175,13 +175,17 @@ final class StreamLeader {
     private void dispatchCall(Call call) {
         LogRequest request = call.request();
         Parts serving = parts;
+        if (request.getFetch().getIsForRead()) {
+            lease.recordUse();
+        }
         if (request.getOperationCase() == LogRequest.OperationCase.OPERATION_NOT_SET) {
             call.result().complete(LogResponse.getDefaultInstance());
         } else if (recoveryError != null) {
             call.result().completeExceptionally(recoveryError);
         } else if (serving == null
                 || isResigning
-                || (request.getFetch().getIsForRead() && !lease.confirmRead(call.earlierRenewalCount()))) {
+                || ((request.getFetch().getIsForRead() || request.getFetch().getIsForStatus())
+                        && !lease.confirmRead(call.earlierRenewalCount()))) {
             waitingCalls.add(call);
         } else if (request.hasDirectAppend()) {
             serving.admission().appendDirectly(request.getDirectAppend(), call.result());
