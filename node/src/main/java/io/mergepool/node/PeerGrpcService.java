@@ -1,5 +1,6 @@
 package io.mergepool.node;
 
+import io.grpc.Context;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.mergepool.node.admin.ShardVerifier;
@@ -8,6 +9,7 @@ import io.mergepool.node.catalog.CatalogBarrier;
 import io.mergepool.node.membership.Membership;
 import io.mergepool.node.routing.ShardOwner;
 import io.mergepool.node.rpc.Futures;
+import io.mergepool.node.rpc.OperationStream;
 import io.mergepool.node.rpc.ResponseStream;
 import io.mergepool.node.rpc.ShardErrors;
 import io.mergepool.protocol.Empty;
@@ -21,6 +23,7 @@ import io.mergepool.protocol.ShardOperations;
 import io.mergepool.protocol.ShardResults;
 import io.mergepool.protocol.VerificationResult;
 import io.mergepool.shard.ShardHost;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -126,6 +129,7 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
 
     private final class OperationHandler implements StreamObserver<ShardOperations> {
         private final ResponseStream responses;
+        private final Map<Long, Context.CancellableContext> contextsByCallId = new ConcurrentHashMap<>();
 
         OperationHandler(ResponseStream responses) {
             this.responses = responses;
@@ -135,8 +139,27 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
         public void onNext(ShardOperations request) {
             if (request.hasLogRequest()) {
                 var _ = answerLogRequest(request).thenAccept(responses::sendResponse);
+            } else if (request.getCancelsCall()) {
+                endCall(request.getCallId());
+            } else if (OperationStream.isCancellable(request)) {
+                Context.CancellableContext context = Context.current().withCancellation();
+                contextsByCallId.put(request.getCallId(), context);
+                context.run(() -> {
+                    var _ = executeRequest(request).whenComplete((_, _) -> endCall(request.getCallId()));
+                });
             } else {
-                var _ = localOwner.executeOperations(request).thenAccept(responses::sendResponse);
+                var _ = executeRequest(request);
+            }
+        }
+
+        private CompletableFuture<Void> executeRequest(ShardOperations request) {
+            return localOwner.executeOperations(request).thenAccept(responses::sendResponse);
+        }
+
+        private void endCall(long callId) {
+            Context.CancellableContext context = contextsByCallId.remove(callId);
+            if (context != null) {
+                context.close();
             }
         }
 

@@ -26,12 +26,14 @@ import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.MutationMessage;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.query.Session;
+import io.mergepool.query.StatementTimer;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.sql.bind.QueryTemplate;
 import io.mergepool.sql.bind.StatementPlanner;
 import io.mergepool.sql.parse.ParsedStatement;
 import io.mergepool.sql.parse.SqlParser;
 import io.mergepool.sql.plan.StatementPlan;
+import io.mergepool.sql.relation.PlanningTimer;
 import io.mergepool.storage.scan.RowMutation;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -111,7 +113,9 @@ public final class StatementCache {
         return runPlanningStep(
                 session,
                 sql,
-                () -> StatementPlanner.describeStatement(statement, new SessionCatalog(session), parameters));
+                () -> callWithTimeout(
+                        session,
+                        () -> StatementPlanner.describeStatement(statement, new SessionCatalog(session), parameters)));
     }
 
     private StatementPlan planStatement(Session session, String sql, List<@Nullable Object[]> parameterRows) {
@@ -146,9 +150,18 @@ public final class StatementCache {
     /** Runs a statement up to its first row. */
     private <T> T startStatement(Session session, String sql, Supplier<T> start) {
         return sql.length() <= MAX_CONCURRENT_SQL_LENGTH
-                ? start.get()
+                ? callWithTimeout(session, start)
                 : longStatementPermits.callWithPermits(
-                        session.tenantName(), sql.length(), CompletableFuture::join, start);
+                        session.tenantName(),
+                        sql.length(),
+                        CompletableFuture::join,
+                        () -> callWithTimeout(session, start));
+    }
+
+    /** An INSERT or UPDATE plans some of its parts only while it runs, so {@code action} may be the whole statement. */
+    private static <T> T callWithTimeout(Session session, Supplier<T> action) {
+        return PlanningTimer.callWithTimer(
+                new StatementTimer(session.limits().queryTimeout(), session.cancellationCheck()), action);
     }
 
     /** Parses or plans. A tenant's large statements take turns, because this thread is outside the query scheduler. */

@@ -19,6 +19,7 @@ import io.mergepool.protocol.ScalarValue;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.Session;
+import io.mergepool.query.StatementTimer;
 import io.mergepool.query.evaluator.RowEvaluator;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.Call;
@@ -41,6 +42,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +74,9 @@ public final class BoundMutation implements RowMutation {
     /** Keeps the compiled condition of a single change, whose IN lists may be long. */
     private final @Nullable RowEvaluator conditionEvaluator;
 
+    private volatile BooleanSupplier cancellationCheck = () -> false;
+    private volatile StatementTimer timer;
+
     private record KeyUse(int changeIndex, int keyIndex) {}
 
     /** The candidates that a change may match and, if it has keys, the index of each one's key. */
@@ -79,6 +84,7 @@ public final class BoundMutation implements RowMutation {
 
     public BoundMutation(TableSchema schema, MutationMessage message, Session session) {
         this.session = session;
+        this.timer = createTimer();
         this.schema = schema;
         this.types = schema.getColumnTypes();
         this.keyCodec = new KeyCodec(schema);
@@ -100,8 +106,22 @@ public final class BoundMutation implements RowMutation {
         this.scanRequest = request.build();
         this.conditionEvaluator =
                 hasSingleCondition() && countCalls(getChange(0).condition()) <= MAX_FILTER_NODE_COUNT
-                        ? new RowEvaluator(types, _ -> {})
+                        ? new RowEvaluator(types, _ -> timer.checkActive())
                         : null;
+    }
+
+    private StatementTimer createTimer() {
+        return new StatementTimer(session.limits().queryTimeout(), () -> cancellationCheck.getAsBoolean());
+    }
+
+    @Override
+    public void restartTimeout() {
+        timer = createTimer();
+    }
+
+    @Override
+    public void setCancellationCheck(BooleanSupplier cancellationCheck) {
+        this.cancellationCheck = cancellationCheck;
     }
 
     private boolean hasSingleCondition() {
@@ -196,7 +216,7 @@ public final class BoundMutation implements RowMutation {
         Expression condition = Expressions.combineConjuncts(conjuncts);
         return Expressions.countNodes(condition) > MAX_FILTER_NODE_COUNT
                 ? PageFilter.NONE
-                : ScanPlan.create(schema, condition).createFilter(List.of(), _ -> {});
+                : ScanPlan.create(schema, condition).createFilter(List.of(), _ -> timer.checkActive());
     }
 
     @Override
@@ -231,6 +251,7 @@ public final class BoundMutation implements RowMutation {
     private void appendChanges(RowBatch candidates, RowBatchBuilder result) {
         @Nullable RowVersion[] versions = new RowVersion[candidates.rowCount()];
         selectCandidates(candidates).forEach((changeIndex, selection) -> {
+            timer.checkActive();
             try (MemoryReservation memory = session.createReservation(MemoryUse.STATEMENT)) {
                 List<Integer> rowIndexes = selection.rowIndexes();
                 List<ColumnType> inputTypes = new ArrayList<>(types);
@@ -252,7 +273,10 @@ public final class BoundMutation implements RowMutation {
                                             .columns()),
                             null);
                 }
-                RowEvaluator evaluator = new RowEvaluator(inputTypes, memory::reserveBytes);
+                RowEvaluator evaluator = new RowEvaluator(inputTypes, sizeBytes -> {
+                    timer.checkActive();
+                    memory.reserveBytes(sizeBytes);
+                });
                 if (!precondition.equals(Expression.TRUE)
                         && evaluator.selectRows(precondition, rows).length < rows.rowCount()) {
                     throw new StaleRowException();

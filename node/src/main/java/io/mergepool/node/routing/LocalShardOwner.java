@@ -1,6 +1,7 @@
 package io.mergepool.node.routing;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Context;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
@@ -91,10 +92,7 @@ public final class LocalShardOwner implements ShardOwner {
             case CHECK ->
                 (operation.getCheck().isEmpty()
                                 ? host.checkMutation(shard, null, requestId)
-                                : runMutation(
-                                        shard,
-                                        operation.getCheck(),
-                                        mutation -> host.checkMutation(shard, mutation, requestId)))
+                                : checkMutation(shard, operation.getCheck(), requestId))
                         .thenApply(_ -> ShardResult.getDefaultInstance());
             case PRODUCER_ID ->
                 host.findLastBatchNumber(shard, operation.getProducerId())
@@ -129,6 +127,16 @@ public final class LocalShardOwner implements ShardOwner {
                                     .whenComplete((_, _) -> reservation.close());
                         },
                         executor);
+    }
+
+    /** A check changes nothing, so it ends with the current gRPC context. */
+    private CompletableFuture<Void> checkMutation(
+            ShardId shard, ByteString encodedMutation, @Nullable RequestId requestId) {
+        Context call = Context.current();
+        return runMutation(shard, encodedMutation, mutation -> {
+            mutation.setCancellationCheck(call::isCancelled);
+            return host.checkMutation(shard, mutation, requestId);
+        });
     }
 
     private CompletableFuture<ShardResult> applyMutation(

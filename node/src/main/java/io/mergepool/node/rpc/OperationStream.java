@@ -40,6 +40,9 @@ public final class OperationStream implements StreamObserver<ShardResults> {
             synchronized (this) {
                 callsById.put(++lastCallId, call);
                 sendRequest(operations.toBuilder().setCallId(lastCallId).build());
+                if (isCancellable(operations)) {
+                    forwardCancellation(lastCallId, call);
+                }
             }
         } catch (RejectedExecutionException error) {
             failCalls(GrpcErrors.toMergepoolException(error));
@@ -49,6 +52,29 @@ public final class OperationStream implements StreamObserver<ShardResults> {
             call.completeExceptionally(error);
         }
         return call;
+    }
+
+    /** Returns whether {@code operations} check an UPDATE or DELETE, which may take long and changes nothing. */
+    public static boolean isCancellable(ShardOperations operations) {
+        return operations.getOperationsCount() > 0
+                && !operations.getOperations(0).getCheck().isEmpty();
+    }
+
+    /** Tells the owner if the current gRPC context is cancelled before {@code call} completes. */
+    private void forwardCancellation(long callId, CompletableFuture<ShardResults> call) {
+        Context context = Context.current();
+        Context.CancellationListener listener = _ -> sendCancellation(callId);
+        context.addListener(listener, Runnable::run);
+        var _ = call.whenComplete((_, _) -> context.removeListener(listener));
+    }
+
+    private synchronized void sendCancellation(long callId) {
+        if (!hasEnded()) {
+            sendRequest(ShardOperations.newBuilder()
+                    .setCallId(callId)
+                    .setCancelsCall(true)
+                    .build());
+        }
     }
 
     private void sendRequest(ShardOperations request) {

@@ -85,6 +85,7 @@ public final class MutationEvaluator {
         this.schema = schema;
         this.keyCodec = new KeyCodec(schema);
         this.mutation = mutation;
+        mutation.restartTimeout();
     }
 
     /** Throws the error of the first row for which the statement is invalid. */

@@ -18,6 +18,7 @@ import io.mergepool.sql.optimize.Simplifier;
 import io.mergepool.sql.parse.ParsedStatement;
 import io.mergepool.sql.relation.Calls;
 import io.mergepool.sql.relation.ColumnAllocator;
+import io.mergepool.sql.relation.PlanningTimer;
 import io.mergepool.sql.relation.Relation;
 import java.time.Instant;
 import java.util.BitSet;
@@ -242,6 +243,7 @@ final class BindContext {
 
     /** Binds a node of the syntax tree, within the limits on their number and depth. */
     <T> T bindNested(Supplier<T> binder) {
+        PlanningTimer.checkActive();
         countNodes(1);
         SqlErrors.checkExpressionDepth(++depth);
         T result = binder.get();

@@ -1,5 +1,6 @@
 package io.mergepool.sql.relation;
 
+import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.ColumnType;
 import io.mergepool.protocol.TypeKind;
@@ -18,7 +19,7 @@ public final class Calls {
     /** Keeps a short statement from folding into many large strings. */
     private static final int MAX_FOLDED_TEXT_GROWTH = 256;
 
-    /** Matching takes more than linear time, and planning has no timeout. */
+    /** Matching takes more than linear time, so it is left to the query threads. */
     private static final int MAX_FOLDED_MATCH_LENGTH = 4096;
 
     private Calls() {}
@@ -42,6 +43,9 @@ public final class Calls {
                     ? call
                     : new Constant(value, type);
         } catch (MergepoolException error) {
+            if (error.getCode() != ErrorCode.INVALID_ARGUMENT) {
+                throw error;
+            }
             return call;
         }
     }
@@ -96,7 +100,9 @@ public final class Calls {
         if (!(expression instanceof Call call)) {
             return ((Constant) expression).value();
         }
-        return ScalarFunctions.evaluateCall(call, evaluateConstants(call.arguments()));
+        @Nullable Object[] arguments = evaluateConstants(call.arguments());
+        PlanningTimer.checkActive();
+        return ScalarFunctions.evaluateCall(call, arguments);
     }
 
     public static @Nullable Object[] evaluateConstants(List<Expression> expressions) {

@@ -2,6 +2,7 @@ package io.mergepool.storage.scan;
 
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.ScanRequest;
+import java.util.function.BooleanSupplier;
 
 /** An UPDATE or DELETE with bound parameters. The shard's owner may evaluate it more than once. */
 public interface RowMutation {
@@ -13,6 +14,12 @@ public interface RowMutation {
             super(null, null, false, false);
         }
     }
+
+    /** Precedes each evaluation. One that outlasts the statement's timeout fails with QUERY_LIMIT_EXCEEDED. */
+    default void restartTimeout() {}
+
+    /** Lets a long evaluation fail with UNAVAILABLE once {@code cancellationCheck} returns true. */
+    default void setCancellationCheck(BooleanSupplier cancellationCheck) {}
 
     /** Returns the scan for candidate rows: no limit, and every column in schema order. */
     ScanRequest getScanRequest();
