@@ -36,6 +36,10 @@ public final class GroupQueryCluster implements QueryCluster {
     /** By this time the lease has run out if the store has refused the node since the query started. */
     private static final Duration STORE_CHECK_DELAY = Duration.ofSeconds(4);
 
+    /** Identifies the error on the coordinator, which receives only its code and its message. */
+    static final String LOG_TIMEOUT_MESSAGE =
+            "Timed out after %d s: read the log of the shards".formatted(Futures.REQUEST_TIMEOUT.toSeconds());
+
     private record LinkId(String nodeId, boolean isBulk) {}
 
     private record Members(CatalogSnapshot snapshot, Map<String, QueryNode> nodesByName) {}
@@ -122,10 +126,7 @@ public final class GroupQueryCluster implements QueryCluster {
         return CompletableFuture.runAsync(catalog::checkStoreAccess, createDelayedExecutor(STORE_CHECK_DELAY))
                 .thenRunAsync(
                         () -> {
-                            throw new MergepoolException(
-                                    ErrorCode.UNAVAILABLE,
-                                    "Timed out after %d s: read the log of the shards"
-                                            .formatted(Futures.REQUEST_TIMEOUT.toSeconds()));
+                            throw new MergepoolException(ErrorCode.UNAVAILABLE, LOG_TIMEOUT_MESSAGE);
                         },
                         createDelayedExecutor(Futures.REQUEST_TIMEOUT.minus(STORE_CHECK_DELAY)));
     }

@@ -2,6 +2,7 @@ package io.mergepool.node.query;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Context;
 import io.mergepool.common.ErrorCode;
@@ -21,7 +22,7 @@ import java.util.function.Supplier;
 
 /**
  * Runs queries on the group. While a shard is moving or its owner is unreachable, it reads the placement again and
- * repeats a query that has returned no row, for up to {@link Futures#REQUEST_TIMEOUT}.
+ * repeats a query that has returned no row, within a {@link QueryRetryWindow}.
  */
 public final class GroupQueryRunner implements QueryRunner {
     /** Queries that resume together would hold up the writes. */
@@ -56,7 +57,7 @@ public final class GroupQueryRunner implements QueryRunner {
 
     @Override
     public BatchIterator executeQuery(PlanNode plan, QueryOptions options) {
-        return runOnOwners(() -> engine.executeQuery(plan, options));
+        return runOnOwners(options.timeout(), () -> engine.executeQuery(plan, options));
     }
 
     @Override
@@ -70,7 +71,8 @@ public final class GroupQueryRunner implements QueryRunner {
         if (cached != null && 10 * Math.abs(localRowCount - cached.localRowCount) < cached.localRowCount) {
             return cached.statistics;
         }
-        TableStatistics statistics = runOnOwners(() -> engine.readStatistics(table, Futures.REQUEST_TIMEOUT));
+        TableStatistics statistics =
+                runOnOwners(Futures.REQUEST_TIMEOUT, () -> engine.readStatistics(table, Futures.REQUEST_TIMEOUT));
         Duration lifetime = Duration.ofMillis(
                 Math.clamp(statistics.rowCount() / ROWS_PER_CACHED_MILLISECOND, 2000, MAX_CACHED_MILLIS));
         statisticsByTableId.put(
@@ -79,10 +81,12 @@ public final class GroupQueryRunner implements QueryRunner {
         return statistics;
     }
 
-    private <T> T runOnOwners(Supplier<T> attempt) {
-        long deadlineNanos = System.nanoTime() + Futures.REQUEST_TIMEOUT.toNanos();
+    private <T> T runOnOwners(Duration queryTimeout, Supplier<T> attempt) {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        QueryRetryWindow window = new QueryRetryWindow(queryTimeout);
         boolean hasWaitedInFull = false;
         for (int retryIndex = 0; ; retryIndex++) {
+            Duration startTime = stopwatch.elapsed();
             try {
                 T result = attempt.get();
                 if (hasWaitedInFull) {
@@ -97,7 +101,7 @@ public final class GroupQueryRunner implements QueryRunner {
                     throw error;
                 }
                 catalog.checkStoreAccess();
-                if (System.nanoTime() - deadlineNanos > 0) {
+                if (!window.allowsRetry(startTime, stopwatch.elapsed(), error)) {
                     throw new MergepoolException(
                             ErrorCode.UNAVAILABLE,
                             "A shard of the query was unavailable for %d s: %s"

@@ -1,0 +1,29 @@
+package io.mergepool.node.query;
+
+import io.mergepool.common.MergepoolException;
+import io.mergepool.node.rpc.Futures;
+import java.time.Duration;
+
+/** Decides for how long a query that has returned no row is repeated. All times count from its first attempt. For one thread. */
+final class QueryRetryWindow {
+
+    /** An attempt of this duration was running or queued, so its time is not that of an unavailable shard. */
+    private static final Duration MIN_LONG_ATTEMPT = Duration.ofSeconds(10);
+
+    private final Duration queryTimeout;
+    private Duration endTime = Futures.REQUEST_TIMEOUT;
+
+    QueryRetryWindow(Duration queryTimeout) {
+        this.queryTimeout = queryTimeout;
+    }
+
+    /** Returns whether another attempt follows the one that started at {@code startTime} and failed with {@code error}. */
+    boolean allowsRetry(Duration startTime, Duration failureTime, MergepoolException error) {
+        if (failureTime.minus(startTime).compareTo(MIN_LONG_ATTEMPT) >= 0
+                && failureTime.compareTo(queryTimeout) < 0
+                && !GroupQueryCluster.LOG_TIMEOUT_MESSAGE.equals(error.getMessage())) {
+            endTime = failureTime.plus(Futures.REQUEST_TIMEOUT);
+        }
+        return failureTime.compareTo(endTime) <= 0;
+    }
+}
