@@ -130,8 +130,8 @@ final class MemoryPool {
     }
 
     /**
-     * Cancels the largest reservations of the tenant that holds most, while the pool is nearly full or that tenant
-     * holds over twice what a refused one needs. For one thread at a time.
+     * Cancels the largest reservations of the tenant that holds most, while it is above its share and either the pool is nearly
+     * full or it holds over twice what a refused tenant needs. For one thread at a time.
      */
     void cancelExcessReservations() {
         arbitratedBytes = reservedBytes.get();
@@ -151,8 +151,13 @@ final class MemoryPool {
             }
             boolean isUnfair =
                     largestBytes / 2 > refusedBytes && freeBytes < refusedBytes + refusedBytes / SHARE_TO_FREE_RATIO;
+            boolean isWithinShare =
+                    largestBytes / SHARE_TO_FREE_RATIO <= Math.min(freeBytes, measureFreeBytes.getAsLong());
             // A tenant that holds less than one step is not the cause of a full pool.
-            if (largestTenant == null || largestBytes < stepBytes || (freeBytes >= minFreeBytes && !isUnfair)) {
+            if (largestTenant == null
+                    || isWithinShare
+                    || largestBytes < stepBytes
+                    || (freeBytes >= minFreeBytes && !isUnfair)) {
                 return;
             }
             Optional<MemoryReservation> reservation = largestTenant.findLargestCancellableReservation();

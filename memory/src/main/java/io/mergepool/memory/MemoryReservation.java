@@ -169,7 +169,7 @@ public final class MemoryReservation implements AutoCloseable {
         }
     }
 
-    boolean isCancelled() {
+    public boolean isCancelled() {
         return root.cancellationError != null;
     }
 

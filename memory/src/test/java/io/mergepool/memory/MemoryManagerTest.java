@@ -137,9 +137,37 @@ class MemoryManagerTest {
     void freesMemoryForRetryOfSmallerTenant() {
         IntStream.range(0, 4).forEach(index -> reserveCancellable("large", "sort", 160 * MIB));
         MemoryReservation reservation = manager.createReservation("small", MemoryUse.STATEMENT);
-        assertFails(() -> reservation.reserveBytes(256 * MIB), ErrorCode.RETRY_LATER, "Tenant small");
+        reservation.reserveBytes(16 * MIB);
+        assertThat(cancelledNames).isEmpty();
+
+        assertFails(() -> reservation.reserveBytes(240 * MIB), ErrorCode.RETRY_LATER, "Tenant small");
+
         assertThat(cancelledNames).hasSize(1);
-        reservation.reserveBytes(256 * MIB);
+        reservation.reserveBytes(240 * MIB);
+    }
+
+    @Test
+    void keepsTenantWithinItsShareWhenAnotherIsRefused() {
+        reserveCancellable("large", "sort", 608 * MIB);
+
+        assertFails(
+                () -> manager.createReservation("small", MemoryUse.INGEST).reserveBytes(256 * MIB),
+                ErrorCode.RETRY_LATER,
+                "Tenant small");
+
+        assertThat(cancelledNames).isEmpty();
+    }
+
+    @Test
+    void keepsTenantWithinItsShareWhenMemtablesGrow() {
+        reserveCancellable("reader", "sort", 64 * MIB);
+        MemoryReservation memtable = manager.createReservation("writer", MemoryUse.MEMTABLE);
+
+        memtable.setBytes(856 * MIB);
+        assertThat(cancelledNames).isEmpty();
+
+        memtable.setBytes(880 * MIB);
+        assertThat(cancelledNames).containsExactly("sort");
     }
 
     @Test

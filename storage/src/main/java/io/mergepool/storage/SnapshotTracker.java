@@ -72,6 +72,7 @@ public final class SnapshotTracker {
                         .add(entry.snapshot);
             }
         }
+        snapshotsByTable.replaceAll((_, tracked) -> renewCancelledReservation(tracked));
         Map<String, Long> overlayBytesByTenant = new HashMap<>();
         snapshotsByTable.forEach((table, tracked) ->
                 overlayBytesByTenant.merge(tracked.tenantName, updateTable(table, tracked), Long::sum));
@@ -84,6 +85,18 @@ public final class SnapshotTracker {
         }
         snapshotsByTable.values().removeIf(tracked -> tracked.snapshots.isEmpty());
         hasOpenSnapshots = !snapshotsByTable.isEmpty();
+    }
+
+    /** A cancelled reservation would also revoke each snapshot that was taken after its cancellation. */
+    private TableSnapshots renewCancelledReservation(TableSnapshots tracked) {
+        if (!tracked.memory.isCancelled()) {
+            return tracked;
+        }
+        tracked.memory.close();
+        return new TableSnapshots(
+                tracked.tenantName,
+                memory.createReservation(tracked.tenantName, MemoryUse.SNAPSHOT),
+                tracked.snapshots);
     }
 
     /** Keeps the oldest snapshot, and the next ones up to {@code keptFraction} of the table's overlay bytes. */
