@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import io.mergepool.testsupport.ExpectedFailure;
 import java.math.BigDecimal;
 import java.sql.Date;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -17,6 +19,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Results of single queries on the real engine. */
 class SelectTest {
@@ -33,6 +36,9 @@ class SelectTest {
                 (3, 'cyd', NULL, '2022-01-01', '2022-01-03')""");
         server.executeUpdate("CREATE TABLE orders (id INT PRIMARY KEY, customer_id INT, amount INT)");
         server.executeUpdate("INSERT INTO orders VALUES (1, 1, 10), (2, 1, 20), (3, 2, 30), (4, 3, 50)");
+        server.executeUpdate(
+                "CREATE TABLE parcels (id INT PRIMARY KEY, weight DOUBLE, street VARCHAR, quantity BIGINT)");
+        server.executeUpdate("INSERT INTO parcels VALUES (1, 2.5, 'Hauptstraße', NULL)");
     }
 
     @ParameterizedTest
@@ -143,6 +149,104 @@ class SelectTest {
                 SELECT CASE WHEN (SELECT min(divisor) FROM customers) > 0
                             THEN (SELECT count(*) FROM customers WHERE 100 / divisor > 1) END
                 FROM customers""")).doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedFailure("CASE does not guard a subquery against an overflow")
+    void conditionalGuardsOverflowInSubquery() {
+        assertThatCode(() -> server.queryRows("""
+                SELECT CASE WHEN id = 1 THEN (SELECT count(*) FROM orders WHERE amount = c.id + 2147483646) END
+                FROM customers c""")).doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedFailure("CASE does not guard a WITH query that is computed once")
+    void conditionalGuardsNamedQuery() {
+        assertThatCode(() -> server.queryRows("""
+                WITH totals AS (SELECT sum(100 / divisor) AS total FROM customers)
+                SELECT CASE WHEN id > 3 THEN (SELECT total FROM totals) END FROM customers""")).doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedFailure("A CASE that reads both sides of a FULL JOIN guards no subquery")
+    void conditionalOverBothSidesOfFullJoinGuardsSubquery() {
+        assertThatCode(() -> server.queryRows("""
+                SELECT count(*) FROM customers c FULL JOIN orders o ON o.customer_id = c.id
+                AND CASE WHEN c.divisor <> 0 THEN (SELECT max(p.amount / c.divisor) FROM orders p) ELSE o.id END > 0""")).doesNotThrowAnyException();
+    }
+
+    /** Each row of the outer query has another combination of NULLs, and the reference compares it with each row by itself. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4})
+    void rowValuedInOfNullableColumnsNeedsNoNestedLoop(int columnCount) throws Exception {
+        String table = "tuples" + columnCount;
+        List<String> columns =
+                IntStream.range(0, columnCount).mapToObj(index -> "c" + index).toList();
+        server.executeUpdate(
+                "CREATE TABLE %s (id INT PRIMARY KEY, %s INT)".formatted(table, String.join(" INT, ", columns)));
+        List<List<String>> rows = Lists.cartesianProduct(Collections.nCopies(columnCount, List.of("NULL", "1", "2")));
+        server.executeUpdate("INSERT INTO %s VALUES %s"
+                .formatted(
+                        table,
+                        IntStream.range(0, rows.size())
+                                .mapToObj(id -> "(%d, %s)".formatted(id, String.join(", ", rows.get(id))))
+                                .collect(Collectors.joining(", "))));
+        String query = "SELECT (%s) IN (%%s) FROM %s ORDER BY id".formatted(String.join(", ", columns), table);
+        String subquery = "SELECT %s FROM %s WHERE id IN (%%d, %%d)".formatted(String.join(", ", columns), table);
+
+        for (int id = 0; id < rows.size(); id++) {
+            String list = "(%s), (%s)".formatted(String.join(", ", rows.get(id)), String.join(", ", rows.getLast()));
+            assertThat(server.queryText(query.formatted(subquery.formatted(id, rows.size() - 1))))
+                    .as(list)
+                    .isEqualTo(server.queryText(query.formatted(list)));
+        }
+        // Only the comparison of the rows that have no other column to match has no key. Its input is a few distinct
+        // flags.
+        assertThat(server.queryText("EXPLAIN " + query.formatted(subquery.formatted(0, 1))))
+                .doesNotContainPattern("Join MARK \\[\\] where is_null[^;]* = ");
+    }
+
+    @Test
+    void castOfLargeQuotientKeepsItsIntegerDigits() throws Exception {
+        String quotient = "sum(CAST(id * 1000000000000000000000.0 AS DECIMAL(38, 2))) / (count(*) + 4)";
+        assertThat(server.queryText("SELECT CAST(%s AS DECIMAL(38, 2)), CAST(%1$s AS DECIMAL(30, 0)) FROM customers"
+                        .formatted(quotient)))
+                .isEqualTo("857142857142857142857.14|857142857142857142857");
+        assertThatThrownBy(() -> server.queryRows("SELECT %s FROM customers".formatted(quotient)))
+                .hasMessageContaining("more than the 20 integer digits of DECIMAL(38, 18); cast it");
+    }
+
+    @Test
+    @ExpectedFailure("Without a cast, the type of a quotient has only 20 integer digits")
+    void dividesSumOfMoreThan20IntegerDigits() {
+        assertThatCode(() -> server.queryRows(
+                        "SELECT sum(CAST(id * 1000000000000000000000.0 AS DECIMAL(38, 2))) / 7 FROM customers"))
+                .doesNotThrowAnyException();
+    }
+
+    /** The upgrade steps of release 0.2.0 in CHANGELOG.md state these values. */
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", quoteCharacter = '~', textBlock = """
+            CAST(weight AS BIGINT), CAST(weight + 1 AS BIGINT), CAST(-weight AS INT) => 2|4|-2
+            CAST(CAST(weight AS DECIMAL) AS DOUBLE) => 2.5
+            CAST(weight / 10000000 AS VARCHAR) => 2.5e-07
+            upper(street) => HAUPTSTRAßE
+            """)
+    void convertsValuesAsChangelogStates(String expressions, String expectedRow) throws Exception {
+        assertThat(server.queryText("SELECT " + expressions + " FROM parcels"))
+                .as("columns")
+                .isEqualTo(expectedRow);
+        assertThat(server.queryText("SELECT "
+                        + expressions.replace("weight", "CAST(2.5 AS DOUBLE)").replace("street", "'Hauptstraße'")))
+                .as("constants")
+                .isEqualTo(expectedRow);
+    }
+
+    @Test
+    void assignmentRoundsDoubleHalfToEven() throws Exception {
+        server.executeUpdate("UPDATE parcels SET quantity = weight");
+
+        assertThat(server.queryText("SELECT quantity FROM parcels")).isEqualTo("2");
     }
 
     @Test

@@ -22,9 +22,8 @@ public final class NumericFunctions {
         if (type.kind() == TypeKind.DOUBLE) {
             return computeDouble(operation, (Double) left, (Double) right);
         }
-        if ((operation == ScalarFunction.DIVIDE || operation == ScalarFunction.REMAINDER)
-                && SqlValues.compareValues(right, 0L) == 0) {
-            throw createInvalidArgument("Division of " + Casts.formatValue(left) + " by zero");
+        if (operation == ScalarFunction.DIVIDE || operation == ScalarFunction.REMAINDER) {
+            checkDivisor(left, right);
         }
         if (type.kind() == TypeKind.DECIMAL) {
             return Casts.castValue(
@@ -37,8 +36,25 @@ public final class NumericFunctions {
         }
     }
 
+    private static void checkDivisor(Object dividend, Object divisor) {
+        if (SqlValues.compareValues(divisor, 0L) == 0) {
+            throw createInvalidArgument("Division of " + Casts.formatValue(dividend) + " by zero");
+        }
+    }
+
     static BigDecimal computeCheckedQuotient(Object dividend, Object divisor, ColumnType type) {
-        BigDecimal quotient = (BigDecimal) computeArithmetic(ScalarFunction.DIVIDE, dividend, divisor, type);
+        checkDivisor(dividend, divisor);
+        BigDecimal quotient = computeDecimal(
+                ScalarFunction.DIVIDE, SqlValues.toDecimal(dividend), SqlValues.toDecimal(divisor), type);
+        if (quotient.precision() > type.precision()) {
+            throw createInvalidArgument(("The quotient of %s and %s has more than the %d integer digits of %s;"
+                            + " cast it to a DECIMAL with more of them, or cast an operand to DOUBLE")
+                    .formatted(
+                            Casts.formatValue(dividend),
+                            Casts.formatValue(divisor),
+                            Casts.countIntegerDigits(type),
+                            type));
+        }
         if (quotient.precision() < MIN_QUOTIENT_DIGITS
                 && quotient.multiply(SqlValues.toDecimal(divisor)).compareTo(SqlValues.toDecimal(dividend)) != 0) {
             throw createInvalidArgument(

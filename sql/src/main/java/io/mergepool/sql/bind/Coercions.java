@@ -238,9 +238,13 @@ final class Coercions {
                 && type.kind() != TypeKind.VARCHAR) {
             throw createInvalidArgument("Cannot convert %s to %s".formatted(source, type));
         }
-        // A quotient is rounded once, to the scale of its innermost cast, which may be larger than its own.
+        // A quotient is computed in the type of its innermost cast, if that has more digits on either side of the
+        // point.
         List<Expression> quotient = Calls.findArguments(expression, ScalarFunction.CHECKED_DIVIDE);
-        return !quotient.isEmpty() && type.kind() == TypeKind.DECIMAL && type.scale() >= source.scale()
+        return !quotient.isEmpty()
+                        && type.kind() == TypeKind.DECIMAL
+                        && (type.scale() >= source.scale()
+                                || Casts.countIntegerDigits(type) > Casts.countIntegerDigits(source))
                 ? new Call(ScalarFunction.DIVIDE, quotient, type)
                 : Calls.createCast(expression, type);
     }

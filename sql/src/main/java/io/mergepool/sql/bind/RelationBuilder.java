@@ -1,5 +1,6 @@
 package io.mergepool.sql.bind;
 
+import com.google.common.collect.ImmutableSet;
 import io.mergepool.format.ColumnType;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.Call;
@@ -27,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -306,12 +308,21 @@ final class RelationBuilder {
     private Expression joinUnknownMatches(Subqueries.Match match, Expression guard) {
         List<Expression> operands =
                 match.operands().stream().map(this::joinSubqueries).toList();
-        if (operands.stream().noneMatch(operand -> Relations.isNullable(Guards.removeGuard(operand, guard), relation))
-                && match.columns().stream().noneMatch(column -> Relations.isNullable(column, match.relation()))) {
+        ImmutableSet<Integer> nullableIndexes = IntStream.range(0, operands.size())
+                .filter(index -> Relations.isNullable(Guards.removeGuard(operands.get(index), guard), relation)
+                        || Relations.isNullable(match.columns().get(index), match.relation()))
+                .boxed()
+                .collect(ImmutableSet.toImmutableSet());
+        if (nullableIndexes.isEmpty()) {
             return Expression.FALSE;
         }
         if (!isUncorrelatedColumn(match)) {
-            return joinMark(match.relation(), Calls.createPredicate(ScalarFunction.IS_NULL, match.condition()));
+            return Calls.createConnective(
+                    ScalarFunction.OR,
+                    new UnknownMatches(context.allocator, match, nullableIndexes)
+                            .listSearches().stream()
+                                    .<Expression>map(search -> joinMark(search.relation(), search.condition()))
+                                    .toList());
         }
         List<ColumnReference> counts = joinAggregates(
                 match.relation(),
