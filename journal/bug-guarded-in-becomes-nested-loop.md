@@ -6,7 +6,7 @@
 
 **Cause:** The guard makes the operand NULL where it does not hold, so the planner took the operand for nullable and added the keyless join that finds NULL comparisons.
 
-**Fix:** Nullability is decided from the operand without its guard. A row `IN` on nullable columns whose value is used still takes that join, as in 0.2.0.
+**Fix:** Nullability is decided from the operand without its guard. A row `IN` on nullable columns has [its own fix](bug-row-valued-in-is-quadratic.md).
 
 **Cost:** None.
 

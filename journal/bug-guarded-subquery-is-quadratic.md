@@ -8,6 +8,6 @@
 
 **Fix:** Only an expression that fails for ordinary values, such as a division by a column, needs one.
 
-**Cost:** As in 0.2.0, `CASE` does not guard a subquery against an overflow. Subqueries that do need a guard keep the cost, so a `coalesce` of about ten of them is refused.
+**Cost:** As in 0.2.0, `CASE` does not guard a subquery against an overflow. Subqueries that do need a guard have [a further limit](bug-guarded-division-subqueries-triple-plan.md).
 
 **Test:** `SelectTest.plansManyCorrelatedSubqueriesThatCanOnlyOverflow`.

@@ -9,7 +9,8 @@ times.
 
 **Fix:** Keys of variable length are encoded one at a time. In the same audit, an exchange now checks the size of a batch and reserves
 before it encodes it, the coordinator's merge reserves its output, and `ByteOutput` no longer overflows its growth step. The reproduction's
-query, which moves 140 GB, now ends at its client's timeout.
+query moves 140 GB in bounded memory. With `--query-timeout-seconds 12` it failed after 12.1 s with an error that names that limit, while
+another tenant's aggregations took at most 0.4 s.
 
 **Cost:** A small allocation for each such key. Not measured.
 

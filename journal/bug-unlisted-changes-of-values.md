@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** The reproduction compares both releases with the changelog. The project has no test of that text.
+**Test:** The reproduction compares both releases with the changelog. `SelectTest.convertsValuesAsChangelogStates` and `assignmentRoundsDoubleHalfToEven` check the listed values.

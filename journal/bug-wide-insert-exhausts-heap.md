@@ -8,7 +8,8 @@
 **Cause:** A chunk was sized by rows and never divided a VALUES list, while each row held all columns of the table and its folded values.
 
 **Fix:** A chunk ends at 16 MiB, also within a list. A list with a subquery must stay one plan, so it is refused if it is far above 64 MiB.
-The reproduction's 400 million values had not been written after the client's 150 s on a busy machine.
+The reproduction starts no executor, so its 400 million values wait for merges until the client's timeout. With one executor, all
+400,000 rows were written in under 60 s.
 
 **Cost:** A list that is divided is bound twice.
 

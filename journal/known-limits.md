@@ -24,7 +24,7 @@ nothing was run for this triage, and the figures are from 0.2.0 or earlier unles
 | 13 | A split group stalls queries for up to 13.6 s, and one side answers `UNAVAILABLE` | No: within gaps of 15 s | Limit of the design |
 | 14 | A two-hour run missed its scan latency, and its files and threads were not shown to level off | No | Speed target; the growth was not examined |
 | 15 | Another tenant's heavy queries raise lookup p99 up to 3.1 times | No: tenants share the CPU | Speed target |
-| 16 | Very small decimal quotients lost digits; a quotient of a sum above 1e20 overflows | Yes: correct results | [Fixed](bug-small-decimal-quotient.md): it is an error. The overflow, also an error, was not examined |
+| 16 | Very small decimal quotients lost digits; a quotient of a sum above 1e20 overflows | Yes: correct results | [Fixed](bug-small-decimal-quotient.md): it is an error. The overflow, also an error, is [fixed under a cast](bug-large-quotient-overflows.md) |
 | 17 | An outer join without an equality is a nested loop | No | Limit of the design |
 | 18 | A test machine was lost once, without explanation | Unknown | Not examined |
 | 19 | Three single slow events: a write p99, a probe, and a pool that grew in 39 s on an overloaded machine | No | Speed targets; not examined |
@@ -45,7 +45,7 @@ nothing was run for this triage, and the figures are from 0.2.0 or earlier unles
 | 34 | A dropped column's values, a stopped node's cache and a deleted tenant's names remain | No: documented, with procedures | Limit of the design. Leaks beyond it are fixed, in [tombstones](bug-dropped-column-stays-in-tombstones.md), the [cache](bug-deleted-tenant-values-stay-in-cache.md) and the [log](bug-deleted-tenant-rows-stay-in-log.md) |
 | 35 | A blob server that restarts while another is down waits for it | No: two faults at once | Limit of the design |
 | 36 | A takeover exceeds the backlog bound, and a shard that does not fit is unreadable | Yes: the backlog bound | [Open](bug-takeover-exceeds-backlog-bound.md). The further bound for an absent owner is [fixed](bug-leader-change-exceeds-backlog-bound.md) |
-| 37 | A query in flight can fail at a stop, an owner's failure or under memory pressure, and a new one can be refused | Yes: a query finishes on its snapshot | [Fixed](bug-graceful-stop-fails-query.md) for a graceful stop within its grace period; the rest is open and documented |
+| 37 | A query in flight can fail at a stop, an owner's failure or under memory pressure, and a new one can be refused | Yes: a query finishes on its snapshot | [Fixed](bug-graceful-stop-fails-query.md) for a graceful stop within its grace period, a [long query's move](bug-long-query-is-not-repeated.md) and a [tenant within its share](bug-query-within-share-is-cancelled.md); the rest is [open](bug-query-in-flight-fails.md) |
 | 38 | A slow blob leader slows every request; a short pause or store outage costs a node its shards or its reads | In part: a slow store must serve | Fixed for a [slow store](bug-slow-store-link-stops-group.md), an [outage of writes](bug-write-outage-revokes-leases.md) and a [hung disk](bug-stalled-leader-disk-stops-service.md); the rest is a limit of the design |
 | 39 | For 25 hours after an upgrade from 0.1.0, the repeat of an earlier batch is refused | Yes: repeats return their result | Open: version 1 stored only the last number. The period now [ends](bug-version1-producer-never-expires.md) on a quiet table |
 | 40 | Small delta merges are not preempted, and a tenant has a share in each group | Not shown: fair share in 30 s is at risk only by inference | Not examined |

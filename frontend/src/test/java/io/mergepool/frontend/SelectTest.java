@@ -250,36 +250,43 @@ class SelectTest {
     }
 
     /** The fifth lookup and the later ones are guarded only by the conditions before the first. */
- @Test
- void longChainOfGuardedSubqueriesKeepsConditionsOnOuterRow() throws Exception {
- assertThat(server.queryText("SELECT CASE WHEN divisor = 0 THEN -1 ELSE coalesce(%s) END FROM customers c ORDER BY id"
- .formatted(joinLookups("(SELECT amount / c.divisor FROM orders WHERE id = c.id + 8 - %d)")))).isEqualTo("-1;25;null");
- }
+    @Test
+    void longChainOfGuardedSubqueriesKeepsConditionsOnOuterRow() throws Exception {
+        assertThat(server.queryText(
+                        "SELECT CASE WHEN divisor = 0 THEN -1 ELSE coalesce(%s) END FROM customers c ORDER BY id"
+                                .formatted(joinLookups(
+                                        "(SELECT amount / c.divisor FROM orders WHERE id = c.id + 8 - %d)"))))
+                .isEqualTo("-1;25;null");
+    }
 
- @Test
- @ExpectedFailure("From the fifth on, a subquery is not guarded by the values of the earlier ones")
- void longChainOfGuardedSubqueriesKeepsConditionsOnSubqueries() {
- assertThatCode(() -> server.queryRows("SELECT coalesce(%s) FROM customers c"
- .formatted(joinLookups("(SELECT amount / (c.id + 3 - %d) FROM orders WHERE id = c.id)")))).doesNotThrowAnyException();
- }
+    @Test
+    @ExpectedFailure("From the fifth on, a subquery is not guarded by the values of the earlier ones")
+    void longChainOfGuardedSubqueriesKeepsConditionsOnSubqueries() {
+        assertThatCode(() -> server.queryRows("SELECT coalesce(%s) FROM customers c"
+                        .formatted(joinLookups("(SELECT amount / (c.id + 3 - %d) FROM orders WHERE id = c.id)"))))
+                .doesNotThrowAnyException();
+    }
 
- private static String joinLookups(String format) {
- return IntStream.range(0, 10).mapToObj(format::formatted).collect(Collectors.joining(", "));
- }
+    private static String joinLookups(String format) {
+        return IntStream.range(0, 10).mapToObj(format::formatted).collect(Collectors.joining(", "));
+    }
 
- /** Neither guard implies the other, so the subquery is joined twice. All of its rows tie, and their values differ. */
- @Test
- void subqueryHasOneValueUnderTwoGuards() throws Exception {
- String sql = """
+    /** Neither guard implies the other, so the subquery is joined twice. All of its rows tie, and their values differ. */
+    @Test
+    void subqueryHasOneValueUnderTwoGuards() throws Exception {
+        String sql = """
                 SELECT (SELECT amount / id FROM orders LIMIT 1) AS price FROM customers GROUP BY id
                 HAVING CASE WHEN id > 0 THEN price END <> CASE WHEN id < 9 THEN price END""";
 
- assertThat(server.queryText(sql)).isEmpty();
- // The evaluations rarely differ on one node, so the plan must show that the second use prefers the first one's column.
- assertThat(server.queryText("EXPLAIN " + sql)).containsPattern("\\(id > 0\\), (\\$\\d+), NULL\\) <> [^;]*\\(id > 0\\), true, false\\), \\1,");
- }
+        assertThat(server.queryText(sql)).isEmpty();
+        // The evaluations rarely differ on one node, so the plan must show that the second use prefers the first one's
+        // column.
+        assertThat(server.queryText("EXPLAIN " + sql))
+                .containsPattern("\\(id > 0\\), (\\$\\d+), NULL\\) <> [^;]*\\(id > 0\\), true, false\\), \\1,");
+    }
 
- @Test void guardedInOfKeyColumnsNeedsNoJoinWithoutKey() throws Exception {
+    @Test
+    void guardedInOfKeyColumnsNeedsNoJoinWithoutKey() throws Exception {
         String sql = """
                 SELECT CASE WHEN amount > 45 THEN 0
                             WHEN id - id / id IN (SELECT p.id FROM orders p WHERE p.amount < o.amount) THEN 1 ELSE 2 END

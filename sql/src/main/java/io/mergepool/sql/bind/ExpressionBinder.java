@@ -1,7 +1,5 @@
 package io.mergepool.sql.bind;
 
-import java.util.function.Supplier;
-import java.util.IdentityHashMap;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import com.google.common.collect.Lists;
@@ -21,9 +19,11 @@ import io.mergepool.sql.relation.Calls;
 import io.mergepool.sql.relation.Relation;
 import io.mergepool.sql.relation.Relations;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,10 +38,10 @@ final class ExpressionBinder {
     private final Scope scope;
     private final boolean isInAggregate;
 
- /** The subqueries of the outermost expression that is being bound. */
- private final IdentityHashMap<ExpressionSyntax, Operand> operandsBySubquery = new IdentityHashMap<>(1);
+    /** The subqueries of the outermost expression that is being bound. */
+    private final IdentityHashMap<ExpressionSyntax, Operand> operandsBySubquery = new IdentityHashMap<>(1);
 
- private int nodeDepth;
+    private int nodeDepth;
 
     ExpressionBinder(BindContext context, Scope scope) {
         this(context, scope, false);
@@ -89,20 +89,26 @@ final class ExpressionBinder {
     }
 
     private Operand bindNode(ExpressionSyntax syntax) {
- nodeDepth++;
- Operand operand = convertNode(syntax);
- if (--nodeDepth == 0 && !operandsBySubquery.isEmpty()) { operandsBySubquery.clear(); }
- return operand;
- }
+        nodeDepth++;
+        Operand operand = convertNode(syntax);
+        if (--nodeDepth == 0 && !operandsBySubquery.isEmpty()) {
+            operandsBySubquery.clear();
+        }
+        return operand;
+    }
 
- /** The parser repeats the operand of a simple CASE and of BETWEEN, and two evaluations of a subquery can differ. */
- private Operand bindOnce(ExpressionSyntax subquery, Supplier<Operand> binder) {
- Operand operand = operandsBySubquery.get(subquery);
- if (operand == null) { operand = binder.get(); operandsBySubquery.put(subquery, operand); }
- return operand;
- }
+    /** The parser repeats the operand of a simple CASE and of BETWEEN, and two evaluations of a subquery can differ. */
+    private Operand bindOnce(ExpressionSyntax subquery, Supplier<Operand> binder) {
+        Operand operand = operandsBySubquery.get(subquery);
+        if (operand == null) {
+            operand = binder.get();
+            operandsBySubquery.put(subquery, operand);
+        }
+        return operand;
+    }
 
- private Operand convertNode(ExpressionSyntax syntax) { return switch (syntax) {
+    private Operand convertNode(ExpressionSyntax syntax) {
+        return switch (syntax) {
             case ExpressionSyntax.Literal(Object value) ->
                 TypeRules.isOversized(value)
                         ? new Operand.Untyped(value, Operand.NO_PARAMETER)
@@ -123,9 +129,11 @@ final class ExpressionBinder {
             case ExpressionSyntax.Cast cast -> bindCast(bindOperand(cast.operand()), cast.type());
             case ExpressionSyntax.Interval interval -> bindInterval(bindOperand(interval.amount()), interval.unit());
             case ExpressionSyntax.FunctionCall call -> bindCall(call);
-            case ExpressionSyntax.ScalarSubquery subquery -> bindOnce(syntax, () -> bindScalarSubquery(subquery.query()));
+            case ExpressionSyntax.ScalarSubquery subquery ->
+                bindOnce(syntax, () -> bindScalarSubquery(subquery.query()));
             case ExpressionSyntax.Exists exists -> bindOnce(syntax, () -> Operand.of(bindExists(exists.query())));
-            case ExpressionSyntax.AnyComparison comparison -> bindOnce(syntax, () -> Operand.of(bindAnyComparison(comparison)));
+            case ExpressionSyntax.AnyComparison comparison ->
+                bindOnce(syntax, () -> Operand.of(bindAnyComparison(comparison)));
         };
     }
 

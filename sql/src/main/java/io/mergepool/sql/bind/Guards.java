@@ -45,41 +45,60 @@ final class Guards {
     }
 
     /** Returns true only if {@code other} is TRUE for every row for which {@code guard} is. */
- static boolean impliesGuard(Expression guard, Expression other) {
- if (guard.equals(Expression.FALSE) || other.equals(Expression.TRUE) || guard.equals(other)) { return true; }
- List<Expression> branches = Calls.findArguments(guard, ScalarFunction.CASE);
- if (isConjunction(branches) && impliesGuard(branches.getFirst(), other)) { return true; }
- List<Expression> otherBranches = Calls.findArguments(other, ScalarFunction.CASE);
- if (otherBranches.isEmpty() || branches.size() < otherBranches.size()) { return false; }
- for (int index = 0; index + 1 < otherBranches.size(); index += 2) {
- if (!branches.get(index).equals(otherBranches.get(index)) || !impliesGuard(branches.get(index + 1), otherBranches.get(index + 1))) { return false; }
- }
- return impliesGuard(branches.size() == otherBranches.size() ? branches.getLast() : Expression.TRUE, otherBranches.getLast());
- }
+    static boolean impliesGuard(Expression guard, Expression other) {
+        if (guard.equals(Expression.FALSE) || other.equals(Expression.TRUE) || guard.equals(other)) {
+            return true;
+        }
+        List<Expression> branches = Calls.findArguments(guard, ScalarFunction.CASE);
+        if (isConjunction(branches) && impliesGuard(branches.getFirst(), other)) {
+            return true;
+        }
+        List<Expression> otherBranches = Calls.findArguments(other, ScalarFunction.CASE);
+        if (otherBranches.isEmpty() || branches.size() < otherBranches.size()) {
+            return false;
+        }
+        for (int index = 0; index + 1 < otherBranches.size(); index += 2) {
+            if (!branches.get(index).equals(otherBranches.get(index))
+                    || !impliesGuard(branches.get(index + 1), otherBranches.get(index + 1))) {
+                return false;
+            }
+        }
+        return impliesGuard(
+                branches.size() == otherBranches.size() ? branches.getLast() : Expression.TRUE,
+                otherBranches.getLast());
+    }
 
- /** Returns whether a CASE with {@code branches} is TRUE only if its first condition is. */
- private static boolean isConjunction(List<Expression> branches) {
- return branches.size() == 3 && branches.getLast().equals(Expression.FALSE);
- }
+    /** Returns whether a CASE with {@code branches} is TRUE only if its first condition is. */
+    private static boolean isConjunction(List<Expression> branches) {
+        return branches.size() == 3 && branches.getLast().equals(Expression.FALSE);
+    }
 
- /** Returns a guard that {@code guard} implies: its conditions before the first that reads one of {@code excludedIds}. */
- static Expression weakenGuard(Expression guard, BitSet excludedIds) {
- if (!Relations.readsAny(guard, excludedIds)) { return guard; }
- List<Expression> branches = Calls.findArguments(guard, ScalarFunction.CASE);
- if (isConjunction(branches) && Relations.readsAny(branches.getFirst(), excludedIds)) {
- return Calls.createPredicate(ScalarFunction.CASE, weakenGuard(branches.getFirst(), excludedIds), Expression.TRUE, Expression.FALSE);
- }
- List<Expression> retained = new ArrayList<>();
- int index = 0;
- for (; index + 1 < branches.size() && !Relations.readsAny(branches.get(index), excludedIds); index += 2) {
- retained.add(branches.get(index));
- retained.add(weakenGuard(branches.get(index + 1), excludedIds));
- }
- retained.add(index + 1 == branches.size() ? weakenGuard(branches.getLast(), excludedIds) : Expression.TRUE);
- return retained.size() == 1 ? retained.getFirst() : Calls.createCall(ScalarFunction.CASE, ColumnType.BOOLEAN, retained);
- }
+    /** Returns a guard that {@code guard} implies: its conditions before the first that reads one of {@code excludedIds}. */
+    static Expression weakenGuard(Expression guard, BitSet excludedIds) {
+        if (!Relations.readsAny(guard, excludedIds)) {
+            return guard;
+        }
+        List<Expression> branches = Calls.findArguments(guard, ScalarFunction.CASE);
+        if (isConjunction(branches) && Relations.readsAny(branches.getFirst(), excludedIds)) {
+            return Calls.createPredicate(
+                    ScalarFunction.CASE,
+                    weakenGuard(branches.getFirst(), excludedIds),
+                    Expression.TRUE,
+                    Expression.FALSE);
+        }
+        List<Expression> retained = new ArrayList<>();
+        int index = 0;
+        for (; index + 1 < branches.size() && !Relations.readsAny(branches.get(index), excludedIds); index += 2) {
+            retained.add(branches.get(index));
+            retained.add(weakenGuard(branches.get(index + 1), excludedIds));
+        }
+        retained.add(index + 1 == branches.size() ? weakenGuard(branches.getLast(), excludedIds) : Expression.TRUE);
+        return retained.size() == 1
+                ? retained.getFirst()
+                : Calls.createCall(ScalarFunction.CASE, ColumnType.BOOLEAN, retained);
+    }
 
- /** Makes the parts of {@code expression} that can fail and read none of {@code innerIds} NULL unless {@code guard} holds. */
+    /** Makes the parts of {@code expression} that can fail and read none of {@code innerIds} NULL unless {@code guard} holds. */
     static Expression guardOperands(Expression expression, BitSet innerIds, Expression guard) {
         if (!(expression instanceof Call call) || !Expressions.canFail(call)) {
             return expression;

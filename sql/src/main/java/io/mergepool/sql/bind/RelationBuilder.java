@@ -1,10 +1,8 @@
 package io.mergepool.sql.bind;
 
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
-import java.util.Collections;
-import java.util.Optional;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ListMultimap;
 import io.mergepool.format.ColumnType;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.Call;
@@ -23,12 +21,14 @@ import io.mergepool.sql.relation.Relation;
 import io.mergepool.sql.relation.Relations;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -39,10 +39,10 @@ import org.jspecify.annotations.Nullable;
 /** Extends a relation with computed columns and filters, and joins the subqueries that those use. */
 final class RelationBuilder {
     /** A guard that reads an earlier subquery copies the relation with that join, which about triples the plan. */
- private static final int MAX_CHAINED_GUARD_COUNT = 3;
+    private static final int MAX_CHAINED_GUARD_COUNT = 3;
 
- /** {@code value} is that of the subquery for the rows that satisfy {@code guard}. */
- private record SubqueryUse(Expression guard, Expression value) {}
+    /** {@code value} is that of the subquery for the rows that satisfy {@code guard}. */
+    private record SubqueryUse(Expression guard, Expression value) {}
 
     private final BindContext context;
     private final Map<Expression, ColumnReference> columnsByExpression = new HashMap<>();
@@ -55,9 +55,9 @@ final class RelationBuilder {
     private DomainSource domainSource;
 
     /** The relation of {@link #domainSource}, then its extensions by the joins that a guard of the current clause reads. */
- private final List<Relation> guardSources = new ArrayList<>();
+    private final List<Relation> guardSources = new ArrayList<>();
 
- /** Caches the columns of {@link #relation}. */
+    /** Caches the columns of {@link #relation}. */
     private @Nullable BitSet columnIds;
 
     private boolean hasJoinedSubquery;
@@ -83,7 +83,10 @@ final class RelationBuilder {
             // Joining a subquery again while its columns remain would give two inputs the same identifiers.
             BitSet droppedIds = relation.getColumnIds();
             droppedIds.andNot(newRelation.getColumnIds());
-            usesByPlaceholder.values().removeIf(use -> Relations.readsAny(use.value(), droppedIds) || Relations.readsAny(use.guard(), droppedIds));
+            usesByPlaceholder
+                    .values()
+                    .removeIf(use ->
+                            Relations.readsAny(use.value(), droppedIds) || Relations.readsAny(use.guard(), droppedIds));
         }
         extendRelation(newRelation);
         hasJoinedSubquery = false;
@@ -219,51 +222,65 @@ final class RelationBuilder {
         if (subquery == null) {
             return column;
         }
-List<SubqueryUse> uses = usesByPlaceholder.get(column);
- Expression exactGuard = findUse(uses, Expression.TRUE).isEmpty() && context.subqueries.needsGuard(column) ? guard.get() : Expression.TRUE;
- context.countCopy(Operand.of(exactGuard));
- Expression limitedGuard = limitGuard(exactGuard);
- SubqueryUse use = findUse(uses, exactGuard).or(() -> findUse(uses, limitedGuard)).orElseGet(() -> addUse(subquery, limitedGuard, uses));
- context.countCopy(Operand.of(use.value()));
- return use.value();
- }
+        List<SubqueryUse> uses = usesByPlaceholder.get(column);
+        Expression exactGuard = findUse(uses, Expression.TRUE).isEmpty() && context.subqueries.needsGuard(column)
+                ? guard.get()
+                : Expression.TRUE;
+        context.countCopy(Operand.of(exactGuard));
+        Expression limitedGuard = limitGuard(exactGuard);
+        SubqueryUse use = findUse(uses, exactGuard)
+                .or(() -> findUse(uses, limitedGuard))
+                .orElseGet(() -> addUse(subquery, limitedGuard, uses));
+        context.countCopy(Operand.of(use.value()));
+        return use.value();
+    }
 
- /** Returns a use whose value is valid wherever {@code guard} holds. */
- private static Optional<SubqueryUse> findUse(List<SubqueryUse> uses, Expression guard) {
- return uses.stream().filter(use -> Guards.impliesGuard(guard, use.guard())).findFirst();
- }
+    /** Returns a use whose value is valid wherever {@code guard} holds. */
+    private static Optional<SubqueryUse> findUse(List<SubqueryUse> uses, Expression guard) {
+        return uses.stream()
+                .filter(use -> Guards.impliesGuard(guard, use.guard()))
+                .findFirst();
+    }
 
- /** Joins {@code subquery} once more, and adds the result to its {@code uses}. */
- private SubqueryUse addUse(Subqueries.Subquery subquery, Expression guard, List<SubqueryUse> uses) {
- Expression joinedValue = switch (guard.equals(Expression.TRUE) ? subquery : applyGuard(subquery, guard)) {
- case Subqueries.Scalar scalar -> joinScalar(scalar);
- case Subqueries.Match match -> Calls.createPredicate(ScalarFunction.OR, joinTrueMatches(match),
- Calls.createPredicate(ScalarFunction.AND, joinUnknownMatches(match, guard), Calls.UNKNOWN));
- };
- // Each join evaluates the subquery, so a row that has a value from an earlier one must keep it.
- List<Expression> branches = new ArrayList<>();
- if (!uses.isEmpty() && !Relations.isDeterministic(subquery.relation(), _ -> false)) {
- uses.forEach(use -> Collections.addAll(branches, use.guard(), use.value()));
- }
- branches.add(joinedValue);
- SubqueryUse use = new SubqueryUse(guard, branches.size() == 1 ? joinedValue : Calls.createCall(ScalarFunction.CASE, joinedValue.type(), branches));
- uses.add(use);
- guards.add(guard);
- return use;
- }
+    /** Joins {@code subquery} once more, and adds the result to its {@code uses}. */
+    private SubqueryUse addUse(Subqueries.Subquery subquery, Expression guard, List<SubqueryUse> uses) {
+        Expression joinedValue = switch (guard.equals(Expression.TRUE) ? subquery : applyGuard(subquery, guard)) {
+            case Subqueries.Scalar scalar -> joinScalar(scalar);
+            case Subqueries.Match match ->
+                Calls.createPredicate(
+                        ScalarFunction.OR,
+                        joinTrueMatches(match),
+                        Calls.createPredicate(ScalarFunction.AND, joinUnknownMatches(match, guard), Calls.UNKNOWN));
+        };
+        // Each join evaluates the subquery, so a row that has a value from an earlier one must keep it.
+        List<Expression> branches = new ArrayList<>();
+        if (!uses.isEmpty() && !Relations.isDeterministic(subquery.relation(), _ -> false)) {
+            uses.forEach(use -> Collections.addAll(branches, use.guard(), use.value()));
+        }
+        branches.add(joinedValue);
+        SubqueryUse use = new SubqueryUse(
+                guard,
+                branches.size() == 1
+                        ? joinedValue
+                        : Calls.createCall(ScalarFunction.CASE, joinedValue.type(), branches));
+        uses.add(use);
+        guards.add(guard);
+        return use;
+    }
 
- /** Drops the conditions on the current clause's subqueries, once too many guards have copied their joins. */
- private Expression limitGuard(Expression guard) {
- return hasJoinedSubquery && guardSources.size() > MAX_CHAINED_GUARD_COUNT
- ? Guards.weakenGuard(guard, collectMissingIds(guardSources.getFirst())) : guard;
- }
+    /** Drops the conditions on the current clause's subqueries, once too many guards have copied their joins. */
+    private Expression limitGuard(Expression guard) {
+        return hasJoinedSubquery && guardSources.size() > MAX_CHAINED_GUARD_COUNT
+                ? Guards.weakenGuard(guard, collectMissingIds(guardSources.getFirst()))
+                : guard;
+    }
 
- /** Returns the columns that were added after {@code source}. */
- private BitSet collectMissingIds(Relation source) {
- BitSet missingIds = getRelation().getColumnIds();
- missingIds.andNot(source.getColumnIds());
- return missingIds;
- }
+    /** Returns the columns that were added after {@code source}. */
+    private BitSet collectMissingIds(Relation source) {
+        BitSet missingIds = getRelation().getColumnIds();
+        missingIds.andNot(source.getColumnIds());
+        return missingIds;
+    }
 
     /** Returns a subquery that has the value of {@code subquery} where {@code guard} holds, and fails for no other row. */
     private Subqueries.Subquery applyGuard(Subqueries.Subquery subquery, Expression guard) {
@@ -296,15 +313,17 @@ List<SubqueryUse> uses = usesByPlaceholder.get(column);
         };
     }
 
-private Relation guardRelation(Relation subquery, Expression guard) {
- fixDomainSource();
- for (Relation source : guardSources) {
- if (!Relations.readsAny(guard, collectMissingIds(source))) { return SubqueryGuard.applyGuard(subquery, guard, source, context.allocator); }
- }
- extendRelation(context.allocator.makeRepeatable(getRelation()));
- guardSources.add(relation);
- return SubqueryGuard.applyGuard(subquery, guard, relation, context.allocator);
- }
+    private Relation guardRelation(Relation subquery, Expression guard) {
+        fixDomainSource();
+        for (Relation source : guardSources) {
+            if (!Relations.readsAny(guard, collectMissingIds(source))) {
+                return SubqueryGuard.applyGuard(subquery, guard, source, context.allocator);
+            }
+        }
+        extendRelation(context.allocator.makeRepeatable(getRelation()));
+        guardSources.add(relation);
+        return SubqueryGuard.applyGuard(subquery, guard, relation, context.allocator);
+    }
 
     private Expression joinScalar(Subqueries.Scalar scalar) {
         Decorrelator.JoinInput input = createDecorrelator().decorrelateValue(scalar.relation(), scalar.value());
@@ -424,9 +443,10 @@ private Relation guardRelation(Relation subquery, Expression guard) {
     private void fixDomainSource() {
         if (!hasJoinedSubquery) {
             hasJoinedSubquery = true;
-            extendRelation(context.allocator.makeRepeatable(getRelation())); domainSource = new DomainSource(relation);
-guardSources.clear();
-guardSources.add(relation);
+            extendRelation(context.allocator.makeRepeatable(getRelation()));
+            domainSource = new DomainSource(relation);
+            guardSources.clear();
+            guardSources.add(relation);
         }
     }
 }

@@ -109,25 +109,31 @@ class OptimizerTest {
                 "SELECT 1 FROM stores s WHERE city_id NOT IN (SELECT item_id FROM sales WHERE store_id = s.store_id LIMIT 3)",
                 "SELECT day, avg(amount) FROM (SELECT * FROM sales LIMIT 100) t GROUP BY ROLLUP (day)",
                 "SELECT * FROM items i, LATERAL (SELECT day, sum(amount) FROM (SELECT * FROM sales WHERE item_id = i.item_id LIMIT 9) t GROUP BY ROLLUP (day)) t",
- "SELECT CASE (SELECT line FROM sales WHERE item_id = i.item_id LIMIT 1) WHEN 1 THEN 'a' WHEN 2 THEN 'b' END FROM items i",
- "SELECT CASE WHEN brand = '' THEN '' ELSE CASE 1 + (SELECT 9 / line FROM sales LIMIT 1) WHEN 1 THEN 'a' WHEN 2 THEN 'b' END END FROM items",
- "SELECT 1 FROM items i WHERE (SELECT line FROM sales WHERE item_id = i.item_id LIMIT 1) BETWEEN 2 AND 3",
- "SELECT coalesce(city_id, nullif((SELECT item_id / line FROM sales WHERE store_id = s.store_id LIMIT 1), 0)) FROM stores s"
- })
+                "SELECT CASE (SELECT line FROM sales WHERE item_id = i.item_id LIMIT 1) WHEN 1 THEN 'a' WHEN 2 THEN 'b' END FROM items i",
+                "SELECT CASE WHEN brand = '' THEN '' ELSE CASE 1 + (SELECT 9 / line FROM sales LIMIT 1) WHEN 1 THEN 'a' WHEN 2 THEN 'b' END END FROM items",
+                "SELECT 1 FROM items i WHERE (SELECT line FROM sales WHERE item_id = i.item_id LIMIT 1) BETWEEN 2 AND 3",
+                "SELECT coalesce(city_id, nullif((SELECT item_id / line FROM sales WHERE store_id = s.store_id LIMIT 1), 0)) FROM stores s"
+            })
     void evaluatesOrderDependentSubplanOnce(String sql) {
         assertThat(countSalesScans(planQuery(sql), new HashSet<>())).isEqualTo(1);
     }
 
     @ParameterizedTest
- @ValueSource(strings = {"%s", "nullif(%s, 0)", "CASE WHEN EXISTS (SELECT 1 FROM stock WHERE store_id = s.store_id) THEN %s END"})
- void planOfChainedGuardsGrowsLinearly(String argumentFormat) {
- String lookup = argumentFormat.formatted("(SELECT item_id / line FROM sales WHERE order_id = s.store_id - %d)");
- String arguments = IntStream.range(0, 20).mapToObj(lookup::formatted).collect(Collectors.joining(", "));
+    @ValueSource(
+            strings = {
+                "%s",
+                "nullif(%s, 0)",
+                "CASE WHEN EXISTS (SELECT 1 FROM stock WHERE store_id = s.store_id) THEN %s END"
+            })
+    void planOfChainedGuardsGrowsLinearly(String argumentFormat) {
+        String lookup = argumentFormat.formatted("(SELECT item_id / line FROM sales WHERE order_id = s.store_id - %d)");
+        String arguments = IntStream.range(0, 20).mapToObj(lookup::formatted).collect(Collectors.joining(", "));
 
- assertThat(countSalesScans(planQuery("SELECT coalesce(" + arguments + ") FROM stores s"), new HashSet<>())).isBetween(20, 100);
- }
+        assertThat(countSalesScans(planQuery("SELECT coalesce(" + arguments + ") FROM stores s"), new HashSet<>()))
+                .isBetween(20, 100);
+    }
 
- private static int countSalesScans(PlanNode node, Set<Integer> computedSharedIds) {
+    private static int countSalesScans(PlanNode node, Set<Integer> computedSharedIds) {
         if (node instanceof PlanNode.Shared shared && !computedSharedIds.add(shared.sharedId())) {
             return 0;
         }
