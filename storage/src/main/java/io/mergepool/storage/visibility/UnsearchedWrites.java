@@ -31,7 +31,10 @@ public final class UnsearchedWrites {
     /** Held during a search. The monitor of this object guards the fields below, and is held briefly. */
     private final Object searchLock = new Object();
 
+    /** The writes are the {@code count} elements from startIndex on. A reader may use those without the monitor. */
     private long[] sequences = NO_SEQUENCES;
+
+    private int startIndex;
     private int count;
     private @Nullable Memtable memtable;
     private List<SortedRun> runs = List.of();
@@ -47,14 +50,19 @@ public final class UnsearchedWrites {
         if (newCount == 0 || olderRuns.isEmpty()) {
             return;
         }
-        if (count + newCount > sequences.length) {
-            sequences = Arrays.copyOf(sequences, 2 * count + newCount);
+        if (startIndex + count + newCount > sequences.length) {
+            resizeArray(2 * count + newCount);
         }
-        System.arraycopy(newSequences, 0, sequences, count, newCount);
+        System.arraycopy(newSequences, 0, sequences, startIndex + count, newCount);
         count += newCount;
         memtable = rows;
         runs = olderRuns;
-        minSequence = sequences[0];
+        minSequence = sequences[startIndex];
+    }
+
+    private void resizeArray(int length) {
+        sequences = Arrays.copyOfRange(sequences, startIndex, startIndex + length);
+        startIndex = 0;
     }
 
     public synchronized int getCount() {
@@ -69,7 +77,7 @@ public final class UnsearchedWrites {
     public boolean containsKey(Memtable rows, byte[] key, int length) {
         LongStream candidates;
         synchronized (this) {
-            candidates = Arrays.stream(sequences, 0, count);
+            candidates = Arrays.stream(sequences, startIndex, startIndex + count);
         }
         return candidates.anyMatch(
                 sequence -> sequence <= rows.lastSequence && rows.compareKey(sequence, key, 0, length) == 0);
@@ -91,8 +99,9 @@ public final class UnsearchedWrites {
         Memtable rows;
         List<SortedRun> searchedRuns;
         synchronized (this) {
-            int index = Arrays.binarySearch(sequences, 0, count, sequences[0] + MAX_SEARCH_SEQUENCE_COUNT);
-            selectedSequences = Arrays.copyOf(sequences, index < 0 ? -index - 1 : index);
+            int index = Arrays.binarySearch(
+                    sequences, startIndex, startIndex + count, minSequence + MAX_SEARCH_SEQUENCE_COUNT);
+            selectedSequences = Arrays.copyOfRange(sequences, startIndex, index < 0 ? -index - 1 : index);
             rows = requireNonNull(memtable);
             searchedRuns = runs;
         }
@@ -135,12 +144,16 @@ public final class UnsearchedWrites {
     }
 
     private synchronized void removeOldestWrites(int removedCount) {
-        sequences = Arrays.copyOfRange(sequences, removedCount, count);
+        startIndex += removedCount;
         count -= removedCount;
+        // A copy after each search would allocate gigabytes for a batch of millions of rows.
+        if (count <= startIndex) {
+            resizeArray(count);
+        }
         if (count == 0) {
             memtable = null;
             runs = List.of();
         }
-        minSequence = count == 0 ? Long.MAX_VALUE : sequences[0];
+        minSequence = count == 0 ? Long.MAX_VALUE : sequences[startIndex];
     }
 }
