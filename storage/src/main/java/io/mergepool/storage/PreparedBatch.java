@@ -1,5 +1,6 @@
 package io.mergepool.storage;
 
+import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.key.Keys;
 import io.mergepool.format.vector.BytesVector;
@@ -11,6 +12,9 @@ import java.util.Arrays;
 public final class PreparedBatch {
     /** Keys whose cache misses overlap. */
     private static final int GROUP_SIZE = 64;
+
+    /** A row's key offset, hash, previous sequences and superseded row, and a short key. */
+    private static final int PUBLICATION_BYTES_PER_ROW = 52;
 
     final RowBatch rows;
     public final BytesVector keys;
@@ -29,6 +33,11 @@ public final class PreparedBatch {
         for (int start = 0; start < rowCount; start += GROUP_SIZE) {
             findMemoryRows(memoryRows, start, Math.min(rowCount, start + GROUP_SIZE));
         }
+    }
+
+    /** Returns the heap that {@code batch} needs from its decoding to its publication, apart from the memtable. */
+    public static long estimatePublicationBytes(EncodedBatch batch) {
+        return batch.estimateLogicalBytes() + (long) PUBLICATION_BYTES_PER_ROW * batch.getRowCount();
     }
 
     private void findMemoryRows(Memtable memoryRows, int start, int end) {

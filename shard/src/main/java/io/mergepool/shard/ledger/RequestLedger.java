@@ -33,6 +33,10 @@ public final class RequestLedger {
         boolean includesRuns;
     }
 
+    // Each with its hash table entry and boxed key.
+    private static final long REQUEST_BYTES = 128;
+    private static final long PRODUCER_BYTES = 72;
+
     private final HostContext context;
     private final LedgerArchiver archiver;
     /** Every producer of {@link #state} and of {@link #unflushedRequests}. */
@@ -241,6 +245,11 @@ public final class RequestLedger {
             producers.keySet().retainAll(inlineHashes);
         }
         return obsoleteNames;
+    }
+
+    /** Returns the approximate heap size of the requests and producers, without the stored state. */
+    public long estimateMemoryBytes() {
+        return REQUEST_BYTES * unflushedRequests.size() + PRODUCER_BYTES * producers.size();
     }
 
     /** Returns whether {@code name} is a run of the stored state or of the checkpoint in progress. */

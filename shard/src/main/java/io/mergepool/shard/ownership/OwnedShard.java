@@ -277,7 +277,7 @@ public final class OwnedShard {
                 memtableSize,
                 flusher.getMemoryBytes(),
                 table.estimateFileMetadataBytes(),
-                table.getHiddenRowLogBytes());
+                table.getHiddenRowLogBytes() + ledger.estimateMemoryBytes());
     }
 
     /** The waits are a replay, and that of {@link #releaseWithEdit}. A full store never takes the writes in flight. */

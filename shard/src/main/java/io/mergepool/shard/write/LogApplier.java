@@ -6,6 +6,8 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.LogVolume;
 import io.mergepool.protocol.ProducerState;
@@ -18,6 +20,7 @@ import io.mergepool.shard.ownership.StoredManifest;
 import io.mergepool.shard.wal.Commit;
 import io.mergepool.shard.wal.LogPosition;
 import io.mergepool.shard.wal.ShardLog;
+import io.mergepool.storage.PreparedBatch;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -267,7 +270,8 @@ public final class LogApplier implements ShardLog.Subscriber {
     /** Returns the blocks to flush, also if the rows could not be published. */
     private List<byte[]> publishBatches(List<byte[]> batches, long firstSequence) {
         if (tableError == null && shard.isLoaded()) {
-            try {
+            try (MemoryReservation memory =
+                    context.environment.memory().createReservation(shard.getTenantName(), MemoryUse.LOG)) {
                 List<byte[]> blocks = new ArrayList<>();
                 long sequence = firstSequence;
                 int startIndex = 0;
@@ -275,6 +279,9 @@ public final class LogApplier implements ShardLog.Subscriber {
                         Lists.transform(batches, data -> new EncodedBatch(data, 0, data.length)))) {
                     List<byte[]> pieces = batches.subList(startIndex, startIndex + group.size());
                     startIndex += group.size();
+                    memory.setBytes(group.stream()
+                            .mapToLong(PreparedBatch::estimatePublicationBytes)
+                            .sum());
                     RowBatch rows = EncodedBatch.decodeAll(group);
                     shard.getTable().publish(shard.getTable().prepare(rows), sequence);
                     sequence += rows.rowCount();
