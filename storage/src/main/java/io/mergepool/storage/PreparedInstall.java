@@ -15,6 +15,7 @@ import io.mergepool.storage.memtable.Memtable;
 import io.mergepool.storage.scan.KeyBounds;
 import io.mergepool.storage.scan.RowWindow;
 import io.mergepool.storage.visibility.ChangeLogEntry;
+import io.mergepool.storage.visibility.ChangeLogPosition;
 import io.mergepool.storage.visibility.RowReference;
 import io.mergepool.storage.visibility.Segment;
 import io.mergepool.storage.visibility.SequenceRanges;
@@ -41,12 +42,12 @@ public final class PreparedInstall implements AutoCloseable {
 
     private final AtomicBoolean isFinished = new AtomicBoolean();
     private final long snapshotSequence;
-    private ChangeLogEntry lastAppliedChange;
+    private ChangeLogPosition changeLogPosition;
     private Runnable releaseChangeLog = () -> {};
 
     /** Carries over the visibility of {@code snapshot}, from which nothing may have been read. */
     PreparedInstall(ShardSnapshot snapshot, List<FileMetadata> inputs, List<BaseFile> outputFiles) {
-        this.lastAppliedChange = snapshot.getChangeLogPosition();
+        this.changeLogPosition = snapshot.getChangeLogPosition();
         this.snapshotSequence = snapshot.getLastSequence();
         // Deferred writes read their keys from the memtable, from which this install may remove them.
         snapshot.resolveReadablePages(inputs);
@@ -128,7 +129,7 @@ public final class PreparedInstall implements AutoCloseable {
 
     /** Hides the output rows whose input rows were hidden since the last call. After a failure it can be repeated. */
     void applyChanges() {
-        for (ChangeLogEntry change = lastAppliedChange.next; change != null; change = change.next) {
+        for (ChangeLogEntry change = changeLogPosition.next; change != null; change = change.end.next) {
             long[] locations = change.hiddenLocations;
             IntToLongFunction getSequence = change.getSequence;
             IntPredicate isInputRow = rowIndex ->
@@ -146,7 +147,7 @@ public final class PreparedInstall implements AutoCloseable {
                     row.segment().hideRow(row.rowIndex());
                 }
             }
-            lastAppliedChange = change;
+            changeLogPosition = change.end;
         }
     }
 
@@ -176,7 +177,7 @@ public final class PreparedInstall implements AutoCloseable {
     /** Returns false if the install was finished before. */
     private boolean finishInstall() {
         // A caller that keeps this object must not keep every later change log entry alive.
-        lastAppliedChange = ChangeLogEntry.createEmpty();
+        changeLogPosition = new ChangeLogPosition();
         if (isFinished.getAndSet(true)) {
             return false;
         }

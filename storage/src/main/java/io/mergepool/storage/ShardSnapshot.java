@@ -18,6 +18,7 @@ import io.mergepool.storage.memtable.Memtable;
 import io.mergepool.storage.scan.KeyBounds;
 import io.mergepool.storage.scan.MemoryKeyCursor;
 import io.mergepool.storage.visibility.ChangeLogEntry;
+import io.mergepool.storage.visibility.ChangeLogPosition;
 import io.mergepool.storage.visibility.HiddenRowLog;
 import io.mergepool.storage.visibility.RowReference;
 import io.mergepool.storage.visibility.Segment;
@@ -70,10 +71,10 @@ public final class ShardSnapshot implements AutoCloseable {
     private final FilePins pins;
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private final CompletableFuture<MergepoolException> revocation = new CompletableFuture<>();
-    /** The locations hidden between the snapshot and lastAppliedChange. */
+    /** The locations hidden between the snapshot and changeLogPosition. */
     private final SparseBitmap overlay;
 
-    private ChangeLogEntry lastAppliedChange;
+    private ChangeLogPosition changeLogPosition;
 
     ShardSnapshot(
             TableSchema schema,
@@ -89,7 +90,7 @@ public final class ShardSnapshot implements AutoCloseable {
         this.lastSequence = Math.max(memoryRows.lastSequence, fileSet.maxSequence);
         this.resolver = resolver;
         this.unsearchedWrites = unsearchedWrites;
-        this.lastAppliedChange = state.lastChange();
+        this.changeLogPosition = state.snapshotStart().getPosition();
         this.overlay = new SparseBitmap();
         this.pins = pins;
         pins.acquireFileSet(fileSet);
@@ -103,7 +104,7 @@ public final class ShardSnapshot implements AutoCloseable {
         this.lastSequence = original.lastSequence;
         this.resolver = original.resolver;
         this.unsearchedWrites = original.unsearchedWrites;
-        this.lastAppliedChange = original.lastAppliedChange;
+        this.changeLogPosition = original.changeLogPosition;
         this.overlay = new SparseBitmap(original.overlay);
         this.pins = original.pins;
         pins.acquireFileSet(fileSet);
@@ -173,9 +174,9 @@ public final class ShardSnapshot implements AutoCloseable {
                 && hiddenRowLog.readLocations(startSequence, endSequence, startLocation, endLocation, consumer);
     }
 
-    /** Returns the change log entry at which the snapshot was taken. Valid only before the first read. */
-    public ChangeLogEntry getChangeLogPosition() {
-        return lastAppliedChange;
+    /** Returns the change log position at which the snapshot was taken. Valid only before the first read. */
+    public ChangeLogPosition getChangeLogPosition() {
+        return changeLogPosition;
     }
 
     /** Returns whether a row that the snapshot contains is visible in it. */
@@ -334,7 +335,7 @@ public final class ShardSnapshot implements AutoCloseable {
     /** Covers every cleared bit that this thread has read so far. */
     private void updateOverlay() {
         VarHandle.loadLoadFence();
-        for (ChangeLogEntry change = lastAppliedChange.next; change != null; change = change.next) {
+        for (ChangeLogEntry change = changeLogPosition.next; change != null; change = change.end.next) {
             for (int index = 0; index < change.hiddenLocations.length; index++) {
                 long location = change.hiddenLocations[index];
                 // A deferred write can precede the snapshot although its entry follows it.
@@ -347,7 +348,7 @@ public final class ShardSnapshot implements AutoCloseable {
                     }
                 }
             }
-            lastAppliedChange = change;
+            changeLogPosition = change.end;
         }
     }
 

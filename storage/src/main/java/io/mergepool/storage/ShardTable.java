@@ -28,11 +28,13 @@ import io.mergepool.storage.memtable.ClusteringPolicy;
 import io.mergepool.storage.memtable.Memtable;
 import io.mergepool.storage.scan.PageLoader;
 import io.mergepool.storage.visibility.ChangeLogEntry;
+import io.mergepool.storage.visibility.ChangeLogPosition;
 import io.mergepool.storage.visibility.HiddenRowLog;
 import io.mergepool.storage.visibility.PartitionVisibility;
 import io.mergepool.storage.visibility.RowReference;
 import io.mergepool.storage.visibility.Segment;
 import io.mergepool.storage.visibility.SequenceRanges;
+import io.mergepool.storage.visibility.SnapshotStart;
 import io.mergepool.storage.visibility.UnsearchedWrites;
 import io.mergepool.storage.visibility.VisibilityCheckpoints;
 import io.mergepool.storage.visibility.VisibilityRecovery;
@@ -87,8 +89,10 @@ public final class ShardTable implements AutoCloseable {
         this.keyCodec = new KeyCodec(schema);
         this.cache = cache;
         this.state = new ShardState(
-                new FileSet(openBaseFiles(baseFiles)), new Memtable(schema), ChangeLogEntry.createEmpty());
-        this.resolver = new VisibilityResolver(state.lastChange());
+                new FileSet(openBaseFiles(baseFiles)),
+                new Memtable(schema),
+                new SnapshotStart(new ChangeLogPosition()));
+        this.resolver = new VisibilityResolver(state.snapshotStart());
         this.unsearchedWrites = new UnsearchedWrites(resolver, hiddenRowLog);
         pins.acquireFileSet(state.fileSet());
     }
@@ -148,7 +152,7 @@ public final class ShardTable implements AutoCloseable {
         }
         rows.hashIndex.removeOtherRows(rows);
         hiddenRowLog.markIncomplete(rows.lastSequence + 1);
-        state = new ShardState(state.fileSet(), rows, state.lastChange());
+        state = new ShardState(state.fileSet(), rows, state.snapshotStart());
     }
 
     private static ShardTable open(
@@ -291,13 +295,13 @@ public final class ShardTable implements AutoCloseable {
         hiddenRowLog.appendLocations(
                 firstSequence, memoryRows.toClusteredLocations(hiddenLocations), current.fileSet().rowCount);
         ChangeLogEntry change = new ChangeLogEntry(batch.keys, hiddenLocations, rowIndex -> firstSequence + rowIndex);
-        resolver.hideRows(change, supersededRows);
+        SnapshotStart snapshotStart = resolver.publishChange(change, supersededRows);
         unsearchedWrites.addWrites(unsearchedSequences, unsearchedCount, memoryRows, olderRuns);
-        state = new ShardState(current.fileSet(), memoryRows.sortNewRows(), change);
+        state = new ShardState(current.fileSet(), memoryRows.sortNewRows(), snapshotStart);
         synchronized (pins) {
             if (!isClosed && !pins.hasChangeLogReaders()) {
                 // A dead entry in the old generation would otherwise keep all later ones alive in young collections.
-                current.lastChange().next = null;
+                current.snapshotStart().getPosition().next = null;
             }
         }
     }
@@ -380,7 +384,7 @@ public final class ShardTable implements AutoCloseable {
             checkOpen();
             install.markCommitted();
             pins.acquireFileSet(fileSet);
-            state = new ShardState(fileSet, memoryRows, current.lastChange());
+            state = new ShardState(fileSet, memoryRows, current.snapshotStart());
         }
         memoryRows.hashIndex.removeOtherRows(memoryRows);
         pins.releaseFileSet(current.fileSet());
@@ -416,7 +420,7 @@ public final class ShardTable implements AutoCloseable {
             synchronized (updateLock) {
                 ShardState current = state;
                 state = new ShardState(
-                        current.fileSet(), current.memoryRows().replaceRuns(job, run), current.lastChange());
+                        current.fileSet(), current.memoryRows().replaceRuns(job, run), current.snapshotStart());
             }
         }
     }

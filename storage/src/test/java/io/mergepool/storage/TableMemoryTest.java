@@ -13,6 +13,7 @@ import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.parquet.BaseFiles;
+import io.mergepool.format.vector.LongVector;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.FileMetadata;
@@ -141,6 +142,63 @@ class TableMemoryTest {
                 System.gc();
                 assertThat(change.refersTo(null)).isTrue();
                 assertThat(LongStream.rangeClosed(1, 1000)).allMatch(snapshot::isMemoryRowVisible);
+            }
+        }
+    }
+
+    @Test
+    void releasesKeysOfLastBatchWithoutFurtherWrites() {
+        TableSchema schema = createSchema(0);
+        try (ShardTable table = ShardTable.open(schema, List.of(), cache)) {
+            PreparedBatch batch = table.prepare(createRows(schema, 1, 1000, _ -> ""));
+            WeakReference<Object> keys = new WeakReference<>(batch.keys);
+            table.publish(batch, 1);
+            batch = null;
+
+            try (ShardSnapshot snapshot = table.acquireSnapshot()) {
+                System.gc();
+                assertThat(keys.refersTo(null)).isTrue();
+                assertThat(snapshot.getLiveRowCount()).isEqualTo(1000);
+            }
+        }
+    }
+
+    @Test
+    void releasesKeysOfSearchedWritesWithoutFurtherWrites() {
+        TableSchema schema = createSchema(0);
+        RowBatch rows = createRows(schema, 1, 1000, _ -> "");
+        try (ShardTable table = ShardTable.open(schema, List.of(), cache)) {
+            table.publish(table.prepare(rows), 1);
+            mergeRows(table, schema, rows, 1);
+            table.publish(table.prepare(rows), 1001);
+            ShardSnapshot snapshot = table.acquireSnapshot();
+            snapshot.searchWrites();
+            WeakReference<Object> change =
+                    new WeakReference<>(Objects.requireNonNull(snapshot.getChangeLogPosition().next));
+            snapshot.close();
+            snapshot = null;
+
+            System.gc();
+            assertThat(change.refersTo(null)).isTrue();
+            assertThat(table.getLiveRowCount()).isEqualTo(1000);
+        }
+    }
+
+    @Test
+    void searchesKeysOfLargeBatchWithLinearAllocation() {
+        TableSchema schema = createSchema(0);
+        RowBatch fileRows = createRows(schema, 1, 10, _ -> "");
+        int rowCount = 3 << 20;
+        RowBatch rows = new RowBatch(
+                rowCount, List.of(new LongVector(LongStream.range(0, rowCount).toArray(), null)), null);
+        try (ShardTable table = ShardTable.open(schema, List.of(), cache)) {
+            table.publish(table.prepare(fileRows), 1);
+            mergeRows(table, schema, fileRows, 1);
+            table.publish(table.prepare(rows), 11);
+
+            try (ShardSnapshot snapshot = table.acquireSnapshot()) {
+                assertThat(measureAllocatedBytes(snapshot::searchWrites)).isLessThan(250L * rowCount);
+                assertThat(snapshot.getLiveRowCount()).isEqualTo(rowCount);
             }
         }
     }

@@ -68,7 +68,6 @@ public final class BaseFile extends Segment {
         this.schema = schema;
         this.source = source;
         this.hasKeyIndex = reader.hasKeyIndex();
-        this.minKey = metadata.getMinKey().toByteArray();
         this.maxKey = metadata.getMaxKey().toByteArray();
         this.unresolvedPages = new UnresolvedPages(reader.getPageCount());
         Arrays.fill(visibleBits, -1L);
@@ -76,6 +75,7 @@ public final class BaseFile extends Segment {
         for (int pageIndex = 0; pageIndex < reader.getPageCount(); pageIndex++) {
             pageFirstKeys.add(Arrays.copyOfRange(keys.data(), keys.getStart(pageIndex), keys.getEnd(pageIndex)));
         }
+        this.minKey = pageFirstKeys.getFirst();
     }
 
     /** Opens a file with every row visible. {@code fileNumber} is unique in the shard table. */

@@ -4,12 +4,10 @@ import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnBuilder;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The rows that one published batch, or the deferred writes of one page, hid. Entries link forward only, so the garbage
- * collector frees those that precede every open snapshot. An entry is linked before its bits are cleared, and unlinked
- * again if there is no reader.
+ * The rows that one published batch, or the deferred writes of one page, hid. An entry is linked before its bits are
+ * cleared, and unlinked again if there is no reader.
  */
 public final class ChangeLogEntry {
     /** The normalized keys of the writes. */
@@ -20,7 +18,7 @@ public final class ChangeLogEntry {
     /** Returns the sequence of the write of each key. */
     public final IntToLongFunction getSequence;
 
-    public volatile @Nullable ChangeLogEntry next;
+    public final ChangeLogPosition end = new ChangeLogPosition();
 
     public ChangeLogEntry(BytesVector keys, long[] hiddenLocations, IntToLongFunction getSequence) {
         this.getSequence = getSequence;
@@ -48,9 +46,5 @@ public final class ChangeLogEntry {
                 (BytesVector) selectedKeys.build(),
                 IntStream.of(indexes).mapToLong(index -> hiddenLocations[index]).toArray(),
                 index -> sequences[index]);
-    }
-
-    public static ChangeLogEntry createEmpty() {
-        return new ChangeLogEntry(new BytesVector(new byte[0], new int[1], null, null), new long[0], _ -> 0);
     }
 }

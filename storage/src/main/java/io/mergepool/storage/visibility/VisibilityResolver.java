@@ -38,7 +38,9 @@ public final class VisibilityResolver {
     private static final int PAGES_PER_PERMIT = 64;
     private static final ConcurrencyLimit WHOLE_FILE_LIMIT = new ConcurrencyLimit(0.75);
 
-    private ChangeLogEntry lastChange;
+    /** The end of the change log. */
+    private SnapshotStart snapshotStart;
+
     private int unresolvedPageCount;
 
     /** Has the rows of all deferred writes: an install resolves every page before it removes rows. */
@@ -46,14 +48,21 @@ public final class VisibilityResolver {
 
     private @Nullable VisibilityRecovery recovery;
 
-    public VisibilityResolver(ChangeLogEntry lastChange) {
-        this.lastChange = lastChange;
+    public VisibilityResolver(SnapshotStart snapshotStart) {
+        this.snapshotStart = snapshotStart;
+    }
+
+    /** Like {@link #hideRows}, for a new batch. Returns the start of the snapshots that end with it. */
+    public synchronized SnapshotStart publishChange(ChangeLogEntry change, @Nullable RowReference[] rows) {
+        snapshotStart = new SnapshotStart(snapshotStart.position);
+        hideRows(change, rows);
+        return snapshotStart;
     }
 
     /** Appends {@code change} to the change log and hides its {@code rows}. */
-    public synchronized void hideRows(ChangeLogEntry change, @Nullable RowReference[] rows) {
-        lastChange.next = change;
-        lastChange = change;
+    synchronized void hideRows(ChangeLogEntry change, @Nullable RowReference[] rows) {
+        snapshotStart.position.next = change;
+        snapshotStart.position = change.end;
         // A reader that sees a cleared bit must also see the entry that restores it.
         VarHandle.storeStoreFence();
         for (RowReference row : rows) {

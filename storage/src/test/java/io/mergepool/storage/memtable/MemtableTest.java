@@ -19,7 +19,7 @@ import io.mergepool.storage.cache.InMemoryFileCache;
 import io.mergepool.storage.scan.KeyBounds;
 import io.mergepool.storage.scan.MemoryKeyCursor;
 import io.mergepool.storage.scan.Scans;
-import io.mergepool.storage.visibility.ChangeLogEntry;
+import io.mergepool.storage.visibility.ChangeLogPosition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -191,14 +191,14 @@ final class MemtableTest {
 
     @Test
     void changeLogStaysLinkedOnlyForOpenReaders() {
-        ChangeLogEntry position;
+        ChangeLogPosition position;
         try (ShardSnapshot snapshot = table.acquireSnapshot()) {
             position = snapshot.getChangeLogPosition();
             publishRows(KeyShape.EXTREME_INTEGERS, 10, 10, 1);
         }
         publishRows(KeyShape.EXTREME_INTEGERS, 10, 10, 11);
 
-        assertThat(Objects.requireNonNull(position.next).next).isNull();
+        assertThat(Objects.requireNonNull(position.next).end.next).isNull();
     }
 
     @Test

@@ -1,0 +1,11 @@
+package io.mergepool.storage.visibility;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A position between two entries of a change log. It references only the later one, so the garbage collector frees the entries
+ * that precede every reader, the last one included.
+ */
+public final class ChangeLogPosition {
+    public volatile @Nullable ChangeLogEntry next;
+}
