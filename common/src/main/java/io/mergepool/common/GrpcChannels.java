@@ -36,6 +36,7 @@ public final class GrpcChannels {
         HostAndPort hostAndPort = parseAddress(address);
         NettyChannelBuilder builder = NettyChannelBuilder.forAddress(hostAndPort.getHost(), hostAndPort.getPort())
                 .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .withOption(ChannelOption.ALLOCATOR, NetworkBuffers.ALLOCATOR)
                 .maxInboundMessageSize(GrpcServers.MAX_MESSAGE_BYTES)
                 .flowControlWindow(GrpcServers.FLOW_CONTROL_WINDOW_BYTES)
                 // 10 s is the shortest keepalive interval that gRPC allows.

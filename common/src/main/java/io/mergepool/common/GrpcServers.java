@@ -6,6 +6,7 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.InternalProtocolNegotiators;
 import io.grpc.netty.NettyServerBuilder;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import java.util.concurrent.TimeUnit;
@@ -47,6 +48,7 @@ public final class GrpcServers {
     public static NettyServerBuilder configureBuilder(
             NettyServerBuilder builder, ListenerOptions listener, TlsSettings tls, CallerLookup callers) {
         UnauthenticatedStreamLimiter streamLimiter = new UnauthenticatedStreamLimiter(callers);
+        UnreadResponseLimiter responseLimiter = new UnreadResponseLimiter();
         builder.protocolNegotiator(UploadFrameListener.wrapNegotiator(
                 tls.isEnabled()
                         ? InternalProtocolNegotiators.serverTls(
@@ -54,11 +56,13 @@ public final class GrpcServers {
                         : InternalProtocolNegotiators.serverPlaintext(),
                 handler -> {
                     streamLimiter.addConnection(handler);
+                    responseLimiter.addConnection(handler);
                     ConnectionLimiter.exposeChannel(handler);
                 }));
         ConnectionLimiter limiter = new ConnectionLimiter(listener.getMaxConnectionCount(), callers);
         return builder.addTransportFilter(limiter)
                 .intercept(limiter)
+                .withChildOption(ChannelOption.ALLOCATOR, NetworkBuffers.ALLOCATOR)
                 .handshakeTimeout(20, TimeUnit.SECONDS)
                 .maxInboundMessageSize(MAX_MESSAGE_BYTES)
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
