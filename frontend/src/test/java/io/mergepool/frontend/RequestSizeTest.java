@@ -97,8 +97,8 @@ class RequestSizeTest {
                             .toByteString())
                     .build());
             FlightClient.ClientStreamListener stream = startPut(server, command, rows);
+            // The refusal must not wait for the end of the stream.
             stream.putNext();
-            stream.completed();
 
             assertThatThrownBy(stream::getResult)
                     .hasMessageContaining("1000001 parameter values; the limit is 1000000");

@@ -5,14 +5,12 @@ import com.sun.management.VMOption;
 import io.mergepool.common.MergepoolException;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongConsumer;
@@ -30,9 +28,6 @@ public final class MemoryManager {
     /** The rest is for garbage, which a concurrent collector frees while requests keep allocating. */
     private static final double HEAP_CAPACITY_FRACTION = 0.7;
 
-    /** Without a soft limit, ZGC lets a quiet node's heap fill to 93%, and a surge of writes then stalls allocations. */
-    private static final double SOFT_HEAP_LIMIT_FRACTION = 0.8;
-
     private static final String SOFT_HEAP_LIMIT_OPTION = "SoftMaxHeapSize";
 
     /** The rest is for transfers with the object store and with other nodes, which cannot be refused. */
@@ -45,9 +40,6 @@ public final class MemoryManager {
     private static final long PROCESS_DIRECT_BYTES = 32L << 20;
 
     private static final double NEARLY_FULL_FRACTION = 0.92;
-    private static final long MIN_DELAYED_BYTES = 8L << 20;
-    private static final Duration HEADROOM_POLL_INTERVAL = Duration.ofMillis(20);
-    private static final int MAX_HEADROOM_POLL_COUNT = 200;
 
     record Cache(String name, long maxBytes, LongSupplier getUsedBytes, LongConsumer setLimitBytes) {}
 
@@ -56,6 +48,7 @@ public final class MemoryManager {
     final List<Cache> caches;
 
     private final DoubleSupplier measureHeapUsage;
+    private final HeapHeadroom headroom;
     private final Executor arbitrationExecutor;
     private final @Nullable Consumer<MergepoolException> cancellationHandler;
     private final AtomicBoolean isArbitrationRequested = new AtomicBoolean();
@@ -77,6 +70,8 @@ public final class MemoryManager {
             DoubleSupplier measureHeapUsage,
             Executor arbitrationExecutor) {
         this.measureHeapUsage = measureHeapUsage;
+        this.headroom = new HeapHeadroom(
+                (double) heapCapacityBytes / HEAP_CAPACITY_FRACTION, measureHeapUsage, System::nanoTime);
         this.heap = new MemoryPool("heap", heapCapacityBytes, () -> Long.MAX_VALUE, this::requestArbitration);
         this.direct = new MemoryPool(
                 "direct",
@@ -90,6 +85,7 @@ public final class MemoryManager {
 
     private MemoryManager(MemoryManager original, Consumer<MergepoolException> cancellationHandler) {
         this.measureHeapUsage = original.measureHeapUsage;
+        this.headroom = original.headroom;
         this.heap = original.heap;
         this.direct = original.direct;
         this.arbitrationExecutor = original.arbitrationExecutor;
@@ -108,7 +104,8 @@ public final class MemoryManager {
         HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
         if (Set.of(VMOption.Origin.DEFAULT, VMOption.Origin.ERGONOMIC)
                 .contains(jvm.getVMOption(SOFT_HEAP_LIMIT_OPTION).getOrigin())) {
-            jvm.setVMOption(SOFT_HEAP_LIMIT_OPTION, Long.toString((long) (SOFT_HEAP_LIMIT_FRACTION * heapBytes)));
+            jvm.setVMOption(
+                    SOFT_HEAP_LIMIT_OPTION, Long.toString((long) (HeapHeadroom.SOFT_HEAP_LIMIT_FRACTION * heapBytes)));
         }
         long directBytes = Long.parseLong(jvm.getVMOption("MaxDirectMemorySize").getValue());
         BufferPoolMXBean directBuffers = ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
@@ -120,15 +117,19 @@ public final class MemoryManager {
                 // The JVM's default of 0 stands for the heap limit.
                 (long) (DIRECT_CAPACITY_FRACTION * (directBytes == 0 ? heapBytes : directBytes)),
                 directBuffers::getTotalCapacity,
-                () -> (double) (Runtime.getRuntime().totalMemory()
-                                - Runtime.getRuntime().freeMemory())
-                        / heapBytes,
+                // The other collectors free nothing until an allocation needs it, so no wait would lower the usage.
+                Boolean.parseBoolean(jvm.getVMOption("UseZGC").getValue()) ? MemoryManager::measureHeapUsage : () -> 0,
                 Executors.newSingleThreadExecutor(
                         Thread.ofPlatform().name("memory-arbitrator").daemon().factory()));
         manager.createReservation(NO_TENANT, MemoryUse.METADATA).forceReserveBytes(PROCESS_HEAP_BYTES);
         manager.createReservation(NO_TENANT, MemoryUse.NETWORK)
                 .forceReserveBytes(Math.min(PROCESS_DIRECT_BYTES, manager.direct.capacityBytes / 8));
         return manager;
+    }
+
+    private static double measureHeapUsage() {
+        Runtime runtime = Runtime.getRuntime();
+        return (double) (runtime.totalMemory() - runtime.freeMemory()) / (double) runtime.maxMemory();
     }
 
     /** Returns a manager that refuses nothing, for tests and tools. */
@@ -174,13 +175,7 @@ public final class MemoryManager {
      * garbage fills the heap, because the collector would otherwise stall every thread that allocates.
      */
     public void awaitHeapHeadroom(long sizeBytes) {
-        for (int pollCount = 0;
-                sizeBytes >= MIN_DELAYED_BYTES
-                        && pollCount < MAX_HEADROOM_POLL_COUNT
-                        && measureHeapUsage.getAsDouble() > SOFT_HEAP_LIMIT_FRACTION;
-                pollCount++) {
-            LockSupport.parkNanos(HEADROOM_POLL_INTERVAL.toNanos());
-        }
+        headroom.awaitHeadroom(sizeBytes);
     }
 
     /** Returns whether so little of the heap is free, garbage included, that allocations are about to stall. */

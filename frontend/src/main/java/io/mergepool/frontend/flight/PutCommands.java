@@ -50,6 +50,7 @@ record PutCommands(
                         session,
                         caller,
                         false,
+                        Long.MAX_VALUE,
                         (rows, uint64Indexes) -> executeUpdate(update.getQuery(), rows, uint64Indexes));
             }
             case "CommandPreparedStatementUpdate" -> {
@@ -57,7 +58,11 @@ record PutCommands(
                         .getPreparedStatementHandle();
                 String sql = FlightMessages.parseHandle(handle).getSql();
                 yield new ParameterHandler(
-                        session, caller, true, (rows, uint64Indexes) -> executeUpdate(sql, rows, uint64Indexes));
+                        session,
+                        caller,
+                        true,
+                        Long.MAX_VALUE,
+                        (rows, uint64Indexes) -> executeUpdate(sql, rows, uint64Indexes));
             }
             case "CommandPreparedStatementQuery" -> {
                 ByteString handle = FlightMessages.parseMessage(CommandPreparedStatementQuery.parser(), body)
@@ -66,6 +71,7 @@ record PutCommands(
                         session,
                         caller,
                         true,
+                        MAX_BOUND_VALUE_COUNT,
                         (rows, uint64Indexes) ->
                                 bindParameters(FlightMessages.parseHandle(handle), rows, uint64Indexes));
             }
@@ -82,10 +88,6 @@ record PutCommands(
     private static DoPutPreparedStatementResult bindParameters(
             StatementHandle handle, List<@Nullable Object[]> parameterRows, BitSet uint64Indexes) {
         long valueCount = parameterRows.stream().mapToLong(row -> row.length).sum();
-        if (valueCount > MAX_BOUND_VALUE_COUNT) {
-            throw createInvalidArgument("A query is bound to %d parameter values; the limit is %d"
-                    .formatted(valueCount, MAX_BOUND_VALUE_COUNT));
-        }
         long rowBytes =
                 parameterRows.stream().mapToLong(SqlValues::estimateSizeBytes).sum();
         // The messages, and two encodings of them.
@@ -113,19 +115,23 @@ record PutCommands(
     /** Collects rows of parameters. A stream without columns stands for one row without values. */
     private static final class ParameterHandler implements PutHandler {
         private final boolean readsBatches;
+        private final long maxValueCount;
         private final boolean isTagged;
         private final BiFunction<List<@Nullable Object[]>, BitSet, MessageLite> action;
         private final MemoryReservation memory;
         private final List<@Nullable Object[]> rows = new ArrayList<>();
         private final BitSet uint64Indexes = new BitSet();
+        private long valueCount;
         private boolean hasColumns;
 
         ParameterHandler(
                 Session session,
                 CallAuthenticator.Caller caller,
                 boolean readsBatches,
+                long maxValueCount,
                 BiFunction<List<@Nullable Object[]>, BitSet, MessageLite> action) {
             this.readsBatches = readsBatches;
+            this.maxValueCount = maxValueCount;
             this.isTagged = TaggedParameters.areRequested(caller.headers());
             this.action = action;
             this.memory = session.createReservation(MemoryUse.STATEMENT);
@@ -138,6 +144,12 @@ record PutCommands(
 
         @Override
         public void addBatch(ArrowStreamDecoder.DecodedBatch batch) {
+            // Before the rows become objects, millions of which delay each collection for seconds.
+            valueCount += (long) batch.rows().rowCount() * batch.types().size();
+            if (valueCount > maxValueCount) {
+                throw createInvalidArgument("A query is bound to at least %d parameter values; the limit is %d"
+                        .formatted(valueCount, maxValueCount));
+            }
             hasColumns |= !batch.types().isEmpty();
             uint64Indexes.or(batch.findUint64Columns());
             for (int rowIndex = 0; hasColumns && rowIndex < batch.rows().rowCount(); rowIndex++) {

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One DoPut call. Nothing is written, short of {@link IngestWriter}'s limit, unless the client completes its stream. */
 final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMonitor.IdleStream {
+    /** The rows of a message are decoded, encoded for their shards, and sent. */
+    private static final int MESSAGE_COPY_COUNT = 3;
+
     private final ReentrantLock lock = new ReentrantLock();
     private final ArrowStreamDecoder decoder;
     private final MemoryReservation memory;
@@ -48,6 +51,9 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
                 // The Java client waits for the response to a plain update before it completes its stream.
                 finishRequest(handler);
                 return;
+            }
+            if (message.getSerializedSize() > SmallIngestFilter.MAX_MESSAGE_BYTES) {
+                commands.session().memory().awaitHeapHeadroom((long) MESSAGE_COPY_COUNT * message.getSerializedSize());
             }
             ArrowStreamDecoder.DecodedBatch batch = decoder.decodeMessage(message);
             if (batch != null) {
