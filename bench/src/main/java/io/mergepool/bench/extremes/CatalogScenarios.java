@@ -19,6 +19,17 @@ final class CatalogScenarios {
         context.readResult("SELECT count(*) FROM " + table.name());
     }
 
+    /** Each alteration opens the shards again, which must still fit in memory. */
+    static void addColumnsToFullBacklog(ScenarioContext context) throws InterruptedException {
+        Table table = context.createTable(1, context.drawShardCount(4));
+        context.pauseCompaction();
+        context.loadRows(table, context.drawSize(1_000_000, 60_000_000), 8);
+        for (int index = 0; index < 4 && context.isRunning(); index++) {
+            context.readResult("ALTER TABLE %s ADD COLUMN a%d BIGINT".formatted(table.name(), index));
+            context.readResult("SELECT count(*) FROM " + table.name());
+        }
+    }
+
     /** Wide tables make the catalog large, and each statement stores it again. */
     static void createTablesConcurrently(ScenarioContext context) throws InterruptedException {
         for (int count = context.drawSize(1, 60); count > 0 && context.isRunning(); count--) {

@@ -1,5 +1,7 @@
 package io.mergepool.bench.extremes;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Maps;
@@ -14,6 +16,8 @@ import io.mergepool.cluster.ProcessStatus;
 import io.mergepool.cluster.Role;
 import io.mergepool.common.MergepoolException;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
@@ -32,6 +36,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -129,18 +134,21 @@ public final class ExtremesCommand implements Callable<Integer> {
         }
     }
 
-    private Report runTenants(LocalCluster cluster, NodeKiller killer, Neighbor neighbor) throws InterruptedException {
+    private Report runTenants(LocalCluster cluster, NodeKiller killer, Neighbor neighbor)
+            throws IOException, InterruptedException {
         SplittableRandom random = new SplittableRandom(seed);
         int threadCount = fixedScenarios.isEmpty() ? concurrentScenarioCount : 1;
         AtomicInteger runningCount = new AtomicInteger(threadCount);
         BooleanSupplier isRunning = () -> runningCount.get() > 0;
         List<String> failures = new ArrayList<>();
         try (TaskGroup tasks = new TaskGroup()) {
-            random.splits(threadCount)
-                    .forEach(threadRandom -> tasks.startVirtualThread(() -> {
-                        runScenarios(cluster, new SplittableRandom(threadRandom.nextLong()));
-                        runningCount.decrementAndGet();
-                    }));
+            ScenarioSequence sequence = new ScenarioSequence(random.split());
+            for (int threadIndex = 0; threadIndex < threadCount; threadIndex++) {
+                tasks.startVirtualThread(() -> {
+                    runScenarios(cluster, killer, sequence);
+                    runningCount.decrementAndGet();
+                });
+            }
             tasks.startPlatformThread("neighbor", () -> neighbor.readOutcomes(isRunning));
             tasks.startVirtualThread(() -> sampleMemory(cluster, isRunning));
             tasks.startVirtualThread(() -> killNodes(killer, random, isRunning));
@@ -151,26 +159,45 @@ public final class ExtremesCommand implements Callable<Integer> {
         } catch (RuntimeException error) {
             failures.add("The run ended early: " + error);
         }
+        failures.addAll(findOutOfMemoryErrors(cluster));
         return createReport(killer, neighbor.createResult(), failures);
     }
 
-    private void runScenarios(LocalCluster cluster, SplittableRandom random) throws IOException, InterruptedException {
+    /** Covers every role, and executors that the scheduler has replaced. */
+    private static List<String> findOutOfMemoryErrors(LocalCluster cluster) throws IOException {
+        List<String> errors = new ArrayList<>();
+        try (Stream<Path> files = Files.find(
+                cluster.getDataDirectory(), 2, (file, _) -> file.toString().endsWith(".log"))) {
+            for (Path log : files.toList()) {
+                try (Stream<String> lines = Files.lines(log, ISO_8859_1)) {
+                    lines.filter(line -> line.contains("OutOfMemoryError"))
+                            .findFirst()
+                            .ifPresent(line -> errors.add(log + ": " + line));
+                }
+            }
+        }
+        return errors;
+    }
+
+    private void runScenarios(LocalCluster cluster, NodeKiller killer, ScenarioSequence sequence)
+            throws IOException, InterruptedException {
         for (Scenario scenario : fixedScenarios) {
-            runScenario(cluster, scenario, null);
+            runScenario(cluster, killer, scenario, null);
         }
         Stopwatch stopwatch = Stopwatch.createStarted();
         while (fixedScenarios.isEmpty() && stopwatch.elapsed().toSeconds() < durationSeconds) {
-            List<Scenario> candidates = List.of(Scenario.values());
-            runScenario(cluster, candidates.get(random.nextInt(candidates.size())), random.split());
+            ScenarioSequence.Selection selection = sequence.selectScenario();
+            runScenario(cluster, killer, selection.scenario(), selection.random());
         }
     }
 
-    private void runScenario(LocalCluster cluster, Scenario scenario, @Nullable SplittableRandom random)
+    private void runScenario(
+            LocalCluster cluster, NodeKiller killer, Scenario scenario, @Nullable SplittableRandom random)
             throws IOException, InterruptedException {
         System.err.println(LocalTime.now(ZoneOffset.UTC) + " Starting " + scenario);
         Multiset<String> counts = outcomes.computeIfAbsent(scenario, _ -> ConcurrentHashMultiset.create());
         try (ScenarioContext context =
-                new ScenarioContext(cluster, random, Duration.ofSeconds(scenarioSeconds), counts)) {
+                new ScenarioContext(cluster, killer, random, Duration.ofSeconds(scenarioSeconds), counts)) {
             scenario.action.runScenario(context);
         } catch (MergepoolException error) {
             counts.add(ScenarioContext.describeError(error));
@@ -224,6 +251,11 @@ public final class ExtremesCommand implements Callable<Integer> {
         if (Math.abs(memory.medianRatio() - 1) > MAX_MEMORY_ERROR) {
             failures.add("The median ratio of reserved to measured memory is %.2f".formatted(memory.medianRatio()));
         }
+        // A node measures its network_cache, which moves the first ratio toward 1. The heap has no such term.
+        MemoryComparison heap = compareMemory(MemorySample::computeHeapRatio);
+        if (Math.abs(heap.medianRatio() - 1) > MAX_MEMORY_ERROR) {
+            failures.add("The median ratio of reserved to live heap is %.2f".formatted(heap.medianRatio()));
+        }
         return new Report(
                 failures.isEmpty(),
                 failures,
@@ -233,7 +265,7 @@ public final class ExtremesCommand implements Callable<Integer> {
                 killer.unplannedExits.size(),
                 neighbor,
                 memory,
-                compareMemory(MemorySample::computeHeapRatio),
+                heap,
                 counts,
                 memorySamples);
     }

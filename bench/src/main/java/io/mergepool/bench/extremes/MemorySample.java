@@ -136,6 +136,8 @@ record MemorySample(
     }
 
     double computeHeapRatio() {
-        return (double) (sumReservedBytes() - reservedBytes.getOrDefault("network", 0L)) / liveHeapBytes;
+        long directReservedBytes =
+                reservedBytes.getOrDefault("network", 0L) + reservedBytes.getOrDefault("network_cache", 0L);
+        return (double) (sumReservedBytes() - directReservedBytes) / liveHeapBytes;
     }
 }

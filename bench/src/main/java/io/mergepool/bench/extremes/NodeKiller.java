@@ -18,10 +18,13 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
 
-/** Kills and restarts storage nodes, and notices those that exit by themselves. One thread calls the methods that do. */
+/** Kills, restarts and pauses processes, one fault at a time, and notices the nodes that exit by themselves. */
 final class NodeKiller {
     /** Longer than the lease, so that the other nodes take over the shards. */
     private static final Duration DOWNTIME = Duration.ofSeconds(12);
+
+    /** Lets a resumed node notice that its lease has expired, before which it still reports that it is ready. */
+    private static final Duration RESUME_DELAY = Duration.ofSeconds(2);
 
     final List<String> unplannedExits = new ArrayList<>();
 
@@ -30,18 +33,20 @@ final class NodeKiller {
     /** The end of a running takeover is {@link Instant#MAX}. */
     private final NavigableMap<Instant, Instant> takeoverEndsByStart = new ConcurrentSkipListMap<>();
 
+    private int killCount;
+
     NodeKiller(LocalCluster cluster) {
         this.cluster = cluster;
     }
 
-    /** A takeover lasts from a kill until the restarted nodes have their shards again. Thread-safe. */
+    /** A takeover lasts from a kill or pause until the nodes have their shards again. Thread-safe. */
     boolean overlapsTakeover(Instant start, Instant end) {
         Map.Entry<Instant, Instant> takeover = takeoverEndsByStart.floorEntry(end);
         return takeover != null && !takeover.getValue().isBefore(start);
     }
 
-    int getKillCount() {
-        return takeoverEndsByStart.size();
+    synchronized int getKillCount() {
+        return killCount;
     }
 
     double getTakeoverSeconds() {
@@ -53,12 +58,12 @@ final class NodeKiller {
     }
 
     /** Kills one node, and in turn two or all three of them. */
-    void killNodes(SplittableRandom random) throws IOException, InterruptedException {
+    synchronized void killNodes(SplittableRandom random) throws IOException, InterruptedException {
         List<String> names = new ArrayList<>(cluster.listProcesses(Role.STORAGE_NODE).stream()
                 .map(ProcessStatus::name)
                 .toList());
         Collections.shuffle(names, random);
-        List<String> killedNames = names.subList(0, List.of(2, 1, 3, 1).get(getKillCount() % 4));
+        List<String> killedNames = names.subList(0, List.of(2, 1, 3, 1).get(killCount++ % 4));
         System.err.println(LocalTime.now(ZoneOffset.UTC) + " Killing " + killedNames);
         Instant start = Instant.now().truncatedTo(ChronoUnit.MILLIS);
         takeoverEndsByStart.put(start, Instant.MAX);
@@ -70,7 +75,25 @@ final class NodeKiller {
         takeoverEndsByStart.put(start, Instant.now());
     }
 
-    void restartExitedNodes() throws IOException, InterruptedException {
+    synchronized void pauseProcess(String name, Duration pause) throws IOException, InterruptedException {
+        System.err.println(LocalTime.now(ZoneOffset.UTC) + " Pausing " + name + " for " + pause.toSeconds() + " s");
+        Instant start = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+        takeoverEndsByStart.put(start, Instant.MAX);
+        cluster.signalProcess(name, Signal.STOP);
+        try {
+            Thread.sleep(pause);
+        } finally {
+            cluster.signalProcess(name, Signal.CONT);
+        }
+        Thread.sleep(RESUME_DELAY);
+        restartExitedNodes();
+        for (ProcessStatus node : cluster.listProcesses(Role.STORAGE_NODE)) {
+            cluster.awaitReady(node.name());
+        }
+        takeoverEndsByStart.put(start, Instant.now());
+    }
+
+    synchronized void restartExitedNodes() throws IOException, InterruptedException {
         List<String> names = cluster.listProcesses(Role.STORAGE_NODE).stream()
                 .filter(node -> !node.isRunning())
                 .map(ProcessStatus::name)

@@ -1,5 +1,6 @@
 package io.mergepool.bench.extremes;
 
+import io.mergepool.cluster.Role;
 import java.io.IOException;
 import java.util.Locale;
 
@@ -47,7 +48,14 @@ enum Scenario {
     ADDED_COLUMNS(CatalogScenarios::addColumnsAfterIngest),
     CONCURRENT_DDL(CatalogScenarios::createTablesConcurrently),
     PARTITION_DROPS(CatalogScenarios::dropManyPartitions),
-    ADMIN_CALLS(CatalogScenarios::sendConcurrentAdminCalls);
+    ADMIN_CALLS(CatalogScenarios::sendConcurrentAdminCalls),
+    FULL_BACKLOG_COLUMNS(CatalogScenarios::addColumnsToFullBacklog),
+    NARROW_BATCHES(WriteScenarios::writeNarrowBatches),
+    NARROW_REWRITES(WriteScenarios::rewriteNarrowRows),
+    STORE_OUTAGE(context -> WriteScenarios.ingestDuringPause(context, Role.BLOB_SERVER)),
+    PAUSED_NODE(context -> WriteScenarios.ingestDuringPause(context, Role.STORAGE_NODE)),
+    COMPRESSED_MESSAGES(UnauthenticatedScenarios::sendCompressedMessages),
+    PIPELINED_STORE_REQUESTS(UnauthenticatedScenarios::pipelineStoreRequests);
 
     interface Action {
         void runScenario(ScenarioContext context) throws IOException, InterruptedException;

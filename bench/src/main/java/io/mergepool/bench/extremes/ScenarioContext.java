@@ -19,6 +19,7 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.common.TlsSettings;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.TenantUpdate;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -60,6 +61,7 @@ final class ScenarioContext implements AutoCloseable {
     private final String nodeAddress;
 
     private final LocalCluster cluster;
+    private final NodeKiller killer;
     private final MergepoolClient tableClient;
     private final MergepoolClient adminClient;
     private final @Nullable SplittableRandom random;
@@ -75,8 +77,13 @@ final class ScenarioContext implements AutoCloseable {
      * @param outcomes counts the outcomes of the requests; thread-safe
      */
     ScenarioContext(
-            LocalCluster cluster, @Nullable SplittableRandom random, Duration duration, Multiset<String> outcomes) {
+            LocalCluster cluster,
+            NodeKiller killer,
+            @Nullable SplittableRandom random,
+            Duration duration,
+            Multiset<String> outcomes) {
         this.cluster = cluster;
+        this.killer = killer;
         this.random = random;
         this.duration = duration;
         this.outcomes = outcomes;
@@ -256,14 +263,36 @@ final class ScenarioContext implements AutoCloseable {
 
     /** Returns a channel to one node with the tenant's token, which stays open until the scenario ends. */
     ManagedChannel openChannel() {
-        ManagedChannel channel =
-                new GrpcChannels(TlsSettings.DISABLED, cluster.loadTenantToken(TENANT_NAME)).createChannel(nodeAddress);
+        return openChannel(cluster.loadTenantToken(TENANT_NAME));
+    }
+
+    ManagedChannel openChannel(@Nullable String token) {
+        ManagedChannel channel = new GrpcChannels(TlsSettings.DISABLED, token).createChannel(nodeAddress);
         cleanups.push(channel::shutdownNow);
         return channel;
     }
 
     void countOutcome(Status status, Metadata trailers) {
         outcomes.add(status.isOk() ? "OK: stream" : describeError(GrpcErrors.toMergepoolException(status, trailers)));
+    }
+
+    void countOutcome(String outcome) {
+        outcomes.add(outcome);
+    }
+
+    String getBlobServerAddress() {
+        return cluster.listAddresses(Role.BLOB_SERVER).getFirst();
+    }
+
+    /** Pauses the blob server, or the node of {@link #singleNodeClient}, and waits until all nodes are ready again. */
+    void pauseProcess(Role role, Duration pause) throws IOException, InterruptedException {
+        killer.pauseProcess(
+                cluster.listProcesses(role).stream()
+                        .filter(process -> role != Role.STORAGE_NODE || nodeAddress.equals(process.address()))
+                        .findFirst()
+                        .orElseThrow()
+                        .name(),
+                pause);
     }
 
     void pauseCompaction() {

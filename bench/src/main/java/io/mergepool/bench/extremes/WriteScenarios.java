@@ -3,11 +3,14 @@ package io.mergepool.bench.extremes;
 import static io.mergepool.bench.extremes.ScenarioContext.MAX_BATCH_BYTES;
 
 import io.mergepool.bench.extremes.ScenarioContext.Table;
+import io.mergepool.bench.load.TaskGroup;
 import io.mergepool.client.MergepoolClient;
+import io.mergepool.cluster.Role;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.arrow.vector.BigIntVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 
 /** The {@link Scenario}s that ingest rows. */
@@ -103,6 +106,51 @@ final class WriteScenarios {
     private static VectorSchemaRoot shareRows(VectorSchemaRoot rows) {
         synchronized (rows) {
             return rows.slice(0, rows.getRowCount() - 1);
+        }
+    }
+
+    /** The delta files of two tables have the most rows that one batch can have, and are merged at the same time. */
+    static void writeNarrowBatches(ScenarioContext context) throws InterruptedException {
+        int rowCount = context.drawSize(500_000, MAX_BATCH_BYTES / Long.BYTES);
+        List<Table> tables = List.of(context.createTable(0, 1), context.createTable(0, 1));
+        context.repeatStep(
+                2, number -> context.ingestRows(tables.get((int) (number % 2)), number * rowCount, rowCount, 0, true));
+    }
+
+    /** Each batch hides rows in every page of one shard, which the install of a merge has to carry over. */
+    static void rewriteNarrowRows(ScenarioContext context) throws InterruptedException {
+        int keyInterval = context.drawSize(4, 120);
+        int rowCount = 1_000_000;
+        Table table = context.createTable(0, 1);
+        context.loadRows(table, keyInterval * rowCount, 0);
+        context.repeatStep(1, number -> {
+            try (VectorSchemaRoot rows = context.createRows(table, 0, rowCount, 0, true)) {
+                BigIntVector keys = (BigIntVector) rows.getVector("k");
+                for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                    keys.set(rowIndex, (long) rowIndex * keyInterval + number % keyInterval);
+                }
+                context.runRequest("ingest", () -> context.client.ingest(table.name(), rows));
+            }
+        });
+    }
+
+    /** Large batches are in flight while the blob server, or the node that receives them, is paused for longer than a lease. */
+    static void ingestDuringPause(ScenarioContext context, Role role) throws IOException, InterruptedException {
+        int writerCount = context.drawSize(8, 40);
+        Duration pause = Duration.ofSeconds(context.drawSize(5, 20));
+        Table table = context.createTable(1, context.drawShardCount(4));
+        try (VectorSchemaRoot rows = context.createRows(table, 0, 6000, 1000, true);
+                TaskGroup tasks = new TaskGroup()) {
+            tasks.startPlatformThread(
+                    "scenario",
+                    () -> context.repeatStep(writerCount, _ -> {
+                        try (VectorSchemaRoot view = shareRows(rows)) {
+                            context.runRequest("ingest", () -> context.singleNodeClient.ingest(table.name(), view));
+                        }
+                    }));
+            Thread.sleep(Duration.ofSeconds(2));
+            context.pauseProcess(role, pause);
+            var _ = tasks.awaitAll(Duration.ofMinutes(10));
         }
     }
 
