@@ -140,7 +140,7 @@ public final class StorageNodeCommand implements Callable<Integer> {
                 sqlOptions.getLimits());
         try (ShutdownSignal signal = ShutdownSignal.install();
                 StatusServer status = StatusServer.start(listener, settings.tls());
-                S3ObjectStore store = new S3ObjectStore(
+                S3ObjectStore store = S3ObjectStore.createForQueries(
                         settings.storeLocation(), settings.secrets(), settings.tls(), status.getRegistry());
                 BlockCache fileCache =
                         new BlockCache(store, dataDirectory.resolve("cache"), cacheBytes, downloadBytesPerSecond)) {

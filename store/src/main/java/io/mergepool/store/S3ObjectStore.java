@@ -1,6 +1,8 @@
 package io.mergepool.store;
 
+import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.common.Secrets;
 import io.mergepool.common.ShutdownSignal;
 import io.mergepool.common.StatusServer;
@@ -20,6 +22,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
  * A bucket on Amazon S3 or on S3-compatible servers. A request is repeated until the retry timeout, unless the store
@@ -29,11 +32,13 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(S3ObjectStore.class);
     private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration STARTUP_RETRY_TIMEOUT = Duration.ofMinutes(2);
+    private static final int RANGE_NOT_SATISFIABLE = 416;
 
     private final S3Bucket bucket;
     private final ThreadEventLoop timers =
             new ThreadEventLoop("store-timer", error -> LOGGER.error("Cannot repeat a store request", error));
     private final StoreRetries retries;
+    private final boolean isForQueries;
     private final HedgingPolicy readHedging = new HedgingPolicy();
 
     /** Uses the SDK's default credentials if {@code secrets} has no S3 access key. Opens no connection. */
@@ -44,9 +49,24 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     /** @param retryTimeout the time after which a request that keeps failing ends with UNAVAILABLE */
     public S3ObjectStore(
             StoreLocation location, Secrets secrets, TlsSettings tls, MeterRegistry registry, Duration retryTimeout) {
+        this(location, secrets, tls, registry, retryTimeout, false);
+    }
+
+    private S3ObjectStore(
+            StoreLocation location, Secrets secrets, TlsSettings tls, MeterRegistry registry, Duration retryTimeout, boolean isForQueries) {
+        this.isForQueries = isForQueries;
         this.bucket = new S3Bucket(location, secrets, tls, registry);
         this.retries = createRetries(retryTimeout);
         bucket.getHealth().registerMetrics(registry);
+    }
+
+    /**
+     * Returns a store whose refused reads, as after a 403 or for a missing bucket, fail at once with UNAVAILABLE. The store's own
+     * code would tell a tenant that its token or statement is wrong, or that a file is truncated.
+     */
+    public static S3ObjectStore createForQueries(
+            StoreLocation location, Secrets secrets, TlsSettings tls, MeterRegistry registry) {
+        return new S3ObjectStore(location, secrets, tls, registry, DEFAULT_RETRY_TIMEOUT, true);
     }
 
     private StoreRetries createRetries(Duration timeout) {
@@ -119,9 +139,18 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     }
 
     private <T> CompletableFuture<T> sendRead(Supplier<CompletableFuture<T>> attempt, int expectedBytes) {
-        return retries.createRequest(attempt)
+        CompletableFuture<T> read = retries.createRequest(attempt)
                 .setHedging(readHedging, expectedBytes)
                 .sendRequest();
+        return isForQueries ? read.exceptionallyCompose(error -> CompletableFuture.failedFuture(convertRefusal(error))) : read;
+    }
+
+    /** Keeps the errors that describe the object: it is missing, or ends before the range. */
+    private static MergepoolException convertRefusal(Throwable failure) {
+        MergepoolException error = GrpcErrors.toMergepoolException(failure);
+        return error.getCause() instanceof S3Exception response && response.statusCode() != RANGE_NOT_SATISFIABLE && error.getCode() != ErrorCode.UNAVAILABLE
+                ? new MergepoolException(ErrorCode.UNAVAILABLE, String.valueOf(error.getMessage()), error)
+                : error;
     }
 
     @Override

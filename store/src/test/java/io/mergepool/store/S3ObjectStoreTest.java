@@ -193,6 +193,25 @@ final class S3ObjectStoreTest {
     }
 
     @Test
+    void reportsRefusedReadOfQueryAsUnavailable() {
+        StoreLocation location =
+                new StoreOptions().getLocation().toBuilder().addEndpoints(scriptedEndpoint).build();
+        try (S3ObjectStore queryStore = S3ObjectStore.createForQueries(
+                location, Secrets.generate(), TlsSettings.DISABLED, new SimpleMeterRegistry())) {
+            addError(403, "AccessDenied");
+            assertThatThrownBy(queryStore.getRange("key", 0, 4)::join)
+                    .hasMessageContaining("AccessDenied")
+                    .matches(error -> MergepoolException.hasCode(error, ErrorCode.UNAVAILABLE));
+            addError(404, "NoSuchBucket");
+            assertFails(queryStore.getRange("key", 0, 4), ErrorCode.UNAVAILABLE);
+            addError(404, "NoSuchKey");
+            assertFails(queryStore.getRange("key", 0, 4), ErrorCode.NOT_FOUND);
+            addError(416, "InvalidRange");
+            assertFails(queryStore.getRange("key", 8, 4), ErrorCode.INVALID_ARGUMENT);
+        }
+    }
+
+    @Test
     void reportsUnknownOutcomeWhenRejectionFollowsFailedAttempt() {
         addError(403, "AccessDenied");
         assertFails(store.putIfAbsent("key", BODY), ErrorCode.PERMISSION_DENIED);
