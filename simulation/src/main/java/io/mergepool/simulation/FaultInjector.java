@@ -40,9 +40,12 @@ final class FaultInjector {
         REQUEST_COMPACTION,
         DAMAGE_DERIVED_DATA,
         DAMAGE_LOG,
+        DAMAGE_LAST_SLOT,
         ROLL_BACK_MANIFEST,
         SLOW_STORE,
         ISOLATE_SLOW_LEADER,
+        SUSPEND_LEADER,
+        COPY_BUCKET,
         SUSPECT_NODES
     }
 
@@ -165,6 +168,7 @@ final class FaultInjector {
                 cluster.logDamage.damageObject(simulator.drawMillis(0, MAX_FAULT_MILLIS));
                 killSomeNodes();
             }
+            case DAMAGE_LAST_SLOT -> cluster.logDamage.findLeaderName().ifPresent(this::killLeaderAndDamageLastSlot);
             case ROLL_BACK_MANIFEST -> {
                 cluster.manifestDamage.rollBackManifest(shard, simulator.drawMillis(0, MAX_FAULT_MILLIS));
                 cluster.findClaimants(shard).stream()
@@ -176,12 +180,18 @@ final class FaultInjector {
                 cluster.logDamage.findLeaderName().ifPresent(name -> {
                     // It learns late that it has been replaced, and meanwhile gets the reads of its own shards.
                     Duration duration = simulator.drawMillis(3000, MAX_FAULT_MILLIS / 2);
-                    slowDownStore(name, duration);
+                    if (simulator.drawBoolean(0.3)) {
+                        slowDownStore(name, duration);
+                    } else {
+                        slowDownRecords(name, duration, false);
+                    }
                     cluster.getNodes().stream()
                             .map(each -> each.process.getName())
                             .filter(other -> !other.equals(name))
                             .forEach(other -> blockLink(name, other, duration));
                 });
+            case SUSPEND_LEADER -> cluster.logDamage.findLeaderName().ifPresent(this::suspendLeader);
+            case COPY_BUCKET -> cluster.startBucketCopy(shard);
             case CANCEL_JOB ->
                 node.getStatus().getJobsList().stream()
                         .findFirst()
@@ -201,9 +211,35 @@ final class FaultInjector {
         cluster.getNodes().stream().filter(_ -> simulator.drawBoolean(0.6)).forEach(node -> node.process.kill());
     }
 
+    /** Waits for a write of the leader, so that often no later slot or record proves the last commit. */
+    private void killLeaderAndDamageLastSlot(String name) {
+        SimulatedProcess process = cluster.getNode(name).process;
+        armedFaultsByName.put(
+                name,
+                () -> simulator.loop.schedule(simulator.drawMillis(0, 150), () -> {
+                    process.kill();
+                    cluster.logDamage.damageLastSlot(simulator.drawMillis(0, MAX_FAULT_MILLIS));
+                }));
+    }
+
     private void slowDownStore(String name, Duration duration) {
         cluster.bucket.setResponseDelay(name, simulator.drawMillis(300, 3500));
         simulator.loop.schedule(duration, () -> cluster.bucket.setResponseDelay(name, Duration.ZERO));
+    }
+
+    private void slowDownRecords(String name, Duration duration, boolean includesLeases) {
+        cluster.bucket.setRecordResponseDelay(name, simulator.drawMillis(1500, 2800), includesLeases);
+        simulator.loop.schedule(duration, () -> cluster.bucket.setRecordResponseDelay(name, Duration.ZERO, false));
+    }
+
+    /** The leader resumes after its successor's first sweep, and takes writes for a while before it reads of either. */
+    private void suspendLeader(String name) {
+        SimulatedProcess process = cluster.getNode(name).process;
+        process.pause(hasSuspensions);
+        simulator.loop.schedule(simulator.drawMillis(MAX_FAULT_MILLIS / 3, MAX_FAULT_MILLIS), () -> {
+            slowDownRecords(name, Duration.ofSeconds(3), true);
+            process.resume();
+        });
     }
 
     private String drawNodeName() {

@@ -59,6 +59,10 @@ final class LogDamage implements SimulatedBucket.Listener {
                 .filter(name -> !name.isEmpty());
     }
 
+    boolean isDamaged() {
+        return isDamaged;
+    }
+
     void expectDamage(String key) {
         damagedKeys.add(key);
     }
@@ -69,25 +73,33 @@ final class LogDamage implements SimulatedBucket.Listener {
                 && damagedKeys.stream().anyMatch(String.valueOf(error.getMessage())::contains);
     }
 
-    /** Does nothing if no object's loss could be detected. */
-    void damageObject(Duration duration) {
-        List<String> slotKeys = isDamaged
+    private List<String> listDamageableSlots() {
+        return isDamaged
                 ? List.of()
                 : bucket.listKeys(SLOT_PREFIX).stream()
                         .filter(key -> !readSlot(key).equals(LogSlot.getDefaultInstance()))
                         .toList();
+    }
+
+    /** Does nothing if no object's loss could be detected. */
+    void damageObject(Duration duration) {
+        List<String> slotKeys = listDamageableSlots();
         if (slotKeys.isEmpty()) {
             return;
         }
-        switch (simulator.random.nextInt(8)) {
+        switch (simulator.random.nextInt(6)) {
             case 0 -> replaceObjects(List.of(RECORD_KEY), Optional.empty(), duration);
             case 1 -> rollBackRecord(slotKeys.getLast(), duration);
-            case 2, 3 -> {
-                String key = simulator.drawBoolean(0.7) ? slotKeys.getLast() : getCopyKey(slotKeys.getLast());
-                replaceObjects(List.of(key), drawDamagedContent(), duration);
-            }
             default -> damageSlot(slotKeys, duration);
         }
+    }
+
+    /** Damages either the last slot or its copy. */
+    void damageLastSlot(Duration duration) {
+        listDamageableSlots().reversed().stream()
+                .findFirst()
+                .map(key -> simulator.drawBoolean(0.7) ? key : getCopyKey(key))
+                .ifPresent(key -> replaceObjects(List.of(key), drawDamagedContent(), duration));
     }
 
     private void rollBackRecord(String lastSlotKey, Duration duration) {

@@ -57,6 +57,10 @@ final class ManifestDamage implements SimulatedBucket.Listener {
         return original != null && !manifest.getIsDropped() && manifest.getVersion() <= original.getVersion();
     }
 
+    boolean isDamaged() {
+        return !originalsByShard.isEmpty();
+    }
+
     /** Such a drop does not close the shard in the log. */
     boolean isDroppedAfterRollback(ShardId shard) {
         return shardsDroppedAfterRollback.contains(shard);

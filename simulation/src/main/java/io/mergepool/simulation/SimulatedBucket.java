@@ -74,6 +74,7 @@ final class SimulatedBucket {
     private final List<Runnable> heldRequests = new ArrayList<>();
     private Function<Request, Fault> faultScript = request -> Fault.NONE;
     private final Map<String, Duration> responseDelaysByName = new HashMap<>();
+    private final Map<String, Function<String, Duration>> recordDelaysByName = new HashMap<>();
     private double faultProbability;
 
     SimulatedBucket(Simulator simulator, SimulatedNetwork network) {
@@ -104,6 +105,12 @@ final class SimulatedBucket {
     /** Adds {@code delay} to every response to the process {@code name}. */
     void setResponseDelay(String name, Duration delay) {
         responseDelaysByName.put(name, delay);
+    }
+
+    /** Adds {@code delay} to the responses to the process {@code name} for stream records and leases, but not for slots. */
+    void setRecordResponseDelay(String name, Duration delay, boolean includesLeases) {
+        recordDelaysByName.put(
+                name, key -> key.endsWith("/leader") || (includesLeases && key.contains("/leases/")) ? delay : Duration.ZERO);
     }
 
     int getHeldRequestCount() {
@@ -186,9 +193,9 @@ final class SimulatedBucket {
             Runnable applyLate =
                     () -> simulator.loop.schedule(simulator.drawMillis(0, MAX_LANDING_DELAY.toMillis()), apply);
             Runnable applyAndRespond =
-                    () -> sendResponse(effect.get(), result, fault == Fault.SLOW_RESPONSE ? 4000 : 10);
+                    () -> sendResponse(key, effect.get(), result, fault == Fault.SLOW_RESPONSE ? 4000 : 10);
             Runnable fail = () -> sendResponse(
-                    CompletableFuture.failedFuture(new MergepoolException(
+ key,                    CompletableFuture.failedFuture(new MergepoolException(
                             fault == Fault.REFUSE ? ErrorCode.PERMISSION_DENIED : ErrorCode.UNAVAILABLE,
                             "Injected fault " + fault)),
                     result,
@@ -205,7 +212,7 @@ final class SimulatedBucket {
                             conflictResponse == null
                                     ? fail
                                     : () -> sendResponse(
-                                            CompletableFuture.completedFuture(conflictResponse), result, 10));
+ key,                                            CompletableFuture.completedFuture(conflictResponse), result, 10));
                 case HOLD -> List.of(() -> heldRequests.add(applyAndRespond));
                 case FAIL_AND_HOLD -> List.of(() -> heldRequests.add(apply), fail);
             };
@@ -213,11 +220,12 @@ final class SimulatedBucket {
             return result;
         }
 
-        private <T> void sendResponse(CompletableFuture<T> response, CompletableFuture<T> result, long maxDelayMillis) {
+        private <T> void sendResponse(String key, CompletableFuture<T> response, CompletableFuture<T> result, long maxDelayMillis) {
             process.schedule(
                     simulator
                             .drawMillis(1, maxDelayMillis)
-                            .plus(responseDelaysByName.getOrDefault(process.getName(), Duration.ZERO)),
+                            .plus(responseDelaysByName.getOrDefault(process.getName(), Duration.ZERO))
+.plus(recordDelaysByName.getOrDefault(process.getName(), _ -> Duration.ZERO).apply(key)),
                     () -> {
                         if (response.isCompletedExceptionally()) {
                             result.completeExceptionally(response.exceptionNow());

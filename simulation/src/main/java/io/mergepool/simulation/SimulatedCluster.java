@@ -40,6 +40,9 @@ final class SimulatedCluster {
     private final Map<String, SimulatedExecutor> executorsByName = new TreeMap<>();
     private SimulatedProcess schedulerProcess;
     private @Nullable Scheduler scheduler;
+    private Optional<BucketCopy> bucketCopy = Optional.empty();
+    /** For the cluster of a {@link BucketCopy}. */
+    private @Nullable SimulatedCluster original;
     private Supplier<SimulatedExecutor.Defect> defectSource = () -> SimulatedExecutor.Defect.NONE;
     private Supplier<Duration> mergeDurationSource = () -> Duration.ofMillis(50);
 
@@ -60,6 +63,29 @@ final class SimulatedCluster {
         bucket.addListener(manifestDamage);
         schedulerProcess = new SimulatedProcess(simulator, SCHEDULER_NAME);
         schedulerProcess.kill();
+    }
+
+    /** Does nothing while an earlier copy is in use, or while an object is damaged. */
+    void startBucketCopy(ShardId shard) {
+        if (bucketCopy.filter(BucketCopy::isRunning).isEmpty() && !logDamage.isDamaged() && !manifestDamage.isDamaged()) {
+            bucketCopy = Optional.of(new BucketCopy(this, shard));
+        }
+    }
+
+    /** Returns a cluster with an empty bucket that no checker watches. Its nodes can call those of this one. */
+    SimulatedCluster createPeerCluster() {
+        SimulatedCluster peer = new SimulatedCluster(simulator, table, configurationFactory);
+        peer.original = this;
+        peer.bucket.removeListener(peer.bucketChecker);
+        return peer;
+    }
+
+    /** Returns the node that a call to {@code address} reaches. */
+    SimulatedNode resolveAddress(String address) {
+        return bucketCopy
+                .flatMap(copy -> copy.findNode(address))
+                .orElseGet(() ->
+                        original == null || nodesByName.containsKey(address) ? getNode(address) : original.getNode(address));
     }
 
     /** Starts a new incarnation, after killing the previous one. */

@@ -15,6 +15,7 @@ import io.mergepool.shard.ShardHostConfiguration;
 import io.mergepool.shard.ShardHostEnvironment;
 import io.mergepool.shard.StorageShardHost;
 import io.mergepool.shard.ownership.NodeMember;
+import io.mergepool.shard.ownership.PeerAdmission;
 import io.mergepool.simulation.InvariantViolation.Invariant;
 import io.mergepool.storage.ShardSnapshot;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -63,7 +64,7 @@ final class SimulatedNode {
                 new ShardHostEnvironment(
                         process,
                         process,
-                        (_, address, request) -> callLeader(address, request),
+                        this::callLeader,
                         simulator.random,
                         cluster.bucket.createClient(process),
                         fileCache,
@@ -91,13 +92,21 @@ final class SimulatedNode {
         });
     }
 
-    private CompletableFuture<LogResponse> callLeader(String address, LogRequest request) {
-        SimulatedNode leader = cluster.getNode(address);
+    private CompletableFuture<LogResponse> callLeader(String leaderId, String address, LogRequest request) {
+        SimulatedNode leader = cluster.resolveAddress(address);
         inFlightLogBytes += request.getSerializedSize();
 
         return cluster.network
-                .callServer(process, leader.process, () -> leader.host.handleLogRequest(request))
+                .callServer(process, leader.process, () -> leader.handlePeerCall(host.getNodeId(), leaderId, request))
                 .whenComplete((_, _) -> inFlightLogBytes -= request.getSerializedSize());
+    }
+
+    private CompletableFuture<LogResponse> handlePeerCall(String senderId, String recipientId, LogRequest request) {
+        return new PeerAdmission(host.getNodeId(), host::checkLeaseExists)
+                .findRefusal(senderId, recipientId)
+                .thenCompose(refusal -> refusal.isPresent()
+                        ? CompletableFuture.failedFuture(new MergepoolException(ErrorCode.UNAVAILABLE, refusal.get()))
+                        : host.handleLogRequest(request));
     }
 
     private void runWorkerTask(Runnable task, Duration delay) {

@@ -12,19 +12,17 @@ import io.grpc.stub.MetadataUtils;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.shard.ownership.PeerAdmission;
 import io.netty.util.internal.ThreadExecutorMap;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Admits a call between storage nodes only if it names this incarnation as its recipient, and its sender has a lease in this
- * node's group and bucket. The first check detects a reused address. The second detects a node that runs on a copy of the
- * bucket, whose records name the nodes of the original.
- */
+/** Sends the ids of sender and recipient with each call between storage nodes, and applies {@link PeerAdmission} to them. */
 public final class PeerIdentity implements ServerInterceptor {
     private static final Metadata.Key<String> SENDER_KEY =
             Metadata.Key.of("mergepool-sender-id", Metadata.ASCII_STRING_MARSHALLER);
@@ -32,12 +30,12 @@ public final class PeerIdentity implements ServerInterceptor {
             Metadata.Key.of("mergepool-recipient-id", Metadata.ASCII_STRING_MARSHALLER);
 
     private final String nodeId;
-    private final Function<String, CompletableFuture<Boolean>> leaseLookup;
+    private final PeerAdmission admission;
 
     /** @param leaseLookup tells whether a node id has a lease, revoked or not, in this node's group */
     public PeerIdentity(String nodeId, Function<String, CompletableFuture<Boolean>> leaseLookup) {
         this.nodeId = nodeId;
-        this.leaseLookup = leaseLookup;
+        this.admission = new PeerAdmission(nodeId, leaseLookup);
     }
 
     public ClientInterceptor createClientInterceptor(String recipientId) {
@@ -51,24 +49,18 @@ public final class PeerIdentity implements ServerInterceptor {
     @Override
     public <Q, R> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-        String senderId = headers.get(SENDER_KEY);
-        String recipientId = headers.get(RECIPIENT_KEY);
-        if (senderId == null || !nodeId.equals(recipientId)) {
-            return refuseCall(call, "The address of node %s now belongs to node %s".formatted(recipientId, nodeId));
-        }
-        Function<Boolean, ServerCall.Listener<Q>> startCall = hasLease -> hasLease
-                ? next.startCall(call, headers)
-                : refuseCall(
-                        call, "Node %s has no lease in the group and bucket of node %s".formatted(senderId, nodeId));
-        CompletableFuture<Boolean> lookup = leaseLookup.apply(senderId).exceptionally(_ -> false);
+        Function<Optional<String>, ServerCall.Listener<Q>> startCall =
+                refusal -> refusal.isPresent() ? refuseCall(call, refusal.get()) : next.startCall(call, headers);
+        CompletableFuture<Optional<String>> lookup =
+                admission.findRefusal(headers.get(SENDER_KEY), headers.get(RECIPIENT_KEY));
         if (lookup.isDone()) {
             return startCall.apply(lookup.join());
         }
         DeferredListener<Q> listener = new DeferredListener<>();
         var _ = lookup.thenAcceptAsync(
-                hasLease -> {
+                refusal -> {
                     if (!call.isCancelled()) {
-                        listener.setDelegate(startCall.apply(hasLease));
+                        listener.setDelegate(startCall.apply(refusal));
                     }
                 },
                 Context.currentContextExecutor(requireNonNull(ThreadExecutorMap.currentExecutor())));
