@@ -18,5 +18,5 @@ the claim has overwritten the manifest.
 **Cost.** One more PUT after each swap, so a claim, release, flush or install takes one store latency longer. A claim needs one more
 GET, in parallel. One more small object remains for each dropped shard.
 
-**Test.** `LogDamageTest.reportsRolledBackManifest`, no longer an expected failure, and the five tests after it. The simulation rolls
-manifests back at random, and three rules have a removal.
+**Test.** `LogDamageTest.reportsRolledBackManifest`, no longer an expected failure, and the six tests after it. The simulation rolls
+manifests back at random, and five rules have a removal.

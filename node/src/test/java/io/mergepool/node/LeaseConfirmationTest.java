@@ -17,17 +17,19 @@ import org.junit.jupiter.api.io.TempDir;
 /** A node that takes no calls confirms a catalog in its lease, and only after the changes that this catalog refuses. */
 class LeaseConfirmationTest {
     @Test
-    void renameWaitsForTruncateOnStoppingNode(@TempDir Path directory) throws Exception {
+    void renameWaitsForInsertOnStoppingNode(@TempDir Path directory) throws Exception {
         try (TestGroup group = new TestGroup(directory)) {
-            StorageNode stoppingNode = group.startNode("a");
+            StorageNode owner = group.startNode("a");
             String token = group.createTenant("shop");
+            MergepoolClient second = group.connect(owner, token).withRetryTimeout(Duration.ofMinutes(1));
+            second.execute("CREATE TABLE staging (k INT PRIMARY KEY) WITH (shard_count = 1)");
+            second.execute("INSERT INTO staging VALUES (1)");
+            StorageNode stoppingNode = group.startNode("b");
             MergepoolClient first = group.connect(stoppingNode, token);
-            first.execute("CREATE TABLE staging (k INT PRIMARY KEY) WITH (shard_count = 1)");
-            // Opens the shard. Without rows to flush, only the TRUNCATE writes its manifest afterwards.
-            first.queryRows("SELECT * FROM staging");
-            MergepoolClient second = group.connect(group.startNode("b"), token).withRetryTimeout(Duration.ofMinutes(1));
-            StoreGate gate = group.holdRequests("putIfMatch", "manifest");
-            var _ = startStatement(first, "TRUNCATE staging");
+            first.execute("INSERT INTO staging VALUES (2)");
+            // A direct append is registered only on the node that has received it.
+            StoreGate gate = group.holdRequests("putIfAbsent", "/slots/");
+            CompletableFuture<Void> insertion = startStatement(first, "INSERT INTO staging VALUES (3)");
             gate.arrival().join();
             FutureTask<Void> stop = new FutureTask<>(() -> {
                 stoppingNode.stopGracefully(Duration.ofMinutes(2));
@@ -48,8 +50,8 @@ class LeaseConfirmationTest {
 
             rename.join();
             stop.get();
-            second.execute("INSERT INTO live VALUES (2)");
-            assertThat(second.queryRows("SELECT k FROM live")).containsExactly(List.of(2));
+            insertion.join();
+            assertThat(second.queryRows("SELECT count(*) FROM live")).containsExactly(List.of(3L));
         }
     }
 

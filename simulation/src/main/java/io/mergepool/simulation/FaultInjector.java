@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.simulation.BucketFileCache.DerivedDataFault;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -64,6 +66,9 @@ final class FaultInjector {
     private final Map<String, Runnable> armedFaultsByName = new HashMap<>();
     /** The nodes that lose the store's responses from their next write on, which creates their lease. */
     private final Set<String> restartingNames = new HashSet<>();
+
+    /** Run soon after the next deletion of log objects. */
+    private final List<Runnable> sweepHandlers = new ArrayList<>();
 
     private boolean isStopped;
 
@@ -183,7 +188,7 @@ final class FaultInjector {
                     if (simulator.drawBoolean(0.3)) {
                         slowDownStore(name, duration);
                     } else {
-                        slowDownRecords(name, duration, false);
+                        slowDownKeys(name, duration, LogDamage.RECORD_KEY::equals);
                     }
                     cluster.getNodes().stream()
                             .map(each -> each.process.getName())
@@ -227,18 +232,25 @@ final class FaultInjector {
         simulator.loop.schedule(duration, () -> cluster.bucket.setResponseDelay(name, Duration.ZERO));
     }
 
-    private void slowDownRecords(String name, Duration duration, boolean includesLeases) {
-        cluster.bucket.setRecordResponseDelay(name, simulator.drawMillis(1500, 2800), includesLeases);
-        simulator.loop.schedule(duration, () -> cluster.bucket.setRecordResponseDelay(name, Duration.ZERO, false));
+    /** A delay below 3 s does not make a leader consider the store unreachable. */
+    private void slowDownKeys(String name, Duration duration, Predicate<String> keyFilter) {
+        cluster.bucket.setResponseDelay(name, simulator.drawMillis(2200, 2800), keyFilter);
+        simulator.loop.schedule(duration, () -> cluster.bucket.setResponseDelay(name, Duration.ZERO));
     }
 
-    /** The leader resumes after its successor's first sweep, and takes writes for a while before it reads of either. */
+    /** The leader resumes after a successor has swept its slots, and takes writes for a while before it learns of that. */
     private void suspendLeader(String name) {
         SimulatedProcess process = cluster.getNode(name).process;
         process.pause(hasSuspensions);
-        simulator.loop.schedule(simulator.drawMillis(MAX_FAULT_MILLIS / 3, MAX_FAULT_MILLIS), () -> {
-            slowDownRecords(name, Duration.ofSeconds(3), true);
+        Runnable resume = () -> {
+            slowDownKeys(name, Duration.ofSeconds(3), key -> !LogDamage.getSlotKey(key).startsWith(LogDamage.SLOT_PREFIX));
             process.resume();
+        };
+        sweepHandlers.add(resume);
+        simulator.loop.schedule(Duration.ofMillis(MAX_FAULT_MILLIS), () -> {
+            if (sweepHandlers.remove(resume)) {
+                resume.run();
+            }
         });
     }
 
@@ -256,6 +268,11 @@ final class FaultInjector {
     }
 
     private SimulatedBucket.Fault triggerArmedFault(SimulatedBucket.Request request) {
+        if (request.operation() == SimulatedBucket.Operation.DELETE
+                && LogDamage.getSlotKey(request.key()).startsWith(LogDamage.SLOT_PREFIX)) {
+            sweepHandlers.forEach(handler -> simulator.loop.schedule(Duration.ofMillis(200), handler));
+            sweepHandlers.clear();
+        }
         if (request.operation() == SimulatedBucket.Operation.PUT && restartingNames.remove(request.processName())) {
             blockLink(
                     SimulatedNetwork.STORE_NAME, request.processName(), simulator.drawMillis(0, MAX_FAULT_MILLIS / 2));

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -73,8 +74,7 @@ final class SimulatedBucket {
     private final List<Listener> listeners = new ArrayList<>();
     private final List<Runnable> heldRequests = new ArrayList<>();
     private Function<Request, Fault> faultScript = request -> Fault.NONE;
-    private final Map<String, Duration> responseDelaysByName = new HashMap<>();
-    private final Map<String, Function<String, Duration>> recordDelaysByName = new HashMap<>();
+    private final Map<String, Function<String, Duration>> responseDelaysByName = new HashMap<>();
     private double faultProbability;
 
     SimulatedBucket(Simulator simulator, SimulatedNetwork network) {
@@ -104,13 +104,12 @@ final class SimulatedBucket {
 
     /** Adds {@code delay} to every response to the process {@code name}. */
     void setResponseDelay(String name, Duration delay) {
-        responseDelaysByName.put(name, delay);
+        setResponseDelay(name, delay, _ -> true);
     }
 
-    /** Adds {@code delay} to the responses to the process {@code name} for stream records and leases, but not for slots. */
-    void setRecordResponseDelay(String name, Duration delay, boolean includesLeases) {
-        recordDelaysByName.put(
-                name, key -> key.endsWith("/leader") || (includesLeases && key.contains("/leases/")) ? delay : Duration.ZERO);
+    /** Adds {@code delay} to the responses to the process {@code name} for the keys that match {@code keyFilter}. */
+    void setResponseDelay(String name, Duration delay, Predicate<String> keyFilter) {
+        responseDelaysByName.put(name, key -> keyFilter.test(key) ? delay : Duration.ZERO);
     }
 
     int getHeldRequestCount() {
@@ -224,8 +223,7 @@ final class SimulatedBucket {
             process.schedule(
                     simulator
                             .drawMillis(1, maxDelayMillis)
-                            .plus(responseDelaysByName.getOrDefault(process.getName(), Duration.ZERO))
-.plus(recordDelaysByName.getOrDefault(process.getName(), _ -> Duration.ZERO).apply(key)),
+.plus(responseDelaysByName.getOrDefault(process.getName(), _ -> Duration.ZERO).apply(key)),
                     () -> {
                         if (response.isCompletedExceptionally()) {
                             result.completeExceptionally(response.exceptionNow());

@@ -37,6 +37,7 @@ final class SimulatedNode {
     private final Simulator simulator;
     final BucketFileCache fileCache;
     private final Set<ShardId> prefetchedShards = new HashSet<>();
+    private final Set<String> memberIds = new HashSet<>();
     private boolean hasChangedTable;
     private boolean wasLeaseValid;
     private boolean isStarted;
@@ -102,11 +103,23 @@ final class SimulatedNode {
     }
 
     private CompletableFuture<LogResponse> handlePeerCall(String senderId, String recipientId, LogRequest request) {
-        return new PeerAdmission(host.getNodeId(), host::checkLeaseExists)
+        return new PeerAdmission(host.getNodeId(), this::checkLeaseExists)
                 .findRefusal(senderId, recipientId)
                 .thenCompose(refusal -> refusal.isPresent()
                         ? CompletableFuture.failedFuture(new MergepoolException(ErrorCode.UNAVAILABLE, refusal.get()))
                         : host.handleLogRequest(request));
+    }
+
+    /** A real node reads a new member's lease when the catalog changes, and then needs no request for its calls. */
+    private CompletableFuture<Boolean> checkLeaseExists(String nodeId) {
+        return memberIds.contains(nodeId)
+                ? CompletableFuture.completedFuture(true)
+                : host.checkLeaseExists(nodeId).thenApply(hasLease -> {
+                    if (hasLease) {
+                        memberIds.add(nodeId);
+                    }
+                    return hasLease;
+                });
     }
 
     private void runWorkerTask(Runnable task, Duration delay) {

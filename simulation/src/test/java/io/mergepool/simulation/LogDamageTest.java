@@ -233,6 +233,23 @@ class LogDamageTest {
     }
 
     @Test
+    void keepsShardOutOfUnreadableStream() {
+        String recordKey = BucketLayout.getStreamPrefix(SimulatedCluster.GROUP_NAME, 1) + "leader";
+        script.upsertRows(1, 1);
+        script.putObject(recordKey, new byte[50]);
+
+        script.owner.host.setPreferredStream(1);
+        simulator.advanceTime(Duration.ofSeconds(10));
+        script.upsertRows(1, 2);
+        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
+
+        deleteObjects(List.of(recordKey));
+        script.waitUntil(() -> script.getManifest().getLog().getStreamIndex() == 1);
+        script.restartOwner();
+        script.verifyRows();
+    }
+
+    @Test
     void reportsMissingStreamOfFlushedShard() {
         script.upsertRows(1, 1);
         script.requestCompaction(false);
@@ -282,6 +299,24 @@ class LogDamageTest {
         assertFailsOnNewNode(MANIFEST_KEY);
 
         assertThat(bucket.readObject(MANIFEST_KEY)).contains(earlierManifest);
+    }
+
+    @Test
+    void keepsRowsInLogUntilManifestVersionIsRecorded() {
+        script.upsertRows(1, 1);
+        byte[] earlierManifest = bucket.readObject(MANIFEST_KEY).orElseThrow();
+        bucket.setFaultScript(request -> request.key().endsWith("/version") ? Fault.FAIL : Fault.NONE);
+        simulator.advanceTime(ScriptedCluster.COLLECTION_DURATION);
+        assertThat(script.getManifest().getFlushedSequence()).isEqualTo(1);
+        script.owner.process.kill();
+        bucket.releaseHeldRequests();
+        bucket.removeListener(script.cluster.bucketChecker);
+        script.putObject(MANIFEST_KEY, earlierManifest);
+
+        script.owner = script.startNode("second");
+        acquireShardRepeatedly();
+
+        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
     }
 
     @Test

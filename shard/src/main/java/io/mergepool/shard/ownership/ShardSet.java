@@ -377,7 +377,11 @@ public final class ShardSet {
             orderedShards.stream()
                     .filter(shard -> shard.isServing() && shard.getStreamIndex() != streamIndex)
                     .findFirst()
-                    .ifPresent(shard -> streamChange = shard.changeStream(streamIndex));
+                    // A shard that has joined a damaged stream cannot leave it.
+                    .ifPresent(shard -> streamChange = log.checkStreamServes(streamIndex)
+                            .thenCompose(_ -> shard.isServing()
+                                    ? shard.changeStream(streamIndex)
+                                    : CompletableFuture.completedFuture(null)));
         }
     }
 

@@ -5,6 +5,7 @@ import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.protocol.BatchPiece;
 import io.mergepool.protocol.DirectAppend;
 import io.mergepool.protocol.LogEntry;
+import io.mergepool.protocol.LogFetch;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.LogVolume;
@@ -166,6 +167,14 @@ public final class GroupLog {
         for (int streamIndex = 0; streamIndex < MAX_STREAM_COUNT; streamIndex++) {
             checkLeader(streamIndex);
         }
+    }
+
+    /** Completes on the event loop if the stream's leader serves, and otherwise fails. Replaces a leader that has failed. */
+    public CompletableFuture<?> checkStreamServes(int streamIndex) {
+        LeaderConnection connection = getFollower(streamIndex).connection;
+        connection.checkLeader();
+        return context.continueOnLoop(
+                connection.callLeader(LogRequest.newBuilder().setFetch(LogFetch.getDefaultInstance())));
     }
 
     private void checkLeader(int streamIndex) {
