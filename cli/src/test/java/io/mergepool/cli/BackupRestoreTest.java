@@ -67,7 +67,11 @@ class BackupRestoreTest {
         String section = Files.readString(MANUAL_FILE)
                 .split("\n## Backup and restore\n", 2)[1]
                 .split("\n## ", 2)[0];
-        return SHELL_BLOCK.matcher(section).results().map(block -> block.group(1)).toList();
+        return SHELL_BLOCK
+                .matcher(section)
+                .results()
+                .map(block -> block.group(1))
+                .toList();
     }
 
     private static void insertOrders(TestCluster cluster, String tenantName, int... orderIds) {
@@ -101,6 +105,7 @@ class BackupRestoreTest {
                         "AWS_DEFAULT_REGION", "us-east-1",
                         "AWS_EC2_METADATA_DISABLED", "true",
                         "AWS_CONFIG_FILE", directory.resolve("aws-config").toString(),
-                        "AWS_SHARED_CREDENTIALS_FILE", directory.resolve("aws-credentials").toString()));
+                        "AWS_SHARED_CREDENTIALS_FILE",
+                                directory.resolve("aws-credentials").toString()));
     }
 }

@@ -62,7 +62,9 @@ final class BucketCopy {
     /** Returns the copy's node if it has replaced a stopped node of the original at {@code address}. */
     Optional<SimulatedNode> findNode(String address) {
         return takenAddress
-                .filter(name -> name.equals(address) && isRunning() && !original.getNode(name).process.isAlive())
+                .filter(name -> name.equals(address)
+                        && isRunning()
+                        && !original.getNode(name).process.isAlive())
                 .map(_ -> node);
     }
 }

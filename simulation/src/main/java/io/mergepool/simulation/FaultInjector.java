@@ -243,7 +243,10 @@ final class FaultInjector {
         SimulatedProcess process = cluster.getNode(name).process;
         process.pause(hasSuspensions);
         Runnable resume = () -> {
-            slowDownKeys(name, Duration.ofSeconds(3), key -> !LogDamage.getSlotKey(key).startsWith(LogDamage.SLOT_PREFIX));
+            slowDownKeys(
+                    name,
+                    Duration.ofSeconds(3),
+                    key -> !LogDamage.getSlotKey(key).startsWith(LogDamage.SLOT_PREFIX));
             process.resume();
         };
         sweepHandlers.add(resume);

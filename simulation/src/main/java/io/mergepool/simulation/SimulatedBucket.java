@@ -194,7 +194,8 @@ final class SimulatedBucket {
             Runnable applyAndRespond =
                     () -> sendResponse(key, effect.get(), result, fault == Fault.SLOW_RESPONSE ? 4000 : 10);
             Runnable fail = () -> sendResponse(
- key,                    CompletableFuture.failedFuture(new MergepoolException(
+                    key,
+                    CompletableFuture.failedFuture(new MergepoolException(
                             fault == Fault.REFUSE ? ErrorCode.PERMISSION_DENIED : ErrorCode.UNAVAILABLE,
                             "Injected fault " + fault)),
                     result,
@@ -211,7 +212,7 @@ final class SimulatedBucket {
                             conflictResponse == null
                                     ? fail
                                     : () -> sendResponse(
- key,                                            CompletableFuture.completedFuture(conflictResponse), result, 10));
+                                            key, CompletableFuture.completedFuture(conflictResponse), result, 10));
                 case HOLD -> List.of(() -> heldRequests.add(applyAndRespond));
                 case FAIL_AND_HOLD -> List.of(() -> heldRequests.add(apply), fail);
             };
@@ -219,11 +220,14 @@ final class SimulatedBucket {
             return result;
         }
 
-        private <T> void sendResponse(String key, CompletableFuture<T> response, CompletableFuture<T> result, long maxDelayMillis) {
+        private <T> void sendResponse(
+                String key, CompletableFuture<T> response, CompletableFuture<T> result, long maxDelayMillis) {
             process.schedule(
                     simulator
                             .drawMillis(1, maxDelayMillis)
-.plus(responseDelaysByName.getOrDefault(process.getName(), _ -> Duration.ZERO).apply(key)),
+                            .plus(responseDelaysByName
+                                    .getOrDefault(process.getName(), _ -> Duration.ZERO)
+                                    .apply(key)),
                     () -> {
                         if (response.isCompletedExceptionally()) {
                             result.completeExceptionally(response.exceptionNow());

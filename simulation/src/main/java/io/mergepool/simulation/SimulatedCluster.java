@@ -43,6 +43,7 @@ final class SimulatedCluster {
     private Optional<BucketCopy> bucketCopy = Optional.empty();
     /** For the cluster of a {@link BucketCopy}. */
     private @Nullable SimulatedCluster original;
+
     private Supplier<SimulatedExecutor.Defect> defectSource = () -> SimulatedExecutor.Defect.NONE;
     private Supplier<Duration> mergeDurationSource = () -> Duration.ofMillis(50);
 
@@ -67,7 +68,9 @@ final class SimulatedCluster {
 
     /** Does nothing while an earlier copy is in use, or while an object is damaged. */
     void startBucketCopy(ShardId shard) {
-        if (bucketCopy.filter(BucketCopy::isRunning).isEmpty() && !logDamage.isDamaged() && !manifestDamage.isDamaged()) {
+        if (bucketCopy.filter(BucketCopy::isRunning).isEmpty()
+                && !logDamage.isDamaged()
+                && !manifestDamage.isDamaged()) {
             bucketCopy = Optional.of(new BucketCopy(this, shard));
         }
     }
@@ -84,8 +87,9 @@ final class SimulatedCluster {
     SimulatedNode resolveAddress(String address) {
         return bucketCopy
                 .flatMap(copy -> copy.findNode(address))
-                .orElseGet(() ->
-                        original == null || nodesByName.containsKey(address) ? getNode(address) : original.getNode(address));
+                .orElseGet(() -> original == null || nodesByName.containsKey(address)
+                        ? getNode(address)
+                        : original.getNode(address));
     }
 
     /** Starts a new incarnation, after killing the previous one. */

@@ -53,7 +53,12 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     }
 
     private S3ObjectStore(
-            StoreLocation location, Secrets secrets, TlsSettings tls, MeterRegistry registry, Duration retryTimeout, boolean isForQueries) {
+            StoreLocation location,
+            Secrets secrets,
+            TlsSettings tls,
+            MeterRegistry registry,
+            Duration retryTimeout,
+            boolean isForQueries) {
         this.isForQueries = isForQueries;
         this.bucket = new S3Bucket(location, secrets, tls, registry);
         this.retries = createRetries(retryTimeout);
@@ -142,13 +147,17 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         CompletableFuture<T> read = retries.createRequest(attempt)
                 .setHedging(readHedging, expectedBytes)
                 .sendRequest();
-        return isForQueries ? read.exceptionallyCompose(error -> CompletableFuture.failedFuture(convertRefusal(error))) : read;
+        return isForQueries
+                ? read.exceptionallyCompose(error -> CompletableFuture.failedFuture(convertRefusal(error)))
+                : read;
     }
 
     /** Keeps the errors that describe the object: it is missing, or ends before the range. */
     private static MergepoolException convertRefusal(Throwable failure) {
         MergepoolException error = GrpcErrors.toMergepoolException(failure);
-        return error.getCause() instanceof S3Exception response && response.statusCode() != RANGE_NOT_SATISFIABLE && error.getCode() != ErrorCode.UNAVAILABLE
+        return error.getCause() instanceof S3Exception response
+                        && response.statusCode() != RANGE_NOT_SATISFIABLE
+                        && error.getCode() != ErrorCode.UNAVAILABLE
                 ? new MergepoolException(ErrorCode.UNAVAILABLE, String.valueOf(error.getMessage()), error)
                 : error;
     }

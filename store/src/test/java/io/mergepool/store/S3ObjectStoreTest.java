@@ -194,8 +194,8 @@ final class S3ObjectStoreTest {
 
     @Test
     void reportsRefusedReadOfQueryAsUnavailable() {
-        StoreLocation location =
-                new StoreOptions().getLocation().toBuilder().addEndpoints(scriptedEndpoint).build();
+        StoreLocation location = new StoreOptions()
+                .getLocation().toBuilder().addEndpoints(scriptedEndpoint).build();
         try (S3ObjectStore queryStore = S3ObjectStore.createForQueries(
                 location, Secrets.generate(), TlsSettings.DISABLED, new SimpleMeterRegistry())) {
             addError(403, "AccessDenied");
