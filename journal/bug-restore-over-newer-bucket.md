@@ -14,3 +14,4 @@ server; the first draft failed on the default checksum of that tool.
 **Cost.** 16 GETs at a node's start, and a listing and a GET for each stream that exists.
 
 **Test.** `LogDamageTest.refusesToStartOnBackupThatIsMixedWithLaterObjects`, and the simulation's rolled-back record.
+`BackupRestoreTest` runs the manual's commands. It showed that they need version 2 of the CLI: version 1 lacks CRC32C by default.

@@ -23,8 +23,8 @@ class BackupRestoreTest {
 
     @Test
     void refusesBackupOverNewerBucketAndRestoresItIntoEmptyOne() throws Exception {
-        assumeTrue(
-                new ProcessBuilder("sh", "-c", "command -v aws").start().waitFor() == 0, "Needs the AWS CLI on PATH");
+        Process versionCheck = new ProcessBuilder("sh", "-c", "aws --version | grep -q ^aws-cli/2").start();
+        assumeTrue(versionCheck.waitFor() == 0, "Needs version 2 of the AWS CLI on PATH");
         List<String> scripts = readManualScripts();
         assertThat(scripts).hasSize(2);
         try (TestCluster cluster = new TestCluster(

@@ -188,7 +188,7 @@ final class FaultInjector {
                     if (simulator.drawBoolean(0.3)) {
                         slowDownStore(name, duration);
                     } else {
-                        slowDownKeys(name, duration, LogDamage.RECORD_KEY::equals);
+                        slowDownKeys(name, duration, key -> key.contains("/wal/"));
                     }
                     cluster.getNodes().stream()
                             .map(each -> each.process.getName())

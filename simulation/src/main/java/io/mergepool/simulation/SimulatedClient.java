@@ -37,12 +37,16 @@ final class SimulatedClient implements Client {
     static final long MUTATION_PART_BYTES = 800;
 
     private static final int ID_COUNT = 48;
+    private static final long MAX_BULK_IDLE_MILLIS = 1500;
 
     private final SimulatedCluster cluster;
     private final Simulator simulator;
     private final ReferenceShard reference;
     private final int writerIndex;
     private final long maxIdleMillis;
+    /** Such a client does not wait for an owner that is cut off, so it also writes just after a change of leader. */
+    private final boolean isBulkLoader;
+
     private final SimulatedProcess process;
     private final List<Function<ShardHost, CompletableFuture<Void>>> answeredRequests = new ArrayList<>();
     /** Has the columns that this client has added itself, so that batches of all widths mix. */
@@ -64,7 +68,8 @@ final class SimulatedClient implements Client {
         this.batchTable = cluster.table;
         this.mutationTable = cluster.table;
         this.writerIndex = writerIndex;
-        this.maxIdleMillis = maxIdleMillis;
+        this.isBulkLoader = simulator.drawBoolean(0.25);
+        this.maxIdleMillis = isBulkLoader ? MAX_BULK_IDLE_MILLIS : maxIdleMillis;
         this.process = new SimulatedProcess(simulator, "client");
     }
 
@@ -113,7 +118,9 @@ final class SimulatedClient implements Client {
                 .setFingerprint(++requestCount)
                 .build();
         double choice = simulator.random.nextDouble();
-        if (choice < 0.08 && !answeredRequests.isEmpty()) {
+        if (isBulkLoader) {
+            sendBatch(requestId);
+        } else if (choice < 0.08 && !answeredRequests.isEmpty()) {
             sendRequest(simulator.drawElement(answeredRequests), _ -> {});
         } else if (choice < 0.12
                 && cluster.table.schema().partitionColumnIndex().isPresent()) {
@@ -152,7 +159,7 @@ final class SimulatedClient implements Client {
     /** Tries the leader first, as a node's router does, often with an outdated idea of the shard's stream. */
     private void sendRows(byte[] rows, RequestId requestId) {
         SimulatedNode node = simulator.drawElement(List.copyOf(cluster.getNodes()));
-        if (simulator.drawBoolean(0.2)) {
+        if (simulator.drawBoolean(isBulkLoader ? 0.005 : 0.2)) {
             sendRequest(host -> host.write(reference.id, rows, requestId), _ -> reference.confirmWrite(writerIndex));
             return;
         }
