@@ -1,13 +1,16 @@
-# The repeat of an acknowledged batch was refused at the backlog bound (open)
+# The repeat of an acknowledged batch was refused at the backlog bound
 
-**Found by:** an independent model tester, with the promise check.
+Found by an independent model tester, with the promise check. Once in two runs with faults, while shards moved to a restarted
+log leader, a repeat got `RETRY_LATER` 43 ms after its acknowledgement. Nothing was lost. 1,094 immediate repeats without a
+fault had no refusal.
 
-**How it showed:** Once in two runs with faults, while shards moved to a restarted log leader, a repeat got `RETRY_LATER` 43 ms after its acknowledgement. Nothing was lost.
+**Cause.** The leader acknowledges a direct append before the owner has fetched it. At the bound the repeat has no credit and
+goes to the owner, whose ledger lacked the batch. The test forces that order and gets the same refusal; the one run on real
+nodes left no proof that it had this cause.
 
-**Cause:** Suspected, by reading: the leader acknowledges a direct append before the owner has received it, so the owner's ledger lacks the batch and `ShardWriter.admitWrite` refuses it.
+**Fix.** Before an owner answers a write with `RETRY_LATER`, it fetches all acknowledged entries, as for a read, and looks
+the request up again.
 
-**Fix:** None yet. The owner could wait for the acknowledged writes and look the request up again before it refuses.
+**Cost.** Each refusal waits for one fetch, which concurrent refusals share, and so for the stream to have a leader.
 
-**Cost:** None.
-
-**Test:** None. 1,094 immediate repeats without a fault had no refusal.
+**Test.** `RequestLedgerTest.acknowledgesRepeatOfUnfetchedDirectAppendAtBacklogBound`. It fails without the fix.

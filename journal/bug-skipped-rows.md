@@ -10,8 +10,8 @@ keys. The only shard of a statement changes nothing if it has to skip a row. A s
 evaluated again as a whole; one that has changed rows, for the skipped keys. Each evaluation replaces the record
 conditionally and has its own identity.
 
-The statement ends with `PARTLY_APPLIED`, and both row counts, if a row is still invalid, if the keys or the first time are
-unknown to this attempt, or if it reads its own table. A second evaluation would there see the first one's changes, and give
+The statement ends with `PARTLY_APPLIED`, and both row counts, if a row is still invalid, if the keys are
+[lost](bug-duplicate-attempt-ends-partly-applied.md), or if it reads its own table. A second evaluation would there see the first one's changes, and give
 values that no serial order gives. Avoiding the error altogether needs locks across shards; see [retries.md](retries.md).
 
 **Cost.** Further evaluations under conflicts, up to 100. Clients can get the new error `PARTLY_APPLIED`.

@@ -1,17 +1,19 @@
-# The repeat of a fully applied statement ends with PARTLY_APPLIED after a rename (open)
+# The repeat of a fully applied statement ended with PARTLY_APPLIED after a rename
 
 Found by an independent model tester. 0.2.0 acknowledged an `INSERT INTO staging SELECT ...` with a request id, and the table
-was renamed. After the upgrade, the repeat got PARTLY_APPLIED, where 0.2.0 returned the row count. The repeat changes no row,
-but a user who then repairs the statement by hand applies it twice.
+was renamed. After the upgrade, the repeat got `PARTLY_APPLIED`, where 0.2.0 returned the row count. A user who then repaired
+the statement by hand applied it twice. No release had it.
 
 **Cause.** 0.2.0 replaced a record by its row count only if it had staged parts, so its completed records still hold their
-changes. `RecordApplier.getTable` refuses the new name before any ledger is asked, and `UpdateExecution` commits that as the
-statement's failure. A statement of this version gets the same error if its attempt ends between its last write and
-`completeRecord`.
+changes. So does the record of an attempt that ends just after its last write. The repeat refused the table's new name before
+any ledger was asked, and committed that as the statement's failure.
 
-**Open.** No fix was attempted. Before it commits the failure, the attempt must ask each shard's ledger whether every part is
-complete, without applying anything. `Warehouse` has no such operation. Applying the record under the new name instead would
-let an incomplete statement follow a rename, which `NameChangeTest` forbids.
+**Fix.** A new shard operation returns what a ledger has of a request, under any name of the table. An attempt that a rename
+or a replaced column has stopped waits for the rename to end, and asks for each part. If all are complete, it returns their
+row count. Otherwise its `PARTLY_APPLIED` states the number of changed rows. Applying the record under the new name was
+rejected, because an incomplete statement would then follow a rename.
 
-**Test.** `UpdateExecutionTest.repeatOfFullyAppliedRecordReturnsRowCountAfterRename`, marked `@ExpectedFailure`. It uses a
-record whose last response was lost, not one that 0.2.0 stored.
+**Cost.** Such an attempt reads the catalog and its staged parts again, and makes one call to the owners for each part.
+
+**Test.** `NameChangeTest.repeatOfAppliedRecordReturnsRowCountAfterRename`, whose four statements fail without the fix, and
+`UpdateExecutionTest.repeatOfFullyAppliedRecordReturnsRowCountAfterRename`, which was an expected failure.

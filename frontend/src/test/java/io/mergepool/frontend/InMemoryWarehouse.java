@@ -2,6 +2,7 @@ package io.mergepool.frontend;
 
 import com.google.common.base.Preconditions;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -191,6 +192,13 @@ final class InMemoryWarehouse implements Warehouse {
     @Override
     public CompletableFuture<Void> dropPartitions(TableDefinition table, PartitionRange range, RequestId requestId) {
         throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public synchronized CompletableFuture<Map<Integer, ShardOutcome>> findOutcomes(
+            TableDefinition table, Set<Integer> shardIndexes, RequestId requestId) {
+        return CompletableFuture.completedFuture(
+                Maps.toMap(shardIndexes, _ -> new ShardOutcome(0, appliedRequestIds.contains(requestId), null)));
     }
 
     @Override

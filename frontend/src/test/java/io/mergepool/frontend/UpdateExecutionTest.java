@@ -1,7 +1,6 @@
 package io.mergepool.frontend;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
@@ -111,12 +110,12 @@ class UpdateExecutionTest {
                 new UpdateServices(store, new ProducerPool()),
                 requestId,
                 OptionalLong.empty(),
-                () -> new UpdateEvaluator(session, sql)
+                time -> new UpdateEvaluator(session, sql)
                         .toPlannedUpdate(StatementPlanner.planStatement(
                                 SqlParser.parseStatement(sql),
                                 new SessionCatalog(session),
                                 Collections.singletonList(new Object[0]),
-                                now)));
+                                time)));
     }
 
     private static void assertFails(ErrorCode expectedCode, Runnable call) {
@@ -165,7 +164,6 @@ class UpdateExecutionTest {
     }
 
     @Test
-    @ExpectedFailure("The repeat refuses the new table name before it asks the ledgers whether the record is applied")
     void repeatOfFullyAppliedRecordReturnsRowCountAfterRename() throws Exception {
         String sql = "INSERT INTO t (k, n) SELECT k, n + 1 FROM t";
         nextError.set(() -> new MergepoolException(ErrorCode.UNAVAILABLE, "The response was lost"));
@@ -173,8 +171,7 @@ class UpdateExecutionTest {
         assertThat(server.queryText("SELECT n FROM t")).isEqualTo("1");
         renameTable();
 
-        assertThatCode(() -> assertThat(executeUpdate(sql, REQUEST_ID)).isEqualTo(1))
-                .doesNotThrowAnyException();
+        assertThat(executeUpdate(sql, REQUEST_ID)).isEqualTo(1);
     }
 
     @Test

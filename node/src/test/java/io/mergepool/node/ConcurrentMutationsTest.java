@@ -76,6 +76,25 @@ class ConcurrentMutationsTest {
     }
 
     @Test
+    void repeatEvaluatesSkippedRowsWithTimeOfFirstAttempt() {
+        createTable(4);
+        client.execute("ALTER TABLE t ADD COLUMN at TIMESTAMP");
+        String sql = "UPDATE t SET n = n + amount, at = now() FROM bonuses b WHERE b.k = t.n";
+        group.runBeforeNextStatementRecord(() -> {
+            client.execute("UPDATE t SET n = 50 WHERE k = 3");
+            group.holdRequests("putIfMatch", "/statements/").release().completeExceptionally(new IOException("reset"));
+        });
+        assertFails(ErrorCode.UNAVAILABLE, () -> client.executeWithId("p", 1, sql));
+        assertThat(client.queryRows("SELECT k, n FROM t WHERE n <> 1")).containsExactly(List.of(3L, 50));
+        group.holdRequests("", "");
+
+        assertThat(client.executeWithId("p", 1, sql)).isEqualTo(20);
+
+        assertThat(client.queryRows("SELECT k, n FROM t WHERE n <> 1")).containsExactly(List.of(3L, 57));
+        assertThat(client.queryRows("SELECT DISTINCT at FROM t")).hasSize(1);
+    }
+
+    @Test
     void overflowOnOneShardChangesNothing() {
         createTable(1);
         String sql = "UPDATE t SET n = n + 1";

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A change checks its table's name, its columns' names and its setting where it commits. */
 @Timeout(120)
@@ -88,6 +90,28 @@ class NameChangeTest {
         }
 
         assertThat(first.queryRows("SELECT body FROM t")).containsExactly(List.of("kept"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            3 | 6 | INSERT INTO t SELECT k + 10, n FROM t
+            3 | 6 | UPDATE t SET n = n + 1
+            1 | 2 | DELETE FROM t WHERE k = 1
+            0 | 0 | TRUNCATE t
+            """)
+    void repeatOfAppliedRecordReturnsRowCountAfterRename(long expectedRowCount, long expectedSum, String sql) {
+        first.execute("CREATE TABLE t (k INT PRIMARY KEY, n INT)");
+        first.execute("INSERT INTO t VALUES (1, 1), (2, 1), (3, 1)");
+        // The record keeps its changes, as one of format version 2 does.
+        group.holdRequests("putIfMatch", "/statements/").release().completeExceptionally(new IOException("reset"));
+        assertFails(ErrorCode.UNAVAILABLE, () -> first.executeWithId("p", 1, sql));
+        group.holdRequests("", "");
+        second.execute("ALTER TABLE t RENAME TO u");
+
+        assertThat(second.executeWithId("p", 1, sql)).isEqualTo(expectedRowCount);
+
+        assertThat(first.queryRows("SELECT CAST(coalesce(sum(n), 0) AS BIGINT) FROM u"))
+                .containsExactly(List.of(expectedSum));
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.mergepool.protocol.TableAlteration;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,13 @@ public interface TableChanges {
      */
     CompletableFuture<Map<Integer, ShardOutcome>> mutateShards(
             TableDefinition table, Map<Integer, ByteString> mutationsByShard, boolean isChecked, RequestId requestId);
+
+    /**
+     * Changes nothing, and returns by shard index what each of those shards has applied of {@code requestId}, whatever the
+     * table's name is now. An outcome has no error, and counts rows only for an UPDATE or DELETE.
+     */
+    CompletableFuture<Map<Integer, ShardOutcome>> findOutcomes(
+            TableDefinition table, Set<Integer> shardIndexes, RequestId requestId);
 
     /** Returns the highest batch number of {@code producerId} that any shard has applied. */
     CompletableFuture<OptionalLong> findLastBatchNumber(TableDefinition table, String producerId);

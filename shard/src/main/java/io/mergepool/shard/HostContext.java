@@ -6,6 +6,7 @@ import io.mergepool.common.EventLoop;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.ledger.LedgerBlockCache;
+import io.mergepool.shard.ledger.SkippedKeyCache;
 import io.mergepool.shard.write.TenantPermits;
 import io.mergepool.store.RetryingStore;
 import java.time.Duration;
@@ -31,6 +32,7 @@ public final class HostContext {
     public final HostMetrics metrics;
     public final String nodeId;
     public final LedgerBlockCache ledgerBlocks;
+    public final SkippedKeyCache skippedKeys = new SkippedKeyCache();
     public final TenantPermits mutationScanPermits = new TenantPermits(this, MUTATION_SCANS_PER_TENANT);
     public final TenantPermits mutationPartPermits = new TenantPermits(this, MUTATION_PARTS_PER_TENANT);
     /** Runs background work of all shards one task at a time, so that it takes at most one core from requests. */

@@ -126,6 +126,9 @@ public interface ShardHost {
      */
     CompletableFuture<Void> checkMutation(ShardId shard, @Nullable RowMutation mutation, @Nullable RequestId requestId);
 
+    /** Changes nothing. Returns what the shard has applied of {@code requestId}, which includes all that was acknowledged. */
+    CompletableFuture<Optional<RequestOutcome>> findOutcome(ShardId shard, RequestId requestId);
+
     /**
      * Deletes the acknowledged rows in {@code range} by a change of the manifest alone, even at the backlog bound. The shard is
      * released and opened again, so its reads wait and its jobs start anew.

@@ -281,9 +281,26 @@ public final class StorageShardHost implements ShardHost {
     public CompletableFuture<Void> write(ShardId shard, byte[] encodedRows, @Nullable RequestId requestId) {
         ShardWriter.Write write = ShardWriter.Write.createWrite(
                 encodedRows, requestId == null ? null : LedgerStates.createRequest(requestId), false);
-        return submitTask(result -> {
+        CompletableFuture<Void> admission = submitTask(result -> {
             shards.getServingShard(shard).getMutationSequencer().submitWrite(write);
             HostContext.forwardOutcome(write.completion().thenAccept(_ -> {}), result);
+        });
+        // The leader acknowledges a direct append before the owner's ledger has it, so a refused write may be a repeat.
+        return admission.exceptionallyCompose(
+                error -> requestId != null && MergepoolException.hasCode(error, ErrorCode.RETRY_LATER)
+                        ? findOutcome(shard, requestId)
+                                .thenCompose(outcome ->
+                                        outcome.isPresent() ? CompletableFuture.completedFuture(null) : admission)
+                        : admission);
+    }
+
+    @Override
+    public CompletableFuture<Optional<RequestOutcome>> findOutcome(ShardId shard, RequestId requestId) {
+        return callAfterAcknowledgedWrites(shard, () -> {
+            shards.lease.checkValid();
+            return shards.getServingShard(shard)
+                    .getMutationSequencer()
+                    .findOutcome(LedgerStates.createRequest(requestId));
         });
     }
 

@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -235,6 +236,12 @@ record SimulatedWarehouse(SimulatedCluster cluster, Coroutine coroutine, Supplie
 
     @Override
     public void setRetention(long tableId, String tableName, int dayCount, long catalogVersion) {
+        throw createUnsupportedError();
+    }
+
+    @Override
+    public CompletableFuture<Map<Integer, ShardOutcome>> findOutcomes(
+            TableDefinition table, Set<Integer> shardIndexes, RequestId requestId) {
         throw createUnsupportedError();
     }
 

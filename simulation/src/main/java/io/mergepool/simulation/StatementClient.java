@@ -300,7 +300,7 @@ final class StatementClient implements Client {
                         new UpdateServices(store, new ProducerPool()),
                         requestId,
                         OptionalLong.empty(),
-                        () -> planner.apply(warehouse, getTable()))
+                        _ -> planner.apply(warehouse, getTable()))
                 .executeUpdate();
     }
 

@@ -4,6 +4,8 @@ import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static io.mergepool.simulation.ScriptedCluster.createRequestId;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
@@ -125,5 +127,29 @@ class MutationConflictTest {
                 .doesNotHaveDuplicates();
         assertThat(List.of(outcomes.getLast(), repeated))
                 .allMatch(outcome -> outcome.changedRowCount() == 40 && outcome.skippedRowCount() == 20);
+    }
+
+    @Test
+    void checkPassesStatementThatIsInvalidForRowsOfItsAppliedPart() {
+        ScriptedCluster script =
+                new ScriptedCluster(BOUND, TABLE, new RequestConfiguration(Duration.ofDays(1), 2048, 1024, 4096, 500));
+        script.upsertRows(1, LongStream.range(0, 60).filter(id -> id % 3 != 0).toArray());
+        script.upsertRows(1, LongStream.range(0, 60).filter(id -> id % 3 == 0).toArray());
+        RowMutation mutation = TABLE.createMutation(_ -> true, row -> {
+            if (row.value() > 1) {
+                throw new MergepoolException(ErrorCode.INVALID_ARGUMENT, "The value overflows");
+            }
+            return Optional.of(row.incrementValue());
+        });
+        RequestOutcome firstPart = script.simulator.waitForResult(
+                script.owner.host.mutate(SHARD, mutation, false, createRequestId("p", 1)));
+        assertThat(firstPart.isComplete()).isFalse();
+
+        CompletableFuture<Void> repeat = script.owner.host.checkMutation(SHARD, mutation, createRequestId("p", 1));
+        CompletableFuture<Void> other = script.owner.host.checkMutation(SHARD, mutation, createRequestId("p", 2));
+        script.simulator.advanceTime(Duration.ofSeconds(1));
+
+        assertThat(repeat).isCompleted();
+        assertThat(other).isCompletedExceptionally();
     }
 }

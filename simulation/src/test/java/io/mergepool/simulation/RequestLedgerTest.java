@@ -4,12 +4,19 @@ import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static io.mergepool.simulation.ScriptedCluster.createRequestId;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.protocol.DirectAppend;
 import io.mergepool.protocol.RequestId;
+import io.mergepool.shard.ledger.LedgerStates;
+import io.mergepool.shard.wal.GroupLog;
 import io.mergepool.shard.write.BacklogBound;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RequestLedgerTest {
@@ -54,6 +61,35 @@ class RequestLedgerTest {
 
         assertThat(script.queryRows()).containsOnlyKeys(2L);
         assertThat(script.getManifest().getLedger().getRequestRunsList()).anyMatch(run -> run.getTier() == 1);
+    }
+
+    @Test
+    void acknowledgesRepeatOfUnfetchedDirectAppendAtBacklogBound() {
+        ScriptedCluster bounded = new ScriptedCluster(new BacklogBound(100, 1L << 32, 10_000));
+        bounded.simulator.advanceTime(Duration.ofSeconds(1));
+        byte[] rows = BatchCodec.encode(bounded.createUpserts(1, 0));
+        DirectAppend append = DirectAppend.newBuilder()
+                .setTableId(SHARD.getTableId())
+                .setProducer(LedgerStates.createRequest(createRequestId("p", 1)))
+                .addPieces(GroupLog.createPiece(0, rows))
+                .build();
+        assertThat(bounded.simulator
+                        .waitForResult(bounded.owner.host.appendDirectly(0, append))
+                        .getDeclinedShardIndexesList())
+                .isEmpty();
+
+        // No time passes, so the owner handles these three before its next fetch. The first fills the backlog.
+        var _ = bounded.owner.host.write(
+                SHARD,
+                BatchCodec.encode(
+                        bounded.createUpserts(1, LongStream.rangeClosed(1, 100).toArray())),
+                null);
+        CompletableFuture<Void> repeat = bounded.owner.host.write(SHARD, rows, createRequestId("p", 1));
+        CompletableFuture<Void> newBatch = bounded.owner.host.write(SHARD, rows, createRequestId("p", 2));
+        bounded.simulator.advanceTime(Duration.ofSeconds(1));
+
+        assertThat(repeat).isCompleted();
+        assertThat(newBatch.exceptionNow()).matches(error -> MergepoolException.hasCode(error, ErrorCode.RETRY_LATER));
     }
 
     /** Sends 1,000 upserts of {@code rowId} and waits for their flush. */

@@ -118,13 +118,13 @@ public final class StatementCache {
                         () -> StatementPlanner.describeStatement(statement, new SessionCatalog(session), parameters)));
     }
 
-    private StatementPlan planStatement(Session session, String sql, List<@Nullable Object[]> parameterRows) {
+    private StatementPlan planStatement(
+            Session session, String sql, List<@Nullable Object[]> parameterRows, Instant time) {
         ParsedStatement statement = parseStatement(session, sql);
         return runPlanningStep(
                 session,
                 sql,
-                () -> StatementPlanner.planStatement(
-                        statement, new SessionCatalog(session), parameterRows, readCurrentTime()));
+                () -> StatementPlanner.planStatement(statement, new SessionCatalog(session), parameterRows, time));
     }
 
     private StatementPlan.Query planQuery(Session session, String sql, @Nullable Object[] parameters) {
@@ -135,8 +135,8 @@ public final class StatementCache {
             return runPlanningStep(
                     session, sql, () -> template.get().planQuery(catalog, parameters, readCurrentTime()));
         }
-        StatementPlan.Query plan =
-                (StatementPlan.Query) planStatement(session, sql, Collections.singletonList(parameters));
+        StatementPlan.Query plan = (StatementPlan.Query)
+                planStatement(session, sql, Collections.singletonList(parameters), readCurrentTime());
         if (parameters.length > 0 && (template == null || template.isPresent())) {
             templates.put(key, QueryTemplate.tryCreate(parseStatement(session, sql), catalog, parameters));
         }
@@ -239,8 +239,8 @@ public final class StatementCache {
                                                 : Fingerprints.identifyStatement(
                                                         requestId, sql, parameterRows, uint64Indexes),
                                         CallAuthenticator.getCaller().findAttemptNumber(),
-                                        () -> new UpdateEvaluator(session, sql)
-                                                .toPlannedUpdate(planStatement(session, sql, parameterRows)))
+                                        time -> new UpdateEvaluator(session, sql)
+                                                .toPlannedUpdate(planStatement(session, sql, parameterRows, time)))
                                 .executeUpdate()));
     }
 

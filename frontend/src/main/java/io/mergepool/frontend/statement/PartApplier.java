@@ -54,8 +54,13 @@ final class PartApplier implements AutoCloseable {
         return this;
     }
 
+    /** Returns the id under which the shards know the part with {@code partIndex}. */
+    RequestId identifyPart(int partIndex) {
+        return Fingerprints.identifyPart(requestId, partIndex);
+    }
+
     void writePart(RowBatch rows) {
-        RequestId partId = Fingerprints.identifyPart(requestId, partCount++);
+        RequestId partId = identifyPart(partCount++);
         callWithRetries(() -> session.writeRows(table, rows, partId).join());
         recordProgress();
     }
@@ -78,7 +83,7 @@ final class PartApplier implements AutoCloseable {
      * @param isAtomic whether a shard changes no row if it has to skip one
      */
     long applyMutation(ByteString encodedMutation, boolean isAtomic, SkippedRows skippedRows) {
-        RequestId partId = Fingerprints.identifyPart(requestId, partCount++);
+        RequestId partId = identifyPart(partCount++);
         Map<Integer, ByteString> remainingMutations = new TreeMap<>(MutationCodec.splitByShard(
                 table, MutationCodec.parseMessage(MutationMessage.parser(), encodedMutation)));
         Map<Integer, Long> rowCountsByShard = new HashMap<>();

@@ -1,5 +1,8 @@
 package io.mergepool.frontend.statement;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
@@ -7,16 +10,19 @@ import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.format.key.KeyCodec;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
+import io.mergepool.protocol.MutationMessage;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.StatementRecord;
 import io.mergepool.query.Session;
 import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.StaleNameException;
 import io.mergepool.query.TableDefinition;
-import io.mergepool.query.value.SqlErrors;
+import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +46,7 @@ record RecordApplier(
                 changeDefinition(
                         record, () -> session.warehouse().dropTable(record.getTableId(), record.getTableName()));
             case DROPPED_PARTITIONS -> {
-                session.warehouse()
-                        .dropPartitions(getTable(record), record.getDroppedPartitions(), requestId)
-                        .join();
+                dropPartitions(record);
                 yield 0;
             }
             case RETENTION -> {
@@ -90,6 +94,29 @@ record RecordApplier(
         }
     }
 
+    private void dropPartitions(StatementRecord record) {
+        TableDefinition table = getTable(record);
+        try {
+            checkName(table, record);
+            session.warehouse()
+                    .dropPartitions(table, record.getDroppedPartitions(), requestId)
+                    .join();
+        } catch (RuntimeException error) {
+            if (requestId == null
+                    || !isStopped(error)
+                    || !findOutcomes(
+                                    record,
+                                    MutationCodec.copyToShards(table, ByteString.EMPTY)
+                                            .keySet(),
+                                    requestId)
+                            .values()
+                            .stream()
+                            .allMatch(ShardOutcome::isComplete)) {
+                throw error;
+            }
+        }
+    }
+
     private long changeRows(StatementRecord record) {
         // The warehouse refuses a change if one of these names now belongs to another column.
         TableDefinition table = record.getColumnNamesCount() == 0
@@ -97,7 +124,15 @@ record RecordApplier(
                 : getTable(record).renameColumns(record.getColumnNamesList());
         try (PartApplier applier =
                 new PartApplier(session, table, services.producers(), requestId).requireCompletion()) {
-            return applyParts(record, applier);
+            try {
+                checkName(table, record);
+                return applyParts(record, applier);
+            } catch (RuntimeException error) {
+                if (!isStopped(error)) {
+                    throw error;
+                }
+                return confirmParts(record, table, applier, GrpcErrors.toMergepoolException(error));
+            }
         } catch (RuntimeException cause) {
             MergepoolException error = GrpcErrors.toMergepoolException(cause);
             // A write fails for good, as by a producer of format version 1, only if no shard has applied it.
@@ -110,17 +145,86 @@ record RecordApplier(
     /** This node's copy of the catalog may be older than the record, so only the current one proves a drop or a rename. */
     private TableDefinition getTable(StatementRecord record) {
         Predicate<TableDefinition> isTarget = table -> table.tableId() == record.getTableId();
-        TableDefinition target = session.warehouse()
+        return session.warehouse()
                 .findTable(session.tenantName(), record.getTableName())
                 .filter(isTarget)
                 .or(() -> session.warehouse().listTables(session.tenantName()).stream()
                         .filter(isTarget)
                         .findAny())
-                .orElseThrow(() -> SqlErrors.createTableNotFound(record.getTableName()));
-        if (!Identifiers.isSameName(target.name(), record.getTableName())) {
+                .orElseThrow(() -> new MergepoolException(
+                        ErrorCode.NOT_FOUND,
+                        "Table %s was dropped after the statement began. A new table of that name needs a new request"
+                                .formatted(record.getTableName())));
+    }
+
+    private static void checkName(TableDefinition table, StatementRecord record) {
+        if (!Identifiers.isSameName(table.name(), record.getTableName())) {
             throw StaleNameException.createRenamedError(record.getTableName());
         }
-        return target;
+    }
+
+    /** Returns whether {@code error} means that no attempt can apply any more of the record. */
+    private static boolean isStopped(RuntimeException error) {
+        return ShardOutcome.requireRepeat(GrpcErrors.toMergepoolException(error))
+                        .getCode()
+                == ErrorCode.PARTLY_APPLIED;
+    }
+
+    private Map<Integer, ShardOutcome> findOutcomes(
+            StatementRecord record, Set<Integer> shardIndexes, RequestId partId) {
+        TableDefinition table = getTable(record);
+        // The lookup waits for a pending rename, and so for the attempts that still run under the old name.
+        var _ = session.warehouse().findTable(session.tenantName(), table.name());
+        return session.warehouse().findOutcomes(table, shardIndexes, partId).join();
+    }
+
+    /**
+     * Returns the number of changed rows if the shards' ledgers have every part of {@code record}, since another attempt may have
+     * applied it before {@code cause} arose. Otherwise throws PARTLY_APPLIED with that number.
+     */
+    private long confirmParts(
+            StatementRecord record, TableDefinition table, PartApplier applier, MergepoolException cause) {
+        StatementRecord.Changes changes = record.getChanges();
+        long rowCount = changes.getEarlierRowCount();
+        skippedRows.clearRowCount();
+        try (MemoryReservation memory = session.memory().createReservation(session.tenantName(), MemoryUse.STATEMENT)) {
+            for (int index = 0; index < Math.max(1, changes.getPartCount()); index++) {
+                int partIndex = index;
+                Multiset<Integer> shardIndexes = listShardIndexes(
+                        table, changes, applier.callWithRetries(() -> readPart(changes, partIndex, memory)));
+                Map<Integer, ShardOutcome> outcomes = applier.callWithRetries(
+                        () -> findOutcomes(record, shardIndexes.elementSet(), applier.identifyPart(partIndex)));
+                for (Map.Entry<Integer, ShardOutcome> entry : outcomes.entrySet()) {
+                    ShardOutcome outcome = entry.getValue();
+                    if (changes.getIsMutation()) {
+                        rowCount += outcome.changedRowCount();
+                        skippedRows.addRowCount(outcome.skippedRowCount());
+                        skippedRows.addKeys(outcome.skippedKeys());
+                    } else if (outcome.isComplete()) {
+                        rowCount += shardIndexes.count(entry.getKey());
+                    }
+                }
+                if (!outcomes.values().stream().allMatch(ShardOutcome::isComplete)) {
+                    throw new MergepoolException(
+                            ErrorCode.PARTLY_APPLIED,
+                            "%s: row_count=%d"
+                                    .formatted(ShardOutcome.requireRepeat(cause).getMessage(), rowCount),
+                            cause);
+                }
+            }
+        }
+        return rowCount;
+    }
+
+    /** Returns the shards that {@code part} is sent to: for an INSERT, once for each row. */
+    private static Multiset<Integer> listShardIndexes(
+            TableDefinition table, StatementRecord.Changes changes, ByteString part) {
+        return HashMultiset.create(
+                changes.getIsMutation()
+                        ? MutationCodec.splitByShard(table, MutationCodec.parseMessage(MutationMessage.parser(), part))
+                                .keySet()
+                        : Ints.asList(new KeyCodec(table.schema())
+                                .computeShardIndexes(BatchCodec.decode(part.toByteArray()), table.shardCount())));
     }
 
     private long applyParts(StatementRecord record, PartApplier applier) {

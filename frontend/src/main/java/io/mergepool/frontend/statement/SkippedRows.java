@@ -7,7 +7,7 @@ import java.util.Set;
 
 /**
  * The rows to which one evaluation of an UPDATE or DELETE could not be applied, because writes changed them after the check.
- * Every attempt learns the same count. Only the attempt that a shard answered first learns keys.
+ * Every attempt learns the same count, and the keys that the owners still have.
  */
 final class SkippedRows {
     /** Allows fewer keys than the count at which a shard stops counting. */
@@ -21,6 +21,10 @@ final class SkippedRows {
 
     void addRowCount(int addedCount) {
         rowCount += addedCount;
+    }
+
+    void clearRowCount() {
+        rowCount = 0;
     }
 
     void addKeys(List<ByteString> addedKeys) {

@@ -17,7 +17,9 @@ import io.mergepool.store.StoredMessages;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -89,6 +91,11 @@ public final class StatementStore {
         return StatementRecord.newBuilder()
                 .setAttemptId(new UUID(random.nextLong(), random.nextLong()).toString())
                 .setExpiryMillis(clock.millis() + RETENTION.toMillis());
+    }
+
+    /** Returns a value for now(). */
+    Instant readCurrentTime() {
+        return clock.instant().truncatedTo(ChronoUnit.MICROS);
     }
 
     boolean isExpired(StatementRecord record) {

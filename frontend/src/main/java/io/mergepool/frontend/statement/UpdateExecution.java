@@ -2,19 +2,22 @@ package io.mergepool.frontend.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.format.Column;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.StatementRecord;
 import io.mergepool.query.Session;
 import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.StaleNameException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +35,12 @@ public final class UpdateExecution {
     private static final int MAX_EVALUATION_COUNT = 100;
     private static final Duration CONFLICT_RETRY_AFTER = Duration.ofMillis(200);
 
+    private static final String NOT_REPEATABLE_MESSAGE = "it cannot evaluate them again";
+
     private final Session session;
     private final UpdateServices services;
     private final @Nullable RequestId requestId;
-    private final Supplier<PlannedUpdate> planner;
+    private final Function<Instant, PlannedUpdate> planner;
     private final StatementDecision decision;
     private final RecordEvaluator evaluator;
     private final @Nullable ProducerNumbers producerNumbers;
@@ -51,13 +56,14 @@ public final class UpdateExecution {
     /**
      * @param requestId has the statement's fingerprint
      * @param attemptNumber higher for each attempt that the client sends later
+     * @param planner takes the value of now()
      */
     public UpdateExecution(
             Session session,
             UpdateServices services,
             @Nullable RequestId requestId,
             OptionalLong attemptNumber,
-            Supplier<PlannedUpdate> planner) {
+            Function<Instant, PlannedUpdate> planner) {
         this.session = session;
         this.services = services;
         this.requestId = requestId;
@@ -94,10 +100,11 @@ public final class UpdateExecution {
     /** Returns the committed record, or throws an error after which the statement has changed nothing. */
     private StatementRecord decideStatement() {
         for (int planCount = 1; ; planCount++) {
+            Instant time = services.store().readCurrentTime();
             PlannedUpdate update;
             StatementRecord.Builder proposal;
             try {
-                update = planner.get();
+                update = planner.apply(time);
                 if (requestId != null && update instanceof PlannedUpdate.Insert insert) {
                     // This reads the catalog while the record is being read.
                     evaluator.confirmTable(insert.table());
@@ -123,6 +130,9 @@ public final class UpdateExecution {
             if (requestId != null && session.cancellationCheck().getAsBoolean()) {
                 services.store().deleteParts(proposal.getChanges());
                 session.checkNotCancelled();
+            }
+            if (update instanceof PlannedUpdate.Mutation) {
+                proposal.getChangesBuilder().setTimeMicros(ChronoUnit.MICROS.between(Instant.EPOCH, time));
             }
             return commitProposal(update, proposal);
         }
@@ -210,35 +220,62 @@ public final class UpdateExecution {
      * needs the time of the first one, and must not see the {@code rowCount} rows that are changed.
      */
     private StatementRecord decideSkippedRows(StatementRecord record, long rowCount, SkippedRows skippedRows) {
-        if (!(proposedUpdate instanceof PlannedUpdate.Mutation mutation)
-                || !proposedAttemptId.equals(record.getAttemptId())
-                || mutation.readsOwnTable()
-                || !skippedRows.hasAllKeys()
-                || hasReachedConflictLimit()) {
-            return decision.commitRecord(createFailure(record, rowCount, skippedRows, "it cannot evaluate them again"));
+        if (!skippedRows.hasAllKeys() || hasReachedConflictLimit()) {
+            return decision.commitRecord(createFailure(record, rowCount, skippedRows, NOT_REPEATABLE_MESSAGE));
         }
-        Function<RuntimeException, StatementRecord.Builder> toFailure = error -> createFailure(
-                record,
-                rowCount,
-                skippedRows,
-                String.valueOf(GrpcErrors.toMergepoolException(error).getMessage()));
+        PlannedUpdate.Mutation mutation;
         StatementRecord.Builder proposal;
-        try (PartApplier retries = new PartApplier(session, mutation.table(), services.producers(), requestId)) {
-            retries.recordProgress();
-            proposal = retries.callWithRetries(() -> {
-                try {
-                    return evaluator.evaluateSkippedRows(mutation, rowCount, skippedRows.getKeys());
-                } catch (RuntimeException error) {
-                    if (GrpcErrors.toMergepoolException(error).getCode().isRetriable()) {
-                        throw error;
-                    }
-                    return toFailure.apply(error);
-                }
-            });
-        } catch (RuntimeException error) {
-            proposal = toFailure.apply(error);
+        try {
+            mutation = getPlan(record);
+            proposal = evaluateSkippedRows(mutation, rowCount, skippedRows);
+        } catch (RuntimeException cause) {
+            MergepoolException error = GrpcErrors.toMergepoolException(cause);
+            if (requestId != null && error.getCode().isRetriable()) {
+                // The record stays, so a repeat continues here.
+                throw error;
+            }
+            return decision.commitRecord(
+                    createFailure(record, rowCount, skippedRows, String.valueOf(error.getMessage())));
+        }
+        if (record.getChanges().hasTimeMicros()) {
+            proposal.getChangesBuilder().setTimeMicros(record.getChanges().getTimeMicros());
         }
         return commitProposal(mutation, proposal);
+    }
+
+    /** Returns the plan of {@code record}, which another attempt may have made, if it can be evaluated for skipped rows. */
+    private PlannedUpdate.Mutation getPlan(StatementRecord record) {
+        PlannedUpdate update = proposedAttemptId.equals(record.getAttemptId()) ? proposedUpdate : null;
+        if (update == null && record.getChanges().hasTimeMicros()) {
+            update = planner.apply(Instant.EPOCH.plus(record.getChanges().getTimeMicros(), ChronoUnit.MICROS));
+        }
+        if (update instanceof PlannedUpdate.Mutation mutation
+                && !mutation.readsOwnTable()
+                && mutation.table().tableId() == record.getTableId()
+                && Lists.transform(mutation.table().schema().columns(), Column::name)
+                        .equals(record.getColumnNamesList())) {
+            return mutation;
+        }
+        throw new MergepoolException(ErrorCode.PARTLY_APPLIED, NOT_REPEATABLE_MESSAGE);
+    }
+
+    /** Waits out retriable errors as the application of a part does. */
+    private StatementRecord.Builder evaluateSkippedRows(
+            PlannedUpdate.Mutation mutation, long rowCount, SkippedRows skippedRows) {
+        try (PartApplier retries = new PartApplier(session, mutation.table(), services.producers(), requestId)) {
+            retries.recordProgress();
+            return retries.callWithRetries(() -> {
+                try {
+                    return evaluator.evaluateSkippedRows(mutation, rowCount, skippedRows.getKeys());
+                } catch (RuntimeException cause) {
+                    MergepoolException error = GrpcErrors.toMergepoolException(cause);
+                    throw error.getCode().isRetriable()
+                            ? error
+                            : new MergepoolException(
+                                    ErrorCode.PARTLY_APPLIED, String.valueOf(error.getMessage()), error);
+                }
+            });
+        }
     }
 
     private StatementRecord.Builder createFailure(

@@ -32,6 +32,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -227,6 +228,17 @@ public final class GroupWarehouse implements Warehouse {
                                                 ? ShardOperation.Builder::setCheckedMutation
                                                 : ShardOperation.Builder::setMutation),
                                 requestId))
+                .thenApply(results -> Maps.transformValues(results, ShardErrors::getOutcome));
+    }
+
+    @Override
+    public CompletableFuture<Map<Integer, ShardOutcome>> findOutcomes(
+            TableDefinition table, Set<Integer> shardIndexes, RequestId requestId) {
+        return router.executeOperations(
+                        table,
+                        copyOperation(
+                                ShardOperation.newBuilder().setOutcomeRequestId(requestId), List.copyOf(shardIndexes)),
+                        null)
                 .thenApply(results -> Maps.transformValues(results, ShardErrors::getOutcome));
     }
 

@@ -21,6 +21,7 @@ import io.mergepool.protocol.ShardResult;
 import io.mergepool.protocol.ShardResults;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.shard.ShardHost;
+import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.storage.scan.RowMutation;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,6 +95,12 @@ public final class LocalShardOwner implements ShardOwner {
                                 ? host.checkMutation(shard, null, requestId)
                                 : checkMutation(shard, operation.getCheck(), requestId))
                         .thenApply(_ -> ShardResult.getDefaultInstance());
+            case OUTCOME_REQUEST_ID ->
+                host.findOutcome(shard, operation.getOutcomeRequestId())
+                        .thenApply(outcome -> outcome.map(LocalShardOwner::createResult)
+                                .orElse(ShardResult.newBuilder()
+                                        .setHasNextPart(true)
+                                        .build()));
             case PRODUCER_ID ->
                 host.findLastBatchNumber(shard, operation.getProducerId())
                         .thenApply(batchNumber -> ShardResult.newBuilder()
@@ -142,12 +149,16 @@ public final class LocalShardOwner implements ShardOwner {
     private CompletableFuture<ShardResult> applyMutation(
             ShardId shard, ByteString encodedMutation, boolean isChecked, @Nullable RequestId requestId) {
         return runMutation(shard, encodedMutation, mutation -> host.mutate(shard, mutation, isChecked, requestId))
-                .thenApply(outcome -> ShardResult.newBuilder()
-                        .setChangedRowCount(outcome.changedRowCount())
-                        .setHasNextPart(!outcome.isComplete())
-                        .setSkippedRowCount(outcome.skippedRowCount())
-                        .addAllSkippedKeys(outcome.skippedKeys())
-                        .build());
+                .thenApply(LocalShardOwner::createResult);
+    }
+
+    private static ShardResult createResult(RequestOutcome outcome) {
+        return ShardResult.newBuilder()
+                .setChangedRowCount(outcome.changedRowCount())
+                .setHasNextPart(!outcome.isComplete())
+                .setSkippedRowCount(outcome.skippedRowCount())
+                .addAllSkippedKeys(outcome.skippedKeys())
+                .build();
     }
 
     /** An UPDATE must copy every column of the shard, also one that this node's catalog does not show yet. */

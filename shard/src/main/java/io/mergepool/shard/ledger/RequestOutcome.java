@@ -35,6 +35,10 @@ public record RequestOutcome(
                 List.of());
     }
 
+    public RequestOutcome withSkippedKeys(List<ByteString> keys) {
+        return new RequestOutcome(changedRowCount, resumeKey, skippedRowCount, keys);
+    }
+
     long toLedgerValue() {
         return changedRowCount | (long) skippedRowCount << CHANGED_ROW_COUNT_BITS;
     }

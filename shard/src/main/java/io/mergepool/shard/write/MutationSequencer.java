@@ -149,13 +149,32 @@ public final class MutationSequencer {
     public CompletableFuture<Void> checkMutation(
             @Nullable RowMutation mutation, @Nullable ProducerState request, Supplier<ShardSnapshot> snapshots) {
         CompletableFuture<RequestOutcome> result = new CompletableFuture<>();
-        findProgress(request == null ? null : new RequestLookup(request), result, _ -> {
+        findProgress(request == null ? null : new RequestLookup(request), result, progress -> {
             if (!writer.refuseWrite(result)) {
+                // All rows were checked before the first part, and the statement may be invalid for those that it has
+                // changed.
                 HostContext.forwardOutcome(
-                        checkRows(mutation, snapshots).thenApply(_ -> new RequestOutcome(0)), result);
+                        checkRows(progress == null ? mutation : null, snapshots).thenApply(_ -> new RequestOutcome(0)),
+                        result);
             }
         });
         return result.thenRun(() -> {});
+    }
+
+    /** See {@link io.mergepool.shard.ShardHost#findOutcome}. */
+    public CompletableFuture<Optional<RequestOutcome>> findOutcome(ProducerState request) {
+        CompletableFuture<RequestOutcome> completeOutcome = new CompletableFuture<>();
+        CompletableFuture<Optional<RequestOutcome>> result = new CompletableFuture<>();
+        HostContext.forwardOutcome(completeOutcome.thenApply(Optional::of), result);
+        findProgress(
+                new RequestLookup(request),
+                completeOutcome,
+                progress -> HostContext.forwardOutcome(
+                        progress == null
+                                ? CompletableFuture.completedFuture(Optional.empty())
+                                : writer.completeAfterWrites(Optional.of(progress)),
+                        result));
+        return result;
     }
 
     private CompletableFuture<Void> checkRows(@Nullable RowMutation mutation, Supplier<ShardSnapshot> snapshots) {
@@ -205,7 +224,10 @@ public final class MutationSequencer {
         }
         if (outcome != null && outcome.isComplete()) {
             context.metrics.duplicateWrites.increment();
-            HostContext.forwardOutcome(writer.completeAfterWrites(outcome), completion);
+            HostContext.forwardOutcome(
+                    writer.completeAfterWrites(outcome.withSkippedKeys(context.skippedKeys.getKeys(
+                            shard.getManifest(), requireNonNull(lookup).getRequest()))),
+                    completion);
         } else {
             continuation.accept(outcome);
         }
@@ -456,7 +478,9 @@ public final class MutationSequencer {
                         .build();
         ShardWriter.Write write = ShardWriter.Write.createWrite(changes.encodedRows(), request, true);
         HostContext.forwardOutcome(write.completion().thenApply(_ -> outcome), statement.completion);
-        admitWrite(write);
+        if (admitWrite(write) && request != null) {
+            context.skippedKeys.addKeys(shard.getManifest(), request, changes.skippedKeys());
+        }
     }
 
     private void repeatEvaluation(Statement statement) {
