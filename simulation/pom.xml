@@ -26,5 +26,9 @@
       <groupId>io.mergepool</groupId>
       <artifactId>mergepool-executor</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.mergepool</groupId>
+      <artifactId>mergepool-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

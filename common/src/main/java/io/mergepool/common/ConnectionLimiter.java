@@ -32,7 +32,7 @@ final class ConnectionLimiter extends ServerTransportFilter implements ServerInt
     private static final Attributes.Key<Connection> CONNECTION_KEY = Attributes.Key.create("connection");
 
     /** gRPC calls transportReady while it handles the first SETTINGS frame, and does not pass the channel. */
-    private static final ScopedValue<Channel> CHANNEL = ScopedValue.newInstance();
+    private static final ScopedValue<ChannelHandlerContext> CONTEXT = ScopedValue.newInstance();
 
     private static final class Connection {
         final Channel channel;
@@ -68,7 +68,7 @@ final class ConnectionLimiter extends ServerTransportFilter implements ServerInt
                     @Override
                     public void onSettingsRead(ChannelHandlerContext context, Http2Settings settings)
                             throws Http2Exception {
-                        ScopedValue.where(CHANNEL, context.channel()).call(() -> {
+                        ScopedValue.where(CONTEXT, context).call(() -> {
                             super.onSettingsRead(context, settings);
                             return settings;
                         });
@@ -78,12 +78,15 @@ final class ConnectionLimiter extends ServerTransportFilter implements ServerInt
 
     @Override
     public synchronized Attributes transportReady(Attributes attributes) {
-        Connection connection = new Connection(CHANNEL.get());
+        Connection connection = new Connection(CONTEXT.get().channel());
         (hasFreeSlot() ? anonymousConnections : waitingConnections).add(connection);
         if (waitingConnections.size() > MAX_WAITING_CONNECTION_COUNT) {
             closeConnection(waitingConnections.getFirst());
         }
-        return attributes.toBuilder().set(CONNECTION_KEY, connection).build();
+        return attributes.toBuilder()
+                .set(CONNECTION_KEY, connection)
+                .set(ClientPinger.KEY, ClientPinger.attachPinger(CONTEXT.get()))
+                .build();
     }
 
     @Override

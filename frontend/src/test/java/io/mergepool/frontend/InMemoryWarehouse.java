@@ -84,6 +84,11 @@ final class InMemoryWarehouse implements Warehouse {
             }
 
             @Override
+            public long getCatalogVersion() {
+                return 0;
+            }
+
+            @Override
             public void checkToken() {}
 
             @Override
@@ -102,6 +107,7 @@ final class InMemoryWarehouse implements Warehouse {
 
     @Override
     public synchronized void createTable(
+            long definitionId,
             String tenantName,
             String tableName,
             long tableId,
@@ -116,12 +122,12 @@ final class InMemoryWarehouse implements Warehouse {
     }
 
     @Override
-    public void alterTable(long tableId, String tableName, TableAlteration alteration) {
+    public void alterTable(long definitionId, long tableId, String tableName, TableAlteration alteration) {
         throw new UnsupportedOperationException();
     }
 
     @Override
-    public synchronized void dropTable(long tableId, String tableName) {
+    public synchronized void dropTable(long definitionId, long tableId, String tableName) {
         tables.values().removeIf(table -> table.tableId() == tableId);
         rowsByTableId.remove(tableId);
     }
@@ -179,13 +185,17 @@ final class InMemoryWarehouse implements Warehouse {
                 Runnable::run);
     }
 
+    /** No attempt is late here. */
+    @Override
+    public void fenceDefinition(long definitionId) {}
+
     @Override
     public long readCatalogVersion(TableDefinition table) {
         throw new UnsupportedOperationException();
     }
 
     @Override
-    public void setRetention(long tableId, String tableName, int dayCount, long catalogVersion) {
+    public void setRetention(long definitionId, long tableId, String tableName, int dayCount, long catalogVersion) {
         throw new UnsupportedOperationException();
     }
 

@@ -110,6 +110,7 @@ class UpdateExecutionTest {
                 new UpdateServices(store, new ProducerPool()),
                 requestId,
                 OptionalLong.empty(),
+                () -> CompletableFuture.completedFuture(null),
                 time -> new UpdateEvaluator(session, sql)
                         .toPlannedUpdate(StatementPlanner.planStatement(
                                 SqlParser.parseStatement(sql),
@@ -265,6 +266,26 @@ class UpdateExecutionTest {
         }
     }
 
+    /** The warehouse has the id as format version 2 stored it. That version kept a record of this statement for a day. */
+    @Test
+    void expiredIdOfFormatVersion2StartsNewInsertOfQuery() throws Exception {
+        server.warehouse.appliedRequestIds.add(REQUEST_ID);
+
+        executeUpdate("INSERT INTO t (k, n) SELECT k, n + 1 FROM t", REQUEST_ID);
+
+        assertThat(server.queryText("SELECT n FROM t")).isEqualTo("1");
+    }
+
+    @Test
+    @ExpectedFailure("Format version 2 stored neither a record of this statement nor the time of its id")
+    void expiredIdOfFormatVersion2StartsNewUpdate() throws Exception {
+        server.warehouse.appliedRequestIds.add(REQUEST_ID);
+
+        executeUpdate("UPDATE t SET n = n + 1", REQUEST_ID);
+
+        assertThat(server.queryText("SELECT n FROM t")).isEqualTo("1");
+    }
+
     @Test
     void abandonedAttemptWithoutNumberStaysAbortedIfItsCallIsCancelled() throws Exception {
         failStatementAndRemoveTheCause();
@@ -276,7 +297,8 @@ class UpdateExecutionTest {
     }
 
     @Test
-    @ExpectedFailure("Without attempt_number, a late attempt cannot be told from a request that is sent again")
+    @ExpectedFailure(
+            "Without attempt_number, a late attempt whose call stays open cannot be told from a request that is sent again")
     void abandonedAttemptWithoutNumberStaysAborted() throws Exception {
         failStatementAndRemoveTheCause();
 

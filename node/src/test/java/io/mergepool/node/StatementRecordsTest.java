@@ -2,9 +2,11 @@ package io.mergepool.node;
 
 import static io.mergepool.node.TestGroup.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -117,6 +119,30 @@ class StatementRecordsTest {
                 .forEach(client::execute));
 
         assertFails(ErrorCode.NOT_FOUND, () -> client.execute("UPDATE t SET n = n + 1"));
+        assertThat(client.queryRows("SELECT n FROM t")).containsExactly(List.of(0));
+    }
+
+    @Test
+    void updateFailsWhileStoreOutageLasts() {
+        group.runAfterNextStatementRecord(() -> group.disconnectedNodeNames.add("a"));
+
+        assertThatThrownBy(() -> client.executeWithId("p", 1, "UPDATE t SET n = n + 1"))
+                .hasMessageContaining("no valid lease")
+                .matches(error -> MergepoolException.hasCode(error, ErrorCode.UNAVAILABLE));
+    }
+
+    @Test
+    void unappliedStatementStaysBoundToItsDroppedTable() {
+        String sql = "UPDATE t SET n = n + 1";
+        group.runAfterNextStatementRecord(() -> Stream.of(
+                        "DROP TABLE t", "CREATE TABLE t (k BIGINT PRIMARY KEY, n INT)", "INSERT INTO t VALUES (1, 0)")
+                .forEach(client::execute));
+
+        for (int attemptIndex = 0; attemptIndex < 2; attemptIndex++) {
+            assertThatThrownBy(() -> client.executeWithId("p", 1, sql))
+                    .hasMessageContaining("dropped after the statement began")
+                    .matches(error -> MergepoolException.hasCode(error, ErrorCode.NOT_FOUND));
+        }
         assertThat(client.queryRows("SELECT n FROM t")).containsExactly(List.of(0));
     }
 

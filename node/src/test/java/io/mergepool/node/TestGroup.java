@@ -54,6 +54,7 @@ final class TestGroup implements AutoCloseable {
     private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
 
     private final AtomicReference<Runnable> statementRecordAction = new AtomicReference<>();
+    private final AtomicReference<Runnable> storedRecordAction = new AtomicReference<>();
     private volatile StoreGate gate = new StoreGate("", "");
     private Path directory;
     private MergepoolClient admin;
@@ -151,6 +152,11 @@ final class TestGroup implements AutoCloseable {
         statementRecordAction.set(action);
     }
 
+    /** Runs {@code action} when the next statement's record is stored, before its attempt applies it. */
+    void runAfterNextStatementRecord(Runnable action) {
+        storedRecordAction.set(action);
+    }
+
     /** Replaces the previous gate. */
     StoreGate holdRequests(String methodName, String keyPart) {
         gate = new StoreGate(methodName, keyPart);
@@ -173,6 +179,13 @@ final class TestGroup implements AutoCloseable {
             if (method.getName().equals("putIfAbsent")
                     && arguments[0].toString().contains("/statements/")) {
                 Optional.ofNullable(statementRecordAction.getAndSet(null)).ifPresent(Runnable::run);
+                Runnable laterAction = storedRecordAction.getAndSet(null);
+                if (laterAction != null) {
+                    CompletableFuture<?> response = (CompletableFuture<?>) method.invoke(store, arguments);
+                    response.join();
+                    laterAction.run();
+                    return response;
+                }
             }
             StoreGate currentGate = gate;
             if (arguments != null && currentGate.isHolding(method.getName(), arguments[0])) {

@@ -27,6 +27,7 @@ public interface TableChanges {
      * @param tableId random and positive
      */
     void createTable(
+            long definitionId,
             String tenantName,
             String tableName,
             long tableId,
@@ -35,16 +36,19 @@ public interface TableChanges {
             int retentionDays);
 
     /** Returns once every node uses the altered table. Throws NOT_FOUND if it is dropped, and ALREADY_EXISTS for a name in use. */
-    void alterTable(long tableId, String tableName, TableAlteration alteration);
+    void alterTable(long definitionId, long tableId, String tableName, TableAlteration alteration);
 
     /** Does nothing if there is no such table. */
-    void dropTable(long tableId, String tableName);
+    void dropTable(long definitionId, long tableId, String tableName);
 
     /** Returns the version of the current catalog. Throws NOT_FOUND if {@code table} is dropped. */
     long readCatalogVersion(TableDefinition table);
 
     /** Does nothing if there is no such table, or if its retention was set after {@code catalogVersion}. */
-    void setRetention(long tableId, String tableName, int dayCount, long catalogVersion);
+    void setRetention(long definitionId, long tableId, String tableName, int dayCount, long catalogVersion);
+
+    /** Makes the four methods that take {@code definitionId} fail with INVALID_ARGUMENT where they would apply it. */
+    void fenceDefinition(long definitionId);
 
     /** Deletes the rows in {@code range}, atomically per shard and without reading them. */
     CompletableFuture<Void> dropPartitions(TableDefinition table, PartitionRange range, @Nullable RequestId requestId);

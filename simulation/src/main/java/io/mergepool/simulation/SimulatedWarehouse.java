@@ -210,6 +210,7 @@ record SimulatedWarehouse(SimulatedCluster cluster, Coroutine coroutine, Supplie
 
     @Override
     public void createTable(
+            long definitionId,
             String tenantName,
             String tableName,
             long tableId,
@@ -220,12 +221,17 @@ record SimulatedWarehouse(SimulatedCluster cluster, Coroutine coroutine, Supplie
     }
 
     @Override
-    public void alterTable(long tableId, String tableName, TableAlteration alteration) {
+    public void alterTable(long definitionId, long tableId, String tableName, TableAlteration alteration) {
         throw createUnsupportedError();
     }
 
     @Override
-    public void dropTable(long tableId, String tableName) {
+    public void dropTable(long definitionId, long tableId, String tableName) {
+        throw createUnsupportedError();
+    }
+
+    @Override
+    public void fenceDefinition(long definitionId) {
         throw createUnsupportedError();
     }
 
@@ -235,7 +241,7 @@ record SimulatedWarehouse(SimulatedCluster cluster, Coroutine coroutine, Supplie
     }
 
     @Override
-    public void setRetention(long tableId, String tableName, int dayCount, long catalogVersion) {
+    public void setRetention(long definitionId, long tableId, String tableName, int dayCount, long catalogVersion) {
         throw createUnsupportedError();
     }
 

@@ -180,6 +180,7 @@ final class StatementClient implements Client {
                 (warehouse, table) -> new PlannedUpdate.Insert(
                         table,
                         false,
+                        true,
                         () -> Batches.createIterator(
                                 List.of(cluster.table.createBatch(query.apply(warehouse.readRows(table)))))),
                 changes.size(),
@@ -300,6 +301,7 @@ final class StatementClient implements Client {
                         new UpdateServices(store, new ProducerPool()),
                         requestId,
                         OptionalLong.empty(),
+                        () -> CompletableFuture.completedFuture(null),
                         _ -> planner.apply(warehouse, getTable()))
                 .executeUpdate();
     }

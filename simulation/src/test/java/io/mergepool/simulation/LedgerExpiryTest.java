@@ -3,6 +3,7 @@ package io.mergepool.simulation;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static io.mergepool.simulation.ScriptedCluster.createRequestId;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.common.ErrorCode;
@@ -17,6 +18,7 @@ import io.mergepool.shard.ledger.RequestConfiguration;
 import io.mergepool.shard.wal.GroupLog;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.store.StoredMessages;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -59,17 +61,31 @@ class LedgerExpiryTest {
         assertThat(script.queryRows()).isEmpty();
     }
 
-    @Test
-    void endsTheRetentionOfAProducerOfFormatVersion1() {
+    private void storeVersion1Producer(String producerId, long batchNumber) {
         simulator.waitForResult(script.owner.host.releaseShard(SHARD));
         script.putObject(
                 BucketLayout.getManifestKey(SHARD),
                 StoredMessages.encodeMessage(script.getManifest().toBuilder()
                         .addProducers(ProducerState.newBuilder()
-                                .setProducerHash(LedgerStates.hashProducerId("nightly"))
-                                .setBatchNumber(1))
+                                .setProducerHash(LedgerStates.hashProducerId(producerId))
+                                .setBatchNumber(batchNumber))
                         .build()));
         simulator.waitForResult(script.owner.host.acquireShard(SHARD));
+    }
+
+    @Test
+    @ExpectedFailure(
+            "Format version 1 stored only the last number, so a repeat cannot be told from a restarted producer")
+    void acknowledgesRepeatOfEarlierBatchOfFormatVersion1() {
+        storeVersion1Producer("nightly", 2);
+
+        assertThatCode(() -> writeRow("nightly", 1)).doesNotThrowAnyException();
+        assertThat(script.queryRows()).isEmpty();
+    }
+
+    @Test
+    void endsTheRetentionOfAProducerOfFormatVersion1() {
+        storeVersion1Producer("nightly", 1);
 
         simulator.advanceTime(RETENTION.minusSeconds(10));
         writeRow("nightly", 1);

@@ -12,6 +12,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.mergepool.common.BearerTokens;
+import io.mergepool.common.ClientPinger;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
@@ -19,7 +20,9 @@ import io.mergepool.protocol.RequestId;
 import io.mergepool.query.TenantAccess;
 import io.mergepool.query.Warehouse;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Authenticates each call by its bearer token, or by a Basic password that is the token, and keeps its headers. */
@@ -39,7 +42,18 @@ public final class CallAuthenticator implements ServerInterceptor {
 
     private final Warehouse warehouse;
 
-    record Caller(TenantAccess access, Metadata headers) {
+    record Caller(TenantAccess access, Metadata headers, Optional<ClientPinger> pinger) {
+        /** Completes when the call is marked as cancelled if its client has cancelled it before now. */
+        CompletableFuture<Void> readCancellations() {
+            return pinger.map(ClientPinger::sendPing).orElseGet(() -> CompletableFuture.completedFuture(null));
+        }
+
+        /** Like {@link #readCancellations}, for the time at which this node read its current catalog. */
+        CompletableFuture<Void> readCancellationsBeforeCatalog() {
+            return pinger.map(connection -> connection.sendPingOnce(access.getCatalogVersion()))
+                    .orElseGet(() -> CompletableFuture.completedFuture(null));
+        }
+
         String tenantName() {
             return access.getTenantName();
         }
@@ -109,7 +123,7 @@ public final class CallAuthenticator implements ServerInterceptor {
                         ErrorCode.UNAUTHENTICATED,
                         "The request has no header \"authorization: Bearer TOKEN\" with a tenant's token");
             }
-            caller = new Caller(warehouse.authenticateTenant(token), headers);
+            caller = new Caller(warehouse.authenticateTenant(token), headers, ClientPinger.findPinger(call));
         } catch (RuntimeException error) {
             return GrpcErrors.refuseCall(call, GrpcErrors.toMergepoolException(error));
         }

@@ -5,6 +5,7 @@ import static io.mergepool.query.value.SqlErrors.createUnsupported;
 
 import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
+import io.grpc.Context;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
@@ -46,6 +47,7 @@ final class IngestHandler implements PutHandler {
     private static final long MAX_RETAINED_SOURCE_BYTES = 16 << 20;
 
     private final Session session;
+    private final CallAuthenticator.Caller caller;
     private final TableDefinition table;
     private final ProducerPool producers;
     private final IngestWriter writer;
@@ -61,9 +63,14 @@ final class IngestHandler implements PutHandler {
     private boolean hasAllBatches = true;
 
     IngestHandler(
-            Session session, ProducerPool producers, CommandStatementIngest command, @Nullable RequestId requestId) {
+            Session session,
+            CallAuthenticator.Caller caller,
+            ProducerPool producers,
+            CommandStatementIngest command,
+            @Nullable RequestId requestId) {
         checkCommand(command);
         this.session = session;
+        this.caller = caller;
         this.producers = producers;
         this.command = command;
         this.requestId = requestId;
@@ -228,7 +235,7 @@ final class IngestHandler implements PutHandler {
         DoPutUpdateResult result = DoPutUpdateResult.newBuilder()
                 .setRecordCount(writer.getRowCount())
                 .build();
-        return writer.writePendingBatches()
+        return writeUnlessAbandoned()
                 .thenApply(_ -> result)
                 .exceptionallyCompose(error -> MergepoolException.hasCode(error, ErrorCode.NOT_FOUND) && hasAllBatches
                         // Asynchronous, because the catalog may block and this may be the thread of an event loop.
@@ -236,14 +243,37 @@ final class IngestHandler implements PutHandler {
                         : CompletableFuture.failedFuture(error));
     }
 
-    private CompletableFuture<DoPutUpdateResult> retryOnNewTable(Throwable error) {
-        try (IngestHandler retry = new IngestHandler(session, producers, command, requestId)) {
-            if (retry.table.equals(table)) {
-                return CompletableFuture.failedFuture(error);
-            }
-            receivedBatches.forEach(retry::addBatch);
-            return retry.finishRequest();
+    /**
+     * The client may have cancelled this attempt and got a final error from a later one. Only a change of the catalog ends the
+     * cause of such an error, so the cancellation is older than the catalog under which this attempt is valid.
+     */
+    private CompletableFuture<Void> writeUnlessAbandoned() {
+        if (requestId == null) {
+            return writer.writePendingBatches();
         }
+        CompletableFuture<Void> cancellations = caller.readCancellationsBeforeCatalog();
+        return cancellations.thenComposeAsync(
+                _ -> {
+                    session.checkNotCancelled();
+                    return writer.writePendingBatches();
+                },
+                // A large batch must not be encoded on the connection's thread.
+                cancellations.isDone()
+                        ? Runnable::run
+                        : Context.current().fixedContextExecutor(Thread::startVirtualThread));
+    }
+
+    private CompletableFuture<DoPutUpdateResult> retryOnNewTable(Throwable error) {
+        IngestHandler retry = new IngestHandler(session, caller, producers, command, requestId);
+        return CompletableFuture.completedFuture(retry)
+                .thenCompose(_ -> {
+                    if (retry.table.equals(table)) {
+                        return CompletableFuture.failedFuture(error);
+                    }
+                    receivedBatches.forEach(retry::addBatch);
+                    return retry.finishRequest();
+                })
+                .whenComplete((_, _) -> retry.close());
     }
 
     @Override

@@ -41,7 +41,7 @@ record PutCommands(
             case "CommandStatementIngest" -> {
                 CommandStatementIngest ingest = FlightMessages.parseMessage(CommandStatementIngest.parser(), body);
                 yield new IngestHandler(
-                        session, services.producers(), ingest, caller.findRequestId(ingest.getOptionsMap()));
+                        session, caller, services.producers(), ingest, caller.findRequestId(ingest.getOptionsMap()));
             }
             case "CommandStatementUpdate" -> {
                 CommandStatementUpdate update = FlightMessages.parseMessage(CommandStatementUpdate.parser(), body);

@@ -239,6 +239,7 @@ public final class StatementCache {
                                                 : Fingerprints.identifyStatement(
                                                         requestId, sql, parameterRows, uint64Indexes),
                                         CallAuthenticator.getCaller().findAttemptNumber(),
+                                        CallAuthenticator.getCaller()::readCancellations,
                                         time -> new UpdateEvaluator(session, sql)
                                                 .toPlannedUpdate(planStatement(session, sql, parameterRows, time)))
                                 .executeUpdate()));

@@ -18,7 +18,8 @@ public sealed interface PlannedUpdate {
      * @param isConstant whether every evaluation gives the same rows
      * @param rows evaluates the statement, and yields whole rows in the table's types
      */
-    record Insert(TableDefinition table, boolean isConstant, Supplier<BatchIterator> rows) implements PlannedUpdate {}
+    record Insert(TableDefinition table, boolean isConstant, boolean readsTables, Supplier<BatchIterator> rows)
+            implements PlannedUpdate {}
 
     /**
      * UPDATE or DELETE.

@@ -10,6 +10,7 @@ import io.mergepool.store.StoredMessages;
 import java.nio.ByteBuffer;
 import java.time.InstantSource;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -51,11 +52,16 @@ public final class ProducerNumbers {
                 .max();
     }
 
-    CompletableFuture<Long> getExpiryMillis() {
-        return read.thenApply(version -> version.record().getEntriesMap().values().stream()
-                .mapToLong(ProducerRecord.Entry::getExpiryMillis)
-                .max()
-                .orElse(Long.MAX_VALUE));
+    /** Replaces the record by a sweep's marker if all its entries have expired, and returns whether it did. */
+    CompletableFuture<Boolean> markIfExpired(long nowMillis, long deletionDeadlineMillis) {
+        ByteBuffer marker = ByteBuffer.wrap(StoredMessages.encodeMessage(ProducerRecord.newBuilder()
+                .setDeletionDeadlineMillis(deletionDeadlineMillis)
+                .build()));
+        return read.thenCompose(version -> version.etag() != null
+                        && version.record().getEntriesMap().values().stream()
+                                .allMatch(entry -> entry.getExpiryMillis() <= nowMillis)
+                ? store.putIfMatch(key, marker, version.etag()).thenApply(Optional::isPresent)
+                : CompletableFuture.completedFuture(false));
     }
 
     /** Completes when the stored number is at least {@code batchNumber}, and is kept until {@code expiryMillis}. */
@@ -82,6 +88,7 @@ public final class ProducerNumbers {
             throw new MergepoolException(
                     ErrorCode.UNAVAILABLE, "Other statements of the producer are writing its batch number");
         }
+        StatementStore.checkNotDeleting(version.record().getDeletionDeadlineMillis(), clock);
         long nowMillis = clock.millis();
         ByteBuffer body = ByteBuffer.wrap(StoredMessages.encodeMessage(ProducerRecord.newBuilder()
                 .putAllEntries(Maps.filterValues(entries, other -> other.getExpiryMillis() > nowMillis))

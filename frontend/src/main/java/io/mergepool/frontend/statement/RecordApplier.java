@@ -8,7 +8,6 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.memory.MemoryReservation;
@@ -21,7 +20,6 @@ import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.StaleNameException;
 import io.mergepool.query.TableDefinition;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -33,65 +31,17 @@ record RecordApplier(
     long applyRecord(StatementRecord record) {
         return switch (record.getDecisionCase()) {
             case CHANGES -> changeRows(record);
-            case CREATE_TABLE -> {
-                createTable(record);
+            case CREATE_TABLE, ALTERATION, DROPS_TABLE, RETENTION -> {
+                new DefinitionApplier(session, record, requestId != null).applyDefinition();
                 yield 0;
             }
-            case ALTERATION ->
-                changeDefinition(
-                        record,
-                        () -> session.warehouse()
-                                .alterTable(record.getTableId(), record.getTableName(), record.getAlteration()));
-            case DROPS_TABLE ->
-                changeDefinition(
-                        record, () -> session.warehouse().dropTable(record.getTableId(), record.getTableName()));
             case DROPPED_PARTITIONS -> {
                 dropPartitions(record);
-                yield 0;
-            }
-            case RETENTION -> {
-                session.warehouse()
-                        .setRetention(
-                                record.getTableId(),
-                                record.getTableName(),
-                                record.getRetention().getDayCount(),
-                                record.getRetention().getCatalogVersion());
                 yield 0;
             }
             case COMPLETED_ROW_COUNT, FAILURE, ABORT, DECISION_NOT_SET ->
                 throw new IllegalStateException("The record has nothing to apply:  " + record.getDecisionCase());
         };
-    }
-
-    private static long changeDefinition(StatementRecord record, Runnable change) {
-        try {
-            change.run();
-        } catch (MergepoolException error) {
-            if (!record.getIgnoresMissingTable() || error.getCode() != ErrorCode.NOT_FOUND) {
-                throw error;
-            }
-        }
-        return 0;
-    }
-
-    private void createTable(StatementRecord record) {
-        StatementRecord.CreateTable definition = record.getCreateTable();
-        try {
-            session.warehouse()
-                    .createTable(
-                            session.tenantName(),
-                            record.getTableName(),
-                            record.getTableId(),
-                            TableSchema.fromMessage(definition.getSchema()),
-                            definition.hasShardCount()
-                                    ? OptionalInt.of(definition.getShardCount())
-                                    : OptionalInt.empty(),
-                            definition.getRetentionDays());
-        } catch (MergepoolException error) {
-            if (!definition.getIgnoresExisting() || error.getCode() != ErrorCode.ALREADY_EXISTS) {
-                throw error;
-            }
-        }
     }
 
     private void dropPartitions(StatementRecord record) {

@@ -34,7 +34,9 @@ record RecordEvaluator(
                 AlterationEvaluator.evaluateAlteration(session, alteration.statement(), store.createRecord());
             case PlannedUpdate.DropPartitions drop -> {
                 confirmTable(drop.table());
-                yield createRecord(drop.table().name(), drop.table().tableId()).setDroppedPartitions(drop.range());
+                yield createRecord(drop.table().name(), drop.table().tableId())
+                        .setDroppedPartitions(drop.range())
+                        .setFingerprintOffset(StatementDecision.ALWAYS_RECORDED_OFFSET);
             }
             case PlannedUpdate.SetRetention retention ->
                 createRecord(retention.table().name(), retention.table().tableId())
@@ -89,6 +91,9 @@ record RecordEvaluator(
                         .join();
             }
             record.setChanges(stager.finishInsert());
+            if (insert.readsTables()) {
+                record.setFingerprintOffset(StatementDecision.ALWAYS_RECORDED_OFFSET);
+            }
         }
     }
 

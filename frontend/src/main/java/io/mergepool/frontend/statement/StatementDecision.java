@@ -24,6 +24,12 @@ final class StatementDecision {
 
     private static final long EVALUATION_OFFSET = 1L << 24;
 
+    /**
+     * The least offset of a statement that format version 2 never applied without a record. If it has none now, it is new,
+     * even if a ledger of that version still has its id.
+     */
+    static final long ALWAYS_RECORDED_OFFSET = PERIOD_OFFSET / 2;
+
     private final StatementStore store;
     private final String tenantName;
     private final @Nullable RequestId requestId;
@@ -62,21 +68,29 @@ final class StatementDecision {
                 && attemptNumber.getAsLong() <= record.getFailedAttemptNumber();
     }
 
+    /** Returns whether a commit would replace an abort that may have ended this attempt too, for all that its number shows. */
+    boolean mayBeAborted() {
+        return stored != null
+                && stored.record().hasAbort()
+                && (attemptNumber.isEmpty() || !stored.record().hasFailedAttemptNumber());
+    }
+
     /** Allows another evaluation, because the committed one can change nothing more. */
     void releaseRecord() {
         isReplaceable = true;
     }
 
     /**
-     * Returns the fingerprint_offset with which {@code proposal} would be committed. A record is deleted only in a later
-     * period than it was created in, so no ledger has this offset from another evaluation. The first period has the offset 0, as
-     * do the requests of earlier format versions, whose repeats may have no record.
+     * Returns the fingerprint_offset with which {@code proposal} would be committed, which is at least its own. A record is
+     * deleted only in a later period than it was created in, so no ledger has this offset from another evaluation. The first
+     * period has the offset 0, as do the requests of earlier format versions, whose repeats may have no record.
      */
     long computeOffset(StatementRecord.Builder proposal) {
         if (requestId == null) {
             return 0;
         }
-        long offset = PERIOD_OFFSET * store.computePeriod(proposal.getExpiryMillis());
+        long offset = Math.max(
+                proposal.getFingerprintOffset(), PERIOD_OFFSET * store.computePeriod(proposal.getExpiryMillis()));
         StatementRecord previous = stored == null ? null : stored.record();
         return previous == null
                 ? offset

@@ -47,6 +47,7 @@ public final class StatementStore {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(StatementStore.class);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration DELETION_TIMEOUT = Duration.ofMinutes(5);
     private static final int PARTITION_COUNT = 256;
     private static final int SWEEP_CONCURRENCY = 32;
     private static final String PARTS_DIRECTORY = "parts/";
@@ -173,15 +174,26 @@ public final class StatementStore {
 
     /** Replaces {@code expected}, which is null for no record, and returns {@code record} or the one that was stored first. */
     StoredRecord replaceRecord(String key, @Nullable StoredRecord expected, StatementRecord record) {
+        if (expected != null) {
+            checkNotDeleting(expected.record().getDeletionDeadlineMillis(), clock);
+        }
         ByteBuffer body = ByteBuffer.wrap(StoredMessages.encodeMessage(record));
         Optional<String> etag = awaitResponse(
                 expected == null ? store.putIfAbsent(key, body) : store.putIfMatch(key, body, expected.etag()));
         StoredRecord current = etag.isPresent() ? new StoredRecord(record, etag.get()) : readRecord(key);
-        if (current == null || current.equals(expected)) {
+        if (current == null || current.equals(expected) || current.record().getDeletionDeadlineMillis() != 0) {
             throw new MergepoolException(
                     ErrorCode.UNAVAILABLE, "Another attempt of the statement is writing its record");
         }
         return current;
+    }
+
+    /** Throws UNAVAILABLE if a sweep's DELETE could remove what replaces a marker with {@code deletionDeadlineMillis}. */
+    static void checkNotDeleting(long deletionDeadlineMillis, InstantSource clock) {
+        if (deletionDeadlineMillis > clock.millis()) {
+            throw new MergepoolException(
+                    ErrorCode.UNAVAILABLE, "An expired record of the producer_id is being deleted; repeat the request");
+        }
     }
 
     void writePart(String partPrefix, int partIndex, ByteString content) {
@@ -237,28 +249,39 @@ public final class StatementStore {
         String partitionPrefix = getPartitionPrefix(nowMillis / SWEEP_INTERVAL.toMillis());
         for (List<ObjectStore.ObjectSummary> objects :
                 Lists.partition(awaitResponse(store.list(partitionPrefix)), SWEEP_CONCURRENCY)) {
-            Map<String, CompletableFuture<Long>> expiryMillisByKey = new LinkedHashMap<>();
-            objects.forEach(object -> expiryMillisByKey.put(object.key(), readExpiryMillis(object.key())));
-            expiryMillisByKey.values().removeIf(expiryMillis -> awaitResponse(expiryMillis) > nowMillis);
-            if (!expiryMillisByKey.isEmpty()) {
-                awaitResponse(store.delete(List.copyOf(expiryMillisByKey.keySet())));
+            Map<String, CompletableFuture<Boolean>> marksByKey = new LinkedHashMap<>();
+            objects.forEach(object -> marksByKey.put(object.key(), markIfExpired(object.key(), nowMillis)));
+            marksByKey.values().removeIf(isMarked -> !awaitResponse(isMarked));
+            if (!marksByKey.isEmpty()) {
+                awaitResponse(store.delete(List.copyOf(marksByKey.keySet())));
             }
         }
     }
 
-    private CompletableFuture<Long> readExpiryMillis(String key) {
+    /**
+     * Returns whether the object may be deleted. The store has no conditional DELETE, so a record whose key can be written again
+     * is first replaced conditionally by a marker, which no writer replaces before its deadline.
+     */
+    private CompletableFuture<Boolean> markIfExpired(String key, long nowMillis) {
         int nameStart = key.lastIndexOf('/') + 1;
         String directory = key.substring(0, nameStart);
+        long deadlineMillis = clock.millis() + DELETION_TIMEOUT.toMillis();
         if (directory.endsWith("/" + PRODUCERS_DIRECTORY)) {
-            return new ProducerNumbers(store, key, clock).getExpiryMillis();
+            return new ProducerNumbers(store, key, clock).markIfExpired(nowMillis, deadlineMillis);
         }
-        return directory.endsWith("/" + PARTS_DIRECTORY)
-                ? CompletableFuture.completedFuture(
-                        Long.parseLong(key.substring(nameStart, key.indexOf('-', nameStart))))
-                : startRead(key)
-                        .thenApply(response -> response.map(
-                                        stored -> stored.record().getExpiryMillis())
-                                .orElse(Long.MAX_VALUE));
+        if (directory.endsWith("/" + PARTS_DIRECTORY)) {
+            return CompletableFuture.completedFuture(
+                    Long.parseLong(key.substring(nameStart, key.indexOf('-', nameStart))) <= nowMillis);
+        }
+        ByteBuffer marker = ByteBuffer.wrap(StoredMessages.encodeMessage(StatementRecord.newBuilder()
+                .setDeletionDeadlineMillis(deadlineMillis)
+                .build()));
+        return startRead(key)
+                .thenCompose(response -> response.filter(
+                                stored -> stored.record().getExpiryMillis() <= nowMillis)
+                        .map(stored ->
+                                store.putIfMatch(key, marker, stored.etag()).thenApply(Optional::isPresent))
+                        .orElseGet(() -> CompletableFuture.completedFuture(false)));
     }
 
     static <T> T awaitResponse(CompletableFuture<T> response) {

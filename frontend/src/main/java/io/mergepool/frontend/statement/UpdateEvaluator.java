@@ -42,6 +42,7 @@ public record UpdateEvaluator(Session session, String sql) {
                 new PlannedUpdate.Insert(
                         insert.table(),
                         insert.isConstant(),
+                        insert.readsTables(),
                         () -> new InsertedRows(insert.sources().iterator()));
             case StatementPlan.Mutation mutation ->
                 new PlannedUpdate.Mutation(

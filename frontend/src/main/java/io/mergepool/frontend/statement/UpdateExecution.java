@@ -11,13 +11,13 @@ import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.StatementRecord;
 import io.mergepool.query.Session;
 import io.mergepool.query.ShardOutcome;
-import io.mergepool.query.StaleNameException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +41,7 @@ public final class UpdateExecution {
     private final UpdateServices services;
     private final @Nullable RequestId requestId;
     private final Function<Instant, PlannedUpdate> planner;
+    private final Supplier<CompletableFuture<Void>> cancellationReader;
     private final StatementDecision decision;
     private final RecordEvaluator evaluator;
     private final @Nullable ProducerNumbers producerNumbers;
@@ -56,6 +57,7 @@ public final class UpdateExecution {
     /**
      * @param requestId has the statement's fingerprint
      * @param attemptNumber higher for each attempt that the client sends later
+     * @param cancellationReader completes when {@code session} shows any cancellation that the client has sent before the call
      * @param planner takes the value of now()
      */
     public UpdateExecution(
@@ -63,10 +65,12 @@ public final class UpdateExecution {
             UpdateServices services,
             @Nullable RequestId requestId,
             OptionalLong attemptNumber,
+            Supplier<CompletableFuture<Void>> cancellationReader,
             Function<Instant, PlannedUpdate> planner) {
         this.session = session;
         this.services = services;
         this.requestId = requestId;
+        this.cancellationReader = cancellationReader;
         this.planner = planner;
         this.decision = new StatementDecision(services.store(), session.tenantName(), requestId, attemptNumber);
         this.evaluator = new RecordEvaluator(session, services.store(), requestId, decision);
@@ -126,10 +130,8 @@ public final class UpdateExecution {
                 }
                 return decision.abortStatement(error);
             }
-            // An attempt that its client has abandoned must not replace the abort of a later one.
-            if (requestId != null && session.cancellationCheck().getAsBoolean()) {
-                services.store().deleteParts(proposal.getChanges());
-                session.checkNotCancelled();
+            if (requestId != null) {
+                checkNotAbandoned(proposal);
             }
             if (update instanceof PlannedUpdate.Mutation) {
                 proposal.getChangesBuilder().setTimeMicros(ChronoUnit.MICROS.between(Instant.EPOCH, time));
@@ -137,6 +139,19 @@ public final class UpdateExecution {
             return commitProposal(update, proposal);
         }
         return decision.checkNotAborted(requireNonNull(decision.findCommitted()));
+    }
+
+    /** An attempt that its client has abandoned must not replace the abort of a later one. */
+    private void checkNotAbandoned(StatementRecord.Builder proposal) {
+        try {
+            if (decision.mayBeAborted()) {
+                cancellationReader.get().join();
+            }
+            session.checkNotCancelled();
+        } catch (RuntimeException error) {
+            services.store().deleteParts(proposal.getChanges());
+            throw GrpcErrors.toMergepoolException(error);
+        }
     }
 
     private StatementRecord commitProposal(PlannedUpdate update, StatementRecord.Builder proposal) {
@@ -155,7 +170,7 @@ public final class UpdateExecution {
             rowCount = new RecordApplier(session, services, evaluationId, skippedRows).applyRecord(record);
         } catch (RuntimeException cause) {
             MergepoolException error = GrpcErrors.toMergepoolException(cause);
-            if (isRefusedDefinition(record, error)) {
+            if (DefinitionApplier.isRefusal(record, error)) {
                 decision.releaseRecord();
                 return decision.abortStatement(error);
             }
@@ -199,14 +214,6 @@ public final class UpdateExecution {
                     CONFLICT_RETRY_AFTER);
         }
         return decideStatement();
-    }
-
-    private static boolean isRefusedDefinition(StatementRecord record, MergepoolException error) {
-        if (error.getCause() instanceof StaleNameException) {
-            return record.hasAlteration() || record.hasDropsTable() || record.hasRetention();
-        }
-        return (record.hasAlteration() || record.hasCreateTable())
-                && (error.getCode() == ErrorCode.ALREADY_EXISTS || error.getCode() == ErrorCode.INVALID_ARGUMENT);
     }
 
     private boolean hasReachedConflictLimit() {

@@ -1,11 +1,17 @@
 package io.mergepool.frontend.statement;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.StatementRecord;
 import io.mergepool.store.InMemoryObjectStore;
+import io.mergepool.store.ObjectStore;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -26,6 +32,39 @@ class StatementStoreTest {
         assertThat(bucket.list("statements/").join()).hasSize(3);
         sweepAllPartitions(record.getExpiryMillis());
         assertThat(bucket.list("statements/").join()).isEmpty();
+    }
+
+    @Test
+    void sweepDeletesNothingThatWasAcknowledgedAfterItsRead() {
+        StatementRecord record = store.createRecord().setCompletedRowCount(1).build();
+        String key = store.getRecordKey("shop", RequestId.getDefaultInstance());
+        store.replaceRecord(key, null, record.toBuilder().setExpiryMillis(1).build());
+        store.readProducerNumbers("shop", "p").raiseBatchNumber("t", 1, 1).join();
+        List<Runnable> writes = List.of(
+                () -> store.replaceRecord(key, store.readRecord(key), record),
+                () -> store.readProducerNumbers("shop", "p")
+                        .raiseBatchNumber("t", 2, record.getExpiryMillis())
+                        .join());
+        StatementStore sweeper = new StatementStore(
+                Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
+                    if (method.getName().equals("delete")) {
+                        for (Object deletedKey : (List<?>) arguments[0]) {
+                            assertThatThrownBy(writes.get(deletedKey.equals(key) ? 0 : 1)::run)
+                                    .matches(error -> MergepoolException.hasCode(error, ErrorCode.UNAVAILABLE));
+                        }
+                    }
+                    return method.invoke(bucket, arguments);
+                }),
+                "statements/");
+
+        LongStream.range(1, 257)
+                .forEach(index -> sweeper.deleteExpiredObjects(index * StatementStore.SWEEP_INTERVAL.toMillis()));
+
+        assertThat(bucket.list("statements/").join()).isEmpty();
+        writes.forEach(Runnable::run);
+        assertThat(store.readRecord(key).record()).isEqualTo(record);
+        assertThat(store.readProducerNumbers("shop", "p").findLastBatchNumber("t"))
+                .hasValue(2);
     }
 
     private void sweepAllPartitions(long startMillis) {

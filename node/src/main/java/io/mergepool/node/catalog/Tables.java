@@ -77,13 +77,13 @@ public final class Tables {
      * every shard that the catalog names has a manifest.
      */
     public void createTable(
-            TenantCredential caller,
+            DefinitionRequest request,
             String tableName,
             long tableId,
             TableSchema schema,
             OptionalInt requestedCount,
             int retentionDays) {
-        String tenantName = caller.tenantName();
+        String tenantName = request.getTenantName();
         CatalogSnapshot snapshot = catalog.readSnapshot();
         if (snapshot.findTable(tableId).isPresent() || isDropped(tableId)) {
             return;
@@ -99,7 +99,7 @@ public final class Tables {
                 .filter(table -> table.entry().getIsDropping())
                 .ifPresent(table -> awaitRemoval(table.definition()));
         Predicate<CatalogSnapshot> isMissing =
-                current -> checkTableCreation(current, caller, tableName, schema, shardCount, tableId);
+                current -> checkTableCreation(current, request, tableName, schema, shardCount, tableId);
         CatalogTable entry = CatalogTable.newBuilder()
                 .setTableId(tableId)
                 .setTenantName(tenantName)
@@ -138,7 +138,7 @@ public final class Tables {
     /** Returns false if another attempt has created the table. */
     private static boolean checkTableCreation(
             CatalogSnapshot snapshot,
-            TenantCredential caller,
+            DefinitionRequest request,
             String tableName,
             TableSchema schema,
             int shardCount,
@@ -146,8 +146,8 @@ public final class Tables {
         if (snapshot.findTable(tableId).isPresent()) {
             return false;
         }
-        caller.checkToken(snapshot);
-        String tenantName = caller.tenantName();
+        request.caller().checkToken(snapshot);
+        String tenantName = request.getTenantName();
         if (snapshot.findTable(tenantName, tableName).isPresent()) {
             throw new MergepoolException(ErrorCode.ALREADY_EXISTS, "Table " + tableName + " already exists");
         }
@@ -165,6 +165,7 @@ public final class Tables {
                 "columns",
                 countColumns(snapshot, tenantName) + schema.columns().size(),
                 MAX_COLUMNS_PER_TENANT);
+        request.checkNotFenced(snapshot);
         return true;
     }
 
@@ -177,6 +178,11 @@ public final class Tables {
         }
     }
 
+    /** Returns once the catalog refuses {@code request}, unless it has applied it. */
+    public void fenceDefinition(DefinitionRequest request) {
+        catalog.applyUpdate(request.getTenantName(), request::addFence);
+    }
+
     public long readCatalogVersion(TableDefinition table) {
         CatalogSnapshot snapshot = catalog.readSnapshot();
         var _ = snapshot.getActiveTable(table);
@@ -185,14 +191,15 @@ public final class Tables {
 
     /** Returns once no node drops rows under an earlier, shorter setting. */
     public void setRetention(
-            TenantCredential caller, long tableId, String tableName, int dayCount, long catalogVersion) {
+            DefinitionRequest request, long tableId, String tableName, int dayCount, long catalogVersion) {
         catalog.applyUpdate(
-                caller.tenantName(),
+                request.getTenantName(),
                 (current, builder) -> findEntry(builder, tableId)
                         .filter(entry -> entry.getRetentionVersion() <= catalogVersion)
                         .ifPresent(entry -> {
-                            caller.checkToken(current);
+                            request.caller().checkToken(current);
                             checkName(entry, tableName);
+                            request.checkNotFenced(current);
                             entry.setRetentionDays(dayCount).setRetentionVersion(builder.getVersion() + 1);
                         }));
         barrier.awaitConfirmations(RunningOperations.selectTable(tableId));
@@ -230,13 +237,13 @@ public final class Tables {
      * @param shardExtender gives all shards of a table the schema of its entry
      */
     public void alterTable(
-            TenantCredential caller,
+            DefinitionRequest request,
             long tableId,
             String tableName,
             TableAlteration alteration,
             Consumer<CatalogSnapshot.Table> shardExtender) {
         Function<BiConsumer<CatalogSnapshot, CatalogTable.Builder>, CatalogSnapshot.Table> updateEntry =
-                change -> alterEntry(caller, tableId, tableName, alteration, change);
+                change -> alterEntry(request, tableId, tableName, alteration, change);
         OperationScope scope = RunningOperations.selectTable(tableId);
         if (alteration.hasAddedColumn()) {
             CatalogSnapshot.Table table = updateEntry.apply((current, entry) -> {
@@ -268,18 +275,19 @@ public final class Tables {
     }
 
     private CatalogSnapshot.Table alterEntry(
-            TenantCredential caller,
+            DefinitionRequest request,
             long tableId,
             String tableName,
             TableAlteration alteration,
             BiConsumer<CatalogSnapshot, CatalogTable.Builder> change) {
-        return catalog.applyUpdate(caller.tenantName(), (current, builder) -> {
+        return catalog.applyUpdate(request.getTenantName(), (current, builder) -> {
                     CatalogTable.Builder entry =
                             findEntry(builder, tableId).orElseThrow(() -> createNotFoundError(tableName));
                     if (!TableAlterations.isApplied(entry, alteration)) {
-                        caller.checkToken(current);
+                        request.caller().checkToken(current);
                         checkName(entry, tableName);
                         change.accept(current, entry);
+                        request.checkNotFenced(current);
                     }
                 })
                 .findTable(tableId)
@@ -294,10 +302,11 @@ public final class Tables {
     }
 
     /** Returns once the owners have marked every manifest dropped; see {@link ShardReconciler}. */
-    public void dropTable(TenantCredential caller, long tableId, String tableName) {
-        dropTable(caller.tenantName(), tableId, (current, entry) -> {
-            caller.checkToken(current);
+    public void dropTable(DefinitionRequest request, long tableId, String tableName) {
+        dropTable(request.getTenantName(), tableId, (current, entry) -> {
+            request.caller().checkToken(current);
             checkName(entry, tableName);
+            request.checkNotFenced(current);
         });
     }
 

@@ -10,6 +10,7 @@ import io.mergepool.format.key.KeyCodec;
 import io.mergepool.frontend.statement.ProducerPool;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogSnapshot;
+import io.mergepool.node.catalog.DefinitionRequest;
 import io.mergepool.node.catalog.GroupTenantAccess;
 import io.mergepool.node.catalog.RunningOperations;
 import io.mergepool.node.catalog.Tables;
@@ -26,6 +27,7 @@ import io.mergepool.query.StaleNameException;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.TenantAccess;
 import io.mergepool.query.Warehouse;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,6 +44,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Splits the requests of one caller of the SQL service by shard and combines the owners' results. */
 public final class GroupWarehouse implements Warehouse {
+    private static final Duration LEASE_CHECK_INTERVAL = Duration.ofSeconds(10);
+
     private final Catalog catalog;
     private final Tenants tenants;
     private final Tables tables;
@@ -115,6 +119,11 @@ public final class GroupWarehouse implements Warehouse {
                 });
     }
 
+    private <T> CompletableFuture<T> runStatementOperation(
+            TableDefinition table, Supplier<CompletableFuture<T>> change) {
+        return new OutageTimeout(LEASE_CHECK_INTERVAL, catalog::checkLease).limitWait(changeRows(table, change));
+    }
+
     @Override
     public OptionalLong readTableId(String tenantName, String tableName) {
         return checkLookup(tables.readTableId(tenantName, tableName));
@@ -122,19 +131,21 @@ public final class GroupWarehouse implements Warehouse {
 
     @Override
     public void createTable(
+            long definitionId,
             String tenantName,
             String tableName,
             long tableId,
             TableSchema schema,
             OptionalInt shardCount,
             int retentionDays) {
-        tables.createTable(caller, tableName, tableId, schema, shardCount, retentionDays);
+        tables.createTable(
+                new DefinitionRequest(caller, definitionId), tableName, tableId, schema, shardCount, retentionDays);
     }
 
     @Override
-    public void alterTable(long tableId, String tableName, TableAlteration alteration) {
+    public void alterTable(long definitionId, long tableId, String tableName, TableAlteration alteration) {
         tables.alterTable(
-                caller,
+                new DefinitionRequest(caller, definitionId),
                 tableId,
                 tableName,
                 alteration,
@@ -151,8 +162,8 @@ public final class GroupWarehouse implements Warehouse {
     }
 
     @Override
-    public void dropTable(long tableId, String tableName) {
-        tables.dropTable(caller, tableId, tableName);
+    public void dropTable(long definitionId, long tableId, String tableName) {
+        tables.dropTable(new DefinitionRequest(caller, definitionId), tableId, tableName);
     }
 
     @Override
@@ -186,8 +197,13 @@ public final class GroupWarehouse implements Warehouse {
     }
 
     @Override
-    public void setRetention(long tableId, String tableName, int dayCount, long catalogVersion) {
-        tables.setRetention(caller, tableId, tableName, dayCount, catalogVersion);
+    public void setRetention(long definitionId, long tableId, String tableName, int dayCount, long catalogVersion) {
+        tables.setRetention(new DefinitionRequest(caller, definitionId), tableId, tableName, dayCount, catalogVersion);
+    }
+
+    @Override
+    public void fenceDefinition(long definitionId) {
+        tables.fenceDefinition(new DefinitionRequest(caller, definitionId));
     }
 
     @Override
@@ -195,7 +211,7 @@ public final class GroupWarehouse implements Warehouse {
             TableDefinition table, PartitionRange range, @Nullable RequestId requestId) {
         List<Integer> shardIndexes =
                 IntStream.range(0, table.shardCount()).boxed().toList();
-        return changeRows(
+        return runStatementOperation(
                         table,
                         () -> router.executeOperations(
                                 table,
@@ -207,7 +223,7 @@ public final class GroupWarehouse implements Warehouse {
     @Override
     public CompletableFuture<Void> checkShards(
             TableDefinition table, Map<Integer, ByteString> mutationsByShard, @Nullable RequestId requestId) {
-        return changeRows(
+        return runStatementOperation(
                         table,
                         () -> router.collectResults(
                                 table, listOperations(mutationsByShard, ShardOperation.Builder::setCheck), requestId))
@@ -218,7 +234,7 @@ public final class GroupWarehouse implements Warehouse {
     @Override
     public CompletableFuture<Map<Integer, ShardOutcome>> mutateShards(
             TableDefinition table, Map<Integer, ByteString> mutationsByShard, boolean isChecked, RequestId requestId) {
-        return changeRows(
+        return runStatementOperation(
                         table,
                         () -> router.collectResults(
                                 table,

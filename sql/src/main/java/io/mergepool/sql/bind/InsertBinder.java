@@ -101,7 +101,8 @@ final class InsertBinder {
             }
         };
         boolean isConstant = !context.hasScan() && !isVolatile(firstPlan) && context.getTimeReadCount() == 0;
-        return new StatementPlan.Insert(table, isConstant, Iterables.concat(List.of(firstPlan), laterPlans));
+        return new StatementPlan.Insert(
+                table, isConstant, context.hasScan(), Iterables.concat(List.of(firstPlan), laterPlans));
     }
 
     /** Other operators may return their rows in any order, which decides among equal keys. */

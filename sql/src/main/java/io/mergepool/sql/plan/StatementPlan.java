@@ -22,7 +22,8 @@ public sealed interface StatementPlan {
      * @param isConstant whether every evaluation gives the same rows
      * @param sources plans for whole rows in the table's types, in order. Each is planned when it is requested
      */
-    record Insert(TableDefinition table, boolean isConstant, Iterable<PlanNode> sources) implements StatementPlan {}
+    record Insert(TableDefinition table, boolean isConstant, boolean readsTables, Iterable<PlanNode> sources)
+            implements StatementPlan {}
 
     /**
      * An UPDATE or DELETE that reads only the row that it changes.

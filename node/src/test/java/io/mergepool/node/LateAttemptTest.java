@@ -1,0 +1,145 @@
+package io.mergepool.node;
+
+import static io.mergepool.node.TestGroup.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.mergepool.client.MergepoolClient;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.GrpcChannels;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.apache.arrow.flight.CallOption;
+import org.apache.arrow.flight.FlightCallHeaders;
+import org.apache.arrow.flight.FlightClient;
+import org.apache.arrow.flight.FlightRuntimeException;
+import org.apache.arrow.flight.FlightStatusCode;
+import org.apache.arrow.flight.HeaderCallOption;
+import org.apache.arrow.flight.Location;
+import org.apache.arrow.flight.sql.FlightSqlClient;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementIngest.TableDefinitionOptions;
+import org.apache.arrow.vector.IntVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An attempt continues after another one has received a final error, and after that error's cause has ended. */
+@Timeout(120)
+class LateAttemptTest {
+    private TestGroup group;
+
+    private MergepoolClient client;
+    private LateResetProxy proxy;
+    private FlightSqlClient flightClient;
+    private CallOption headers;
+
+    @BeforeEach
+    void startGroup(@TempDir Path directory) throws IOException {
+        group = new TestGroup(directory);
+        StorageNode node = group.startNode("a");
+        String token = group.createTenant("shop");
+        client = group.connect(node, token);
+        proxy = new LateResetProxy(GrpcChannels.parseAddress(node.getAddress()).getPort());
+        flightClient = new FlightSqlClient(
+                FlightClient.builder(client.getAllocator(), Location.forGrpcInsecure("127.0.0.1", proxy.getPort()))
+                        .build());
+        FlightCallHeaders values = new FlightCallHeaders();
+        values.insert("authorization", "Bearer " + token);
+        values.insert("producer_id", "p");
+        values.insert("batch_number", "1");
+        headers = new HeaderCallOption(values);
+    }
+
+    @AfterEach
+    void stopGroup() throws Exception {
+        flightClient.close();
+        proxy.close();
+        group.close();
+    }
+
+    private static void assertStatus(FlightStatusCode expectedCode, LongSupplier attempt) {
+        assertThatThrownBy(attempt::getAsLong)
+                .isInstanceOfSatisfying(
+                        FlightRuntimeException.class,
+                        error -> assertThat(error.status().code()).isEqualTo(expectedCode));
+    }
+
+    /** The same bytes arrive twice: as a cancelled attempt, which must not write k = 1, and as a request that is sent again. */
+    private void assertOnlyOpenCallApplies(LongSupplier attempt) throws InterruptedException {
+        proxy.isCancelling = true;
+        assertStatus(FlightStatusCode.CANCELLED, attempt);
+        // The client sees nothing more of that attempt, which gets this time to write.
+        Thread.sleep(1000);
+        assertThat(client.queryRows("SELECT k FROM t")).isEmpty();
+
+        assertThat(attempt.getAsLong()).isOne();
+        assertThat(client.queryRows("SELECT k FROM t")).containsExactly(List.of(1));
+    }
+
+    @Test
+    void cancelledStatementWithoutAttemptNumberChangesNothing() throws Exception {
+        LongSupplier attempt = () -> flightClient.executeUpdate("INSERT INTO t VALUES (1)", headers);
+        assertStatus(FlightStatusCode.NOT_FOUND, attempt);
+        client.execute("CREATE TABLE t (k INT PRIMARY KEY)");
+
+        assertOnlyOpenCallApplies(attempt);
+    }
+
+    @Test
+    void cancelledIngestChangesNothing() throws Exception {
+        LongSupplier attempt = () -> {
+            IntVector keys = new IntVector("k", client.getAllocator());
+            keys.setSafe(0, 1);
+            keys.setValueCount(1);
+            try (VectorSchemaRoot rows = VectorSchemaRoot.of(keys)) {
+                return flightClient.executeIngest(
+                        rows,
+                        new FlightSqlClient.ExecuteIngestOptions(
+                                "t", TableDefinitionOptions.getDefaultInstance(), null, null, null),
+                        headers);
+            }
+        };
+        // The connection has had a PING under an earlier catalog.
+        client.execute("CREATE TABLE t (k INT PRIMARY KEY)");
+        assertThat(attempt.getAsLong()).isOne();
+        client.execute("DROP TABLE t");
+        assertStatus(FlightStatusCode.NOT_FOUND, attempt);
+        client.execute("CREATE TABLE t (k INT PRIMARY KEY)");
+
+        assertOnlyOpenCallApplies(attempt);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            CREATE TABLE u (k INT PRIMARY KEY) | CREATE TABLE u (k INT PRIMARY KEY) | DROP TABLE u              | ALREADY_EXISTS
+            ALTER TABLE t RENAME TO u          | CREATE TABLE u (k INT PRIMARY KEY) | DROP TABLE u              | ALREADY_EXISTS
+            ALTER TABLE t ADD c INT            | ALTER TABLE t ADD c INT            | ALTER TABLE t DROP c      | ALREADY_EXISTS
+            DROP TABLE t                       | ALTER TABLE t RENAME TO u          | ALTER TABLE u RENAME TO t | NOT_FOUND
+            """)
+    void definitionThatCatalogHasRefusedIsNotAppliedLater(
+            String sql, String conflictSql, String correctionSql, ErrorCode expectedCode) {
+        client.execute("CREATE TABLE t (k INT PRIMARY KEY)");
+        CompletableFuture<Void> finalError = new CompletableFuture<>();
+        group.runAfterNextStatementRecord(() -> {
+            client.execute(conflictSql);
+            assertFails(expectedCode, () -> client.executeWithId("p", 1, sql));
+            client.execute(correctionSql);
+            finalError.complete(null);
+        });
+
+        assertFails(expectedCode, () -> client.executeWithId("p", 1, sql));
+
+        assertThat(finalError).isCompleted();
+        assertThat(client.queryRows("SHOW TABLES")).containsExactly(List.of("t"));
+        assertFails(ErrorCode.INVALID_ARGUMENT, () -> client.queryRows("SELECT c FROM t"));
+        assertThat(client.executeWithId("p", 1, sql)).isZero();
+    }
+}
