@@ -1,6 +1,7 @@
 package io.mergepool.cli;
 
 import com.google.common.collect.ImmutableMap;
+import io.mergepool.common.DnsCache;
 import io.mergepool.common.MergepoolException;
 import java.io.BufferedWriter;
 import java.io.FileDescriptor;
@@ -53,6 +54,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        DnsCache.shortenTtl();
         // Unlike System.out, these streams report a closed pipe and ignore the locale's character set.
         System.exit(runCommand(createWriter(FileDescriptor.out), createWriter(FileDescriptor.err), arguments));
     }
