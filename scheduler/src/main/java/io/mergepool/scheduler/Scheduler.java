@@ -106,6 +106,7 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
     }
 
     public void start() {
+        provider.resetDisconnectionTimes();
         loop.schedule(TICK_INTERVAL, this::runTick);
     }
 
@@ -341,7 +342,11 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
         for (AssignmentEnd end : update.getEndedAssignmentsList()) {
             SlotAssignment assignment = executor.assignments.get(end.getAssignmentId());
             if (assignment != null) {
-                executor.recordEnd(end.getReason(), jobs.endAssignment(assignment, end), loop.getNanoTime());
+                executor.recordEnd(
+                        assignment.descriptor.getGroupName(),
+                        end.getReason(),
+                        jobs.endAssignment(assignment, end),
+                        loop.getNanoTime());
             }
         }
     }
@@ -426,7 +431,8 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
                 return;
             }
             Job job = tenant.queue.first();
-            ExecutorSession executor = executors.selectFreeExecutor(job.avoidedExecutorNames, loop.getNanoTime());
+            ExecutorSession executor =
+                    executors.selectFreeExecutor(tenant.groupName, job.avoidedExecutorNames, loop.getNanoTime());
             long assignmentId = ++executor.lastAssignmentId;
             executors.updateExecutor(executor, () -> {
                 executor.lastAssignmentSequence = assignmentCount.incrementAndGet();

@@ -323,6 +323,30 @@ class SchedulerTest {
     }
 
     @Test
+    void assignsJobToOnlyExecutorOfItsGroupThatFailsAnotherGroupsJobs() {
+        FakeExecutor busyGroupExecutor = startExecutor(1);
+        FakeExecutor quietGroupExecutor = pool.new FakeExecutor("quiet", 1);
+        node.setGroup("busy", "first").submitJobs("busy", 1000);
+        FakeNode quietNode = pool.new FakeNode().setGroup("quiet", "second");
+
+        for (int step = 0; step < 50 && !quietGroupExecutor.listJobIds().contains("quiet0"); step++) {
+            if (step == 10) {
+                assertThat(pool.scheduler.getSummary().getSlotCount()).isEqualTo(1);
+                quietNode.submitJobs("quiet", 1);
+            }
+            // A refusal takes less time than a merge.
+            if (quietGroupExecutor.listJobIds().stream().anyMatch(jobId -> jobId.startsWith("busy"))) {
+                quietGroupExecutor.endOldestJob(Reason.UNREACHABLE);
+            }
+            boolean isRefused = busyGroupExecutor.listJobIds().contains("quiet0");
+            busyGroupExecutor.endOldestJob(isRefused ? Reason.UNREACHABLE : Reason.FINISHED);
+            pool.advanceSeconds(0.1);
+        }
+
+        assertThat(quietGroupExecutor.listJobIds()).containsExactly("quiet0");
+    }
+
+    @Test
     void keepsSlotsOfExecutorsThatAllFailOneNodesJobs() {
         List<FakeExecutor> executors =
                 List.of(pool.new FakeExecutor("a", 2), pool.new FakeExecutor("b", 2), pool.new FakeExecutor("c", 2));

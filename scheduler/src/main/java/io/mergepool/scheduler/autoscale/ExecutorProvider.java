@@ -24,6 +24,9 @@ public interface ExecutorProvider extends AutoCloseable {
      */
     void startMissingExecutors(int desiredCount, Set<String> activeNames, Set<String> drainingNames);
 
+    /** Called at the start of a term. An executor may have been connected to another scheduler since the previous one. */
+    default void resetDisconnectionTimes() {}
+
     /** Returns the largest pool size that would add throughput now. It never shrinks the pool, nor limits its minimum. */
     default int getGrowthLimit() {
         return Integer.MAX_VALUE;

@@ -53,6 +53,11 @@ public final class KubernetesProvider implements ExecutorProvider {
     }
 
     @Override
+    public void resetDisconnectionTimes() {
+        thread.execute(planner::resetDisconnectionTimes);
+    }
+
+    @Override
     public boolean isExternal() {
         return false;
     }

@@ -99,6 +99,11 @@ public final class LocalProcessProvider implements ExecutorProvider {
     }
 
     @Override
+    public void resetDisconnectionTimes() {
+        thread.execute(disconnectionNanosByPid::clear);
+    }
+
+    @Override
     public int getGrowthLimit() {
         return growthLimit;
     }

@@ -38,6 +38,10 @@ final class PodPlanner {
         return true;
     }
 
+    void resetDisconnectionTimes() {
+        disconnectionNanosByPod = Map.of();
+    }
+
     Plan planChanges(
             List<PodState> pods, int desiredCount, Set<String> activeNames, Set<String> drainingNames, long nowNanos) {
         List<String> deletedNames = new ArrayList<>();

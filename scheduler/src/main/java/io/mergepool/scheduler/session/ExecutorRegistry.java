@@ -2,6 +2,7 @@ package io.mergepool.scheduler.session;
 
 import com.google.common.collect.Iterables;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -39,13 +40,21 @@ public final class ExecutorRegistry {
 
     /**
      * Takes the slots of faulty executors out of the pool, as long as another executor works. They are always free, so
-     * jobs would go to them in turn, and neither preemption nor the autoscaler would see those jobs wait.
+     * jobs would go to them in turn, and neither preemption nor the autoscaler would see those jobs wait. An executor
+     * stays while a group's jobs fail only on others: it may be the only one with that group's release, or a route to it.
      */
     public void updateSuspensions(long nowNanos) {
         boolean hasWorkingExecutor =
                 getExecutors().stream().anyMatch(executor -> !executor.isDraining && !executor.isFailing(nowNanos));
+        Set<String> failingGroupLabels = new HashSet<>();
         for (ExecutorSession executor : getExecutors()) {
-            boolean isSuspended = hasWorkingExecutor && executor.isFaulty(nowNanos);
+            executor.removeExpiredFailures(nowNanos);
+            failingGroupLabels.addAll(executor.failureNanosByGroup.keySet());
+        }
+        for (ExecutorSession executor : getExecutors()) {
+            boolean isSuspended = hasWorkingExecutor
+                    && executor.isFaulty(nowNanos)
+                    && executor.failureNanosByGroup.keySet().containsAll(failingGroupLabels);
             if (isSuspended != executor.isSuspended) {
                 updateExecutor(executor, () -> executor.isSuspended = isSuspended);
             }
@@ -83,10 +92,15 @@ public final class ExecutorRegistry {
         return freeSlotCount;
     }
 
-    /** Returns the least loaded executor with a free slot, preferring those not failing and not in {@code avoidedNames}. */
-    public ExecutorSession selectFreeExecutor(Set<String> avoidedNames, long nowNanos) {
+    /**
+     * Returns the least loaded executor with a free slot, preferring those not failing and not in {@code avoidedNames}. For a
+     * job that has already failed, the failures of groups other than {@code groupLabel} do not count.
+     */
+    public ExecutorSession selectFreeExecutor(String groupLabel, Set<String> avoidedNames, long nowNanos) {
         for (ExecutorSession executor : Iterables.limit(executorsWithFreeSlot, MAX_CANDIDATE_COUNT)) {
-            if (!avoidedNames.contains(executor.name) && !executor.isFailing(nowNanos)) {
+            boolean isFailing = executor.isFailing(nowNanos)
+                    && (avoidedNames.isEmpty() || executor.failureNanosByGroup.containsKey(groupLabel));
+            if (!avoidedNames.contains(executor.name) && !isFailing) {
                 return executor;
             }
         }

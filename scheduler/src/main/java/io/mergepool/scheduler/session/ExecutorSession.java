@@ -7,6 +7,7 @@ import io.mergepool.protocol.ExecutorStatus;
 import io.mergepool.scheduler.share.SlotAssignment;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -46,6 +47,9 @@ public final class ExecutorSession extends PeerSession<ExecutorDirective> {
     private long lastEndNanos;
     private boolean isLastFailureOwn;
 
+    /** The groups whose latest assignment ended as UNREACHABLE within AVOIDANCE_NANOS, by label, with the time of that end. */
+    final Map<String, Long> failureNanosByGroup = new HashMap<>();
+
     /** Its free slots are not part of the pool; see {@link ExecutorRegistry#updateSuspensions}. */
     boolean isSuspended;
 
@@ -54,10 +58,19 @@ public final class ExecutorSession extends PeerSession<ExecutorDirective> {
     }
 
     /** @param isOwnFault whether the assignment failed, and its node's jobs do not fail on other executors */
-    public void recordEnd(AssignmentEnd.Reason reason, boolean isOwnFault, long nowNanos) {
+    public void recordEnd(String groupLabel, AssignmentEnd.Reason reason, boolean isOwnFault, long nowNanos) {
         isLastFailureOwn = isOwnFault;
         unreachableCount = reason == AssignmentEnd.Reason.UNREACHABLE ? unreachableCount + 1 : 0;
         lastEndNanos = nowNanos;
+        if (reason == AssignmentEnd.Reason.UNREACHABLE) {
+            failureNanosByGroup.put(groupLabel, nowNanos);
+        } else {
+            failureNanosByGroup.remove(groupLabel);
+        }
+    }
+
+    void removeExpiredFailures(long nowNanos) {
+        failureNanosByGroup.values().removeIf(failureNanos -> nowNanos - failureNanos >= AVOIDANCE_NANOS);
     }
 
     /** An executor that fails every attempt at once is always the least loaded, and would receive every job first. */

@@ -3,6 +3,9 @@ package io.mergepool.scheduler.autoscale;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.mergepool.common.VirtualEventLoop;
+import io.mergepool.scheduler.Scheduler;
+import io.mergepool.scheduler.SchedulerConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,6 +64,21 @@ class LocalProcessProviderTest {
         nowNanos += Duration.ofSeconds(61).toNanos();
         provider.reconcileProcesses(2, Set.of("executor-3"), Set.of("executor-1"));
         assertThat(provider.listProcesses()).hasSize(4);
+    }
+
+    @Test
+    void keepsExecutorThatWasDisconnectedInEarlierTerm() throws IOException {
+        provider.reconcileProcesses(1, Set.of(), Set.of());
+        provider.reconcileProcesses(1, Set.of(), Set.of());
+        Map<String, ProcessHandle> original = provider.listProcesses();
+        nowNanos += Duration.ofMinutes(10).toNanos();
+
+        new Scheduler(new VirtualEventLoop(), SchedulerConfig.createDefault(1, 1, 1), provider).start();
+        // Waits for the provider's thread.
+        provider.close();
+        provider.reconcileProcesses(1, Set.of(), Set.of());
+
+        assertThat(provider.listProcesses()).isEqualTo(original);
     }
 
     @Test

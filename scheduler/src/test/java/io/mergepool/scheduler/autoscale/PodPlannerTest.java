@@ -27,6 +27,16 @@ class PodPlannerTest {
     }
 
     @Test
+    void keepsPodThatWasDisconnectedInEarlierTerm() {
+        List<PodState> pods = List.of(new PodState("reconnecting", "Running", true));
+        planChanges(pods, 2, 0);
+
+        planner.resetDisconnectionTimes();
+
+        assertThat(planChanges(pods, 2, 600)).isEqualTo(new Plan(0, List.of()));
+    }
+
+    @Test
     void replacesFailedPodAfterDelayAndDeletesItLater() {
         List<PodState> pods = List.of(new PodState("failed", "Failed", true));
 
