@@ -10,4 +10,4 @@
 
 **Cost:** Jobs still try executors of the wrong release, and wait 0.25 to 4 s after each try.
 
-**Test:** `SchedulerTest.assignsJobToOnlyExecutorOfItsGroupThatFailsAnotherGroupsJobs`.
+**Test:** `SchedulerTest.assignsJobToOnlyExecutorOfItsGroupThatFailsAnotherGroupsJobs`, which fails without the fix.

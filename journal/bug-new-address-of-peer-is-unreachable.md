@@ -6,7 +6,7 @@
 
 **Cause:** The JVM and gRPC each cache a lookup for 30 s, and the JVM a failed one for 10 s.
 
-**Fix:** Every command sets all three to 1 s. The same run then took AFTER s, including the `node list` that measures it.
+**Fix:** Every command sets all three to 1 s. The same run then took 1.3 s, including the `node list` that measures it.
 
 **Cost:** Up to one lookup a second for each name to which a process connects. The Java client and the JDBC driver leave their host's settings alone.
 

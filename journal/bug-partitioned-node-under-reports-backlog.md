@@ -12,4 +12,4 @@
 
 **Cost:** In an idle group, up to one GET for a status call. The `mergepool_backlog_*` gauges are periodic samples, and have no such mark.
 
-**Test:** `GroupLogTest.marksBacklogAsStaleWhileAcknowledgedRowsCannotBeFetched`.
+**Test:** `GroupLogTest.marksBacklogAsStaleWhileAcknowledgedRowsCannotBeFetched`, which fails without the fix.

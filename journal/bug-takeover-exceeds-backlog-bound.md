@@ -16,4 +16,4 @@
 
 **Open:** The reserve covers one member with the same bound. It does not cover a second loss before the pool has merged the backlog, which would take a limit of the bound divided by the group's size.
 
-**Test:** `TakeoverBacklogTest`. `BalancingTest.staysWithinItsBoundAfterTakeover`, in which a node with a bound of 250 rows inherits 800, stays an expected failure.
+**Test:** `TakeoverBacklogTest`, which fails without the reserve. `BalancingTest.staysWithinItsBoundAfterTakeover`, in which a node with a bound of 250 rows inherits 800, stays an expected failure.
