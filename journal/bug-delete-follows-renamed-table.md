@@ -13,7 +13,7 @@ the new name wait meanwhile, and finish the rename themselves after 2 s. A state
 fails with PARTLY_APPLIED.
 
 An owner also refuses a change under an old name once the rename has ended, in case its sender was paused or has timed out
-(`RenameFence`, tested by `RenameFenceTest`). A direct append of such a sender is not covered.
+(`RenameFence`, tested by `RenameFenceTest`). So does the [log leader](bug-direct-append-lands-after-rename.md).
 
 Two simpler designs were rejected on paper. Waiting without the mark lets a third client write under the new name before a
 running TRUNCATE ends. Refusing at the owners leaves a small INSERT partly applied, and misses direct appends.

@@ -12,5 +12,12 @@ ingest, because writing it twice has the same result.
 
 **Cost.** A statement whose table is dropped after its check fails with `NOT_FOUND`.
 
+**Reproduction.** The finder's script ends in an error of its own, because it requires the `UPDATE` to be running after both
+renames have returned. A rename now [stops the statement](bug-delete-follows-renamed-table.md), with `PARTLY_APPLIED` and its row
+count. A rename that waited for the whole statement would end the script in the same way, and would block the table while the
+statement waits for merges. Only a statement that continues after the rename has returned satisfies it, and that changes rows
+written under the new name. A copy that also accepts `PARTLY_APPLIED` at that point, with the same check of the rows, passes, and
+fails on 0.2.0.
+
 **Test.** `UpdateExecutionTest.statementIsNotPlannedAgainAfterItsChange`, which uses the new constructor and was not run
 without the fix, and `StatementRecordsTest.statementWhoseTableIsDroppedAfterItsCheckLeavesTheNewTableAlone`.

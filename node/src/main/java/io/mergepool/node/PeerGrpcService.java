@@ -6,8 +6,8 @@ import io.grpc.stub.StreamObserver;
 import io.mergepool.node.admin.ShardVerifier;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogBarrier;
+import io.mergepool.node.catalog.RenameFence;
 import io.mergepool.node.membership.Membership;
-import io.mergepool.node.routing.ShardOwner;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.node.rpc.OperationStream;
 import io.mergepool.node.rpc.ResponseStream;
@@ -32,7 +32,7 @@ import java.util.concurrent.Executor;
 /** The calls from other nodes of the group. No method blocks: blocking work runs on the given executor. */
 final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
 
-    private final ShardOwner localOwner;
+    private final RenameFence localOwner;
     private final ShardHost host;
     private final ShardVerifier shardVerifier;
     private final Catalog catalog;
@@ -42,7 +42,7 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
     private final Set<ResponseStream> openStreams = ConcurrentHashMap.newKeySet();
 
     PeerGrpcService(
-            ShardOwner localOwner,
+            RenameFence localOwner,
             ShardHost host,
             Catalog catalog,
             CatalogBarrier barrier,
@@ -68,7 +68,8 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
 
     private CompletableFuture<ShardResults> answerLogRequest(ShardOperations request) {
         ShardResults.Builder results = ShardResults.newBuilder().setCallId(request.getCallId());
-        return host.handleLogRequest(request.getLogRequest())
+        return localOwner
+                .handleLogRequest(request.getLogRequest(), host::handleLogRequest)
                 .handle((response, error) -> (error == null
                                 ? results.setLogResponse(response)
                                 : results.addResults(ShardErrors.createResult(error)))

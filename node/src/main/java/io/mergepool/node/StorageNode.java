@@ -34,7 +34,6 @@ import io.mergepool.node.routing.GroupWarehouse;
 import io.mergepool.node.routing.LocalShardOwner;
 import io.mergepool.node.routing.Peers;
 import io.mergepool.node.routing.RemoteShardOwner;
-import io.mergepool.node.routing.ShardOwner;
 import io.mergepool.node.routing.ShardRouter;
 import io.mergepool.node.rpc.CallExecutors;
 import io.mergepool.node.rpc.ElasticThreadPool;
@@ -195,7 +194,7 @@ final class StorageNode implements Incarnation {
         Tenants tenants = new Tenants(catalog, peers, barrier);
         Tables tables = new Tables(catalog, peers, host, barrier);
         tables.reserveSchemas(memory);
-        ShardOwner localOwner = new RenameFence(
+        RenameFence localOwner = new RenameFence(
                 new LocalShardOwner(host, catalog, this::decodeMutation, memory, requestThreads), catalog, operations);
         ShardRouter router = new ShardRouter(catalog, peers, host.getNodeId(), localOwner, requestThreads);
         queryEngine = new GroupQueryCluster(

@@ -6,12 +6,28 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.GrpcChannels;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.ThreadEventLoop;
+import io.mergepool.common.TlsSettings;
+import io.mergepool.format.ColumnType;
+import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.format.batch.RowBatch;
 import io.mergepool.node.catalog.Catalog;
+import io.mergepool.node.routing.RemoteShardOwner;
+import io.mergepool.node.rpc.NetworkThreads;
+import io.mergepool.node.rpc.PeerIdentity;
 import io.mergepool.protocol.CatalogTable;
+import io.mergepool.protocol.DirectAppend;
+import io.mergepool.protocol.GroupCatalog;
+import io.mergepool.protocol.LogRequest;
+import io.mergepool.protocol.RequestId;
+import io.mergepool.query.value.Batches;
+import io.mergepool.shard.ledger.LedgerStates;
+import io.mergepool.shard.wal.GroupLog;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -147,6 +163,55 @@ class NameChangeTest {
         CompletableFuture.allOf(truncation, rename, insertion).join();
 
         assertThat(first.queryRows("SELECT k FROM live")).containsExactly(List.of(2));
+    }
+
+    /** The appends come from a sender for which the rename has not waited. */
+    @Test
+    void leaderDeclinesDirectAppendUnderOldName() throws Exception {
+        group.drainNode("b");
+        first.execute("CREATE TABLE staging (k INT PRIMARY KEY) WITH (shard_count = 1)");
+        first.execute("ALTER TABLE staging RENAME TO live");
+        GroupCatalog catalog;
+        try (ThreadEventLoop loop = new ThreadEventLoop("catalog", Throwable::printStackTrace);
+                Catalog reader = new Catalog("default", group.store, loop)) {
+            catalog = reader.readSnapshot().getMessage();
+        }
+        String nodeId = catalog.getMembers(0).getNodeId();
+        NetworkThreads threads = new NetworkThreads();
+        RemoteShardOwner leader = new RemoteShardOwner(
+                new GrpcChannels(TlsSettings.DISABLED, group.secrets.clusterSecret())
+                        .createBuilder(firstNode.getAddress())
+                        .intercept(new PeerIdentity(nodeId, _ -> null).createClientInterceptor(nodeId)),
+                threads);
+        long tableId = catalog.getTables(0).getTableId();
+        try {
+            // The shard has credit after its owner's first fetch.
+            while (!tryAppend(leader, tableId, "live", 1)) {
+                Thread.sleep(10);
+            }
+
+            assertThat(tryAppend(leader, tableId, "staging", 2)).isFalse();
+        } finally {
+            leader.close();
+            threads.closeSockets(Duration.ofSeconds(10));
+        }
+        assertThat(first.queryRows("SELECT k FROM live")).containsExactly(List.of(1));
+    }
+
+    private static boolean tryAppend(RemoteShardOwner leader, long tableId, String tableName, long key) {
+        RowBatch rows = new RowBatch(1, List.of(Batches.computeColumn(ColumnType.INT, 1, _ -> key)), null);
+        return leader.callLeader(LogRequest.newBuilder()
+                        .setDirectAppend(DirectAppend.newBuilder()
+                                .setTableId(tableId)
+                                .setTableName(tableName)
+                                .setProducer(LedgerStates.createRequest(RequestId.newBuilder()
+                                        .setProducerId("p")
+                                        .setBatchNumber(key)
+                                        .build()))
+                                .addPieces(GroupLog.createPiece(0, BatchCodec.encode(rows))))
+                        .build())
+                .handle((response, error) -> error == null && response.getDeclinedShardIndexesCount() == 0)
+                .join();
     }
 
     @Test

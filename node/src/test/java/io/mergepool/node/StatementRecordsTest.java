@@ -187,6 +187,23 @@ class StatementRecordsTest {
     }
 
     @Test
+    void updateThatMakesOneRowTooLargeChangesNothing() {
+        client.execute(IntStream.range(0, 90)
+                .mapToObj("c%d VARCHAR"::formatted)
+                .collect(Collectors.joining(", ", "CREATE TABLE wide (k BIGINT PRIMARY KEY, a VARCHAR, ", ")")));
+        client.execute("INSERT INTO wide (k, a) VALUES (0, ?)", "x".repeat(1_000_000));
+        for (long key = 1; key < 10; key++) {
+            client.execute("INSERT INTO wide (k, a) VALUES (?, 'a')", key);
+        }
+        String sql = IntStream.range(0, 90)
+                .mapToObj("c%d = a"::formatted)
+                .collect(Collectors.joining(", ", "UPDATE wide SET ", ""));
+
+        assertFails(ErrorCode.INVALID_ARGUMENT, () -> client.execute(sql));
+        assertThat(client.queryRows("SELECT count(c0) FROM wide")).containsExactly(List.of(0L));
+    }
+
+    @Test
     void deleteThatExceedsALimitForOneRowChangesNothing() {
         client.execute("CREATE TABLE rules (k BIGINT PRIMARY KEY, pattern VARCHAR) WITH (shard_count = 4)");
         client.execute("INSERT INTO rules VALUES (0, ?)", "%" + "x".repeat(2000) + "%");

@@ -165,6 +165,7 @@ public final class BatchRouter {
             }
             DirectAppend append = DirectAppend.newBuilder()
                     .setTableId(table.tableId())
+                    .setTableName(table.name())
                     .setProducer(request)
                     .addAllPieces(pieces)
                     .build();

@@ -64,7 +64,7 @@ public final class MutationEvaluator {
     private static final int KEY_OVERHEAD_BYTES = 100;
     /** A builder's arrays are up to twice their content, and the encoded rows are a further copy. */
     private static final int COPY_COUNT = 3;
-    /** Limits the assigned values that one call of the mutation returns. */
+    /** Limits the assigned values that one call of the mutation returns, and a batch of changes with more than one row. */
     private static final long MAX_SLICE_BYTES = 16L << 20;
 
     /** A batch of candidates is read, selected, projected, and appended to a builder that doubles its arrays. */
@@ -158,7 +158,8 @@ public final class MutationEvaluator {
         };
         AtomicLong coveredSkipCount = new AtomicLong();
         boolean isComplete = scanChanges(snapshot, request, skipHandler, changes -> {
-            if (memory.getUsedBytes() >= COPY_COUNT * targetBytes) {
+            // A row that exceeds a slice may need a whole log entry.
+            if (memory.getUsedBytes() >= COPY_COUNT * targetBytes || (!batches.isEmpty() && exceedsSlice(changes))) {
                 return false;
             }
             memory.reserveBytes(estimateHeapBytes(changes));
@@ -244,25 +245,51 @@ public final class MutationEvaluator {
         return true;
     }
 
-    /** Halves {@code rows} until it has found each to which the statement cannot be applied. */
+    /** Halves {@code rows} until it has found each to which the statement cannot be applied, and their changes fit in a slice. */
     private boolean evaluateRows(RowBatch rows, SkipHandler skipHandler, Predicate<RowBatch> consumer) {
         RowBatch changes;
         try {
             changes = mutation.computeChanges(rows);
+            if (changes.rowCount() == 1 && exceedsSlice(changes)) {
+                checkRowSize(changes);
+            }
         } catch (MergepoolException | RowMutation.StaleRowException error) {
             if (error instanceof MergepoolException failure && failure.getCode() != ErrorCode.INVALID_ARGUMENT) {
                 throw error;
             }
-            int halfCount = rows.rowCount() / 2;
-            return halfCount == 0
+            return rows.rowCount() == 1
                     ? skipHandler.handleRow(rows, error)
-                    : evaluateRows(RowBatches.sliceRows(rows, 0, halfCount), skipHandler, consumer)
-                            && evaluateRows(
-                                    RowBatches.sliceRows(rows, halfCount, rows.rowCount() - halfCount),
-                                    skipHandler,
-                                    consumer);
+                    : evaluateHalves(rows, skipHandler, consumer);
         }
-        return changes.rowCount() == 0 || consumer.test(changes);
+        return changes.rowCount() > 1 && exceedsSlice(changes)
+                ? evaluateHalves(rows, skipHandler, consumer)
+                : changes.rowCount() == 0 || consumer.test(changes);
+    }
+
+    private boolean evaluateHalves(RowBatch rows, SkipHandler skipHandler, Predicate<RowBatch> consumer) {
+        int halfCount = rows.rowCount() / 2;
+        return evaluateRows(RowBatches.sliceRows(rows, 0, halfCount), skipHandler, consumer)
+                && evaluateRows(
+                        RowBatches.sliceRows(rows, halfCount, rows.rowCount() - halfCount), skipHandler, consumer);
+    }
+
+    private static boolean exceedsSlice(RowBatch changes) {
+        return RowBatches.estimateSizeBytes(changes) > MAX_SLICE_BYTES;
+    }
+
+    /** Throws INVALID_ARGUMENT unless {@code row} fits in a log entry together with the resume key that follows it. */
+    private void checkRowSize(RowBatch row) {
+        long keyBytes = listKeys(row).findAny().orElseThrow().remaining() + 1L;
+        long sizeBytes = RowBatches.estimateSizeBytes(row) + keyBytes;
+        if (sizeBytes > ShardWriter.MAX_ENTRY_BYTES / 2 && sizeBytes <= ShardWriter.MAX_ENTRY_BYTES) {
+            memoryManager.awaitHeapHeadroom(sizeBytes);
+            sizeBytes = BatchCodec.encode(row).length + keyBytes;
+        }
+        if (sizeBytes > ShardWriter.MAX_ENTRY_BYTES) {
+            throw new MergepoolException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "A changed row has %d bytes; the limit is %d".formatted(sizeBytes, ShardWriter.MAX_ENTRY_BYTES));
+        }
     }
 
     private Changes encodeChanges(List<RowBatch> batches, boolean isComplete) {

@@ -46,7 +46,7 @@ public final class ShardWriter {
     }
 
     /** A larger entry could never reach another node that leads the stream, and would block the entries after it. */
-    private static final int MAX_ENTRY_BYTES = GrpcServers.MAX_MESSAGE_BYTES - 256;
+    static final int MAX_ENTRY_BYTES = GrpcServers.MAX_MESSAGE_BYTES - 256;
 
     private final HostContext context;
     private final OwnedShard shard;
