@@ -34,6 +34,11 @@ final class DeltaReader {
         }
 
         @Override
+        public long estimateMaxRowBytes() {
+            return batch.sumStringLengthBounds();
+        }
+
+        @Override
         public void prefetchColumn(int columnIndex, Prefetcher prefetcher) {
             if (columnIndex < sequenceColumnIndex) {
                 batch.prefetchColumn(columnIndex, prefetcher);

@@ -105,12 +105,14 @@ final class DeltaSorter {
 
         Map<Integer, BytesDictionary> codeDictionaries = selectCodedColumns();
         BaseFileWriter writer = prepareWriter(codeDictionaries.keySet());
+        long pageRowCount = targetPageBytes / window.getAverageRowBytes();
         writer.beginRows(
                 window.getKeyColumns(),
                 sorter.getSelection(),
                 0,
                 selectedCount,
-                targetPageBytes / window.getAverageRowBytes());
+                pageRowCount,
+                window.measureUnevenRows(pageRowCount));
         int versionCountIndex = runLayout.columns().size() - 1;
         for (int columnIndex = 0; columnIndex < versionCountIndex; columnIndex++) {
             writer.writeColumn(columnIndex, window.readColumn(columnIndex));

@@ -106,18 +106,16 @@ final class OutputFiles {
     }
 
     private void writeFiles(Window window, int[] selection, List<FileRows> files) {
+        long pageRowCount =
+                BaseFileWriter.computePageBytes(layout.columns().size()) / Math.max(1, window.getAverageRowBytes());
+        int[] rowBytes = window.measureUnevenRows(pageRowCount);
         Map<FileRows, OpenFile> outputs = new LinkedHashMap<>();
         for (FileRows rows : files) {
             OpenFile file = openFiles.computeIfAbsent(
                     rows.file,
                     _ -> new OpenFile(
                             acquireWriter(), new RowSizeSampler(layout.columns().size())));
-            file.writer.beginRows(
-                    window.getKeyColumns(),
-                    selection,
-                    rows.start,
-                    rows.rowCount,
-                    file.writer.computePageRowCount(window.getAverageRowBytes()));
+            file.writer.beginRows(window.getKeyColumns(), selection, rows.start, rows.rowCount, pageRowCount, rowBytes);
             outputs.put(rows, file);
         }
         boolean hasTombstones = files.stream()

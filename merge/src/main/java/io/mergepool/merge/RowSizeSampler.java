@@ -52,13 +52,8 @@ final class RowSizeSampler {
             commonRowBytes += meanLength;
             return;
         }
-        long[] presentBits = column.getPresentBits();
         int[] lengths = new int[column.getRowCount()];
-        for (int rowIndex = 0, valueIndex = 0; rowIndex < lengths.length; rowIndex++) {
-            if (presentBits == null || (presentBits[rowIndex >>> 6] & (1L << rowIndex)) != 0) {
-                lengths[rowIndex] = ColumnBuffer.getSliceLength(slices[valueIndex++]);
-            }
-        }
+        column.addLengths(lengths, 0);
         if (extraRowBytes == null) {
             extraRowBytes = new long[rowCount];
         }

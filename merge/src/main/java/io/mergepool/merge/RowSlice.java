@@ -10,6 +10,9 @@ interface RowSlice {
     /** Returns whether the slice starts with dictionary codes in this byte string column. */
     boolean hasDictionary(int columnIndex);
 
+    /** Returns about the largest size that adjacent rows have on average, or an upper bound, without reading the rows. */
+    long estimateMaxRowBytes();
+
     void readColumnInto(int columnIndex, ColumnBuffer buffer);
 
     /** May load what {@link #readColumnInto} reads first into the CPU's cache. */

@@ -7,6 +7,7 @@ import io.mergepool.format.encoding.BytesDictionary;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.parquet.BaseFileLayout;
 import io.mergepool.format.parquet.BaseFileReader;
+import io.mergepool.format.parquet.BaseFileWriter;
 import io.mergepool.format.parquet.ColumnCursor;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnBuffer;
@@ -208,6 +209,20 @@ final class SortedInput implements RowSlice {
     public boolean hasDictionary(int columnIndex) {
         return codeDictionaries.containsKey(columnIndex)
                 || describeErrors(seekCursor(columnIndex, 0)::isAtDictionaryPage);
+    }
+
+    @Override
+    public long estimateMaxRowBytes() {
+        BaseFileReader file = getReader();
+        long rowBytes = 0;
+        for (int pageIndex = file.findPageOfRow(sliceStart); pageIndex < plannedPageCount; pageIndex++) {
+            // A page's large values may be adjacent, so that one output page gets all its bytes.
+            long pageBytes = file.getPageLogicalBytes(pageIndex);
+            int pageRowCount = file.getPageStartRow(pageIndex + 1) - file.getPageStartRow(pageIndex);
+            rowBytes =
+                    Math.max(rowBytes, pageBytes / (pageBytes > BaseFileWriter.MAX_PAGE_BYTES / 2 ? 1 : pageRowCount));
+        }
+        return rowBytes;
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.mergepool.format.encoding.Prefetcher;
 import io.mergepool.format.key.DroppedPartitions;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.parquet.BaseFileLayout;
+import io.mergepool.format.parquet.BaseFileWriter;
 import io.mergepool.format.vector.ColumnBuffer;
 import io.mergepool.format.vector.ColumnVector;
 import java.util.ArrayList;
@@ -78,6 +79,35 @@ final class Window {
 
     long getAverageRowBytes() {
         return averageRowBytes;
+    }
+
+    /**
+     * Returns the size of each row's byte strings, or null if pages of {@code pageRowCount} rows are unlikely to exceed {@link
+     * BaseFileWriter#MAX_PAGE_BYTES}. That saves a pass over the columns unless some rows are far larger than the average.
+     */
+    int @Nullable [] measureUnevenRows(long pageRowCount) {
+        long maxRowCount = Math.min(pageRowCount, BaseFileWriter.MAX_PAGE_ROW_COUNT);
+        if (maxRowCount <= 1
+                || averageRowBytes * getRowCount() <= BaseFileWriter.MAX_PAGE_BYTES
+                || slices.stream()
+                        .allMatch(
+                                slice -> maxRowCount * slice.estimateMaxRowBytes() <= BaseFileWriter.MAX_PAGE_BYTES)) {
+            return null;
+        }
+        int[] rowBytes = new int[getRowCount()];
+        ColumnBuffer column = new ColumnBuffer();
+        int firstRow = 0;
+        for (RowSlice slice : slices) {
+            for (int columnIndex = 0; columnIndex < layout.sequenceColumnIndex(); columnIndex++) {
+                if (layout.getType(columnIndex).isBytes()) {
+                    column.reset(null);
+                    slice.readColumnInto(columnIndex, column);
+                    column.addLengths(rowBytes, firstRow);
+                }
+            }
+            firstRow += slice.getRowCount();
+        }
+        return rowBytes;
     }
 
     List<ColumnBuffer> getKeyColumns() {

@@ -150,6 +150,15 @@ public final class EncodedBatch {
         return lengths.min + (1L << lengths.bitWidth) - 1;
     }
 
+    /** Returns an upper bound on the total length of one row's byte strings. */
+    public long sumStringLengthBounds() {
+        long totalLength = 0;
+        for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+            totalLength += columns.get(columnIndex).strings == null ? 0 : getStringLengthBound(columnIndex);
+        }
+        return totalLength;
+    }
+
     /** Returns about the decoded size: 8 bytes a value, plus the byte strings. */
     public long estimateLogicalBytes() {
         long logicalBytes = (long) rowCount * columns.size() * Long.BYTES;

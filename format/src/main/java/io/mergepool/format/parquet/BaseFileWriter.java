@@ -16,7 +16,9 @@ import io.mergepool.protocol.FileMetadata;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes base files in memory, one after another. Rows arrive in ascending key order, in batches that are written one
@@ -24,6 +26,9 @@ import java.util.zip.CRC32C;
  */
 public final class BaseFileWriter {
     public static final int MAX_PAGE_ROW_COUNT = 4096;
+
+    /** A page of several rows ends before this decoded size, if the sizes of its rows are given. */
+    public static final int MAX_PAGE_BYTES = 8 << 20;
 
     /** The decoded size to aim for in one page of every column together. */
     private static final int TARGET_PAGE_BYTES = 1 << 20;
@@ -137,19 +142,26 @@ public final class BaseFileWriter {
      *
      * @param keyColumns in key order
      * @param targetPageRowCount limited to [1, MAX_PAGE_ROW_COUNT]
+     * @param rowBytes the decoded size of each row that {@code selection} refers to, or null if they are similar
      */
     public void beginRows(
-            List<ColumnBuffer> keyColumns, int[] selection, int start, int rowCount, long targetPageRowCount) {
+            List<ColumnBuffer> keyColumns,
+            int[] selection,
+            int start,
+            int rowCount,
+            long targetPageRowCount,
+            int @Nullable [] rowBytes) {
         this.firstBatchPageIndex = rowGroupPages.size();
         int maxPageRowCount = Math.clamp(targetPageRowCount, 1, MAX_PAGE_ROW_COUNT);
         int pageCount = Math.ceilDiv(rowCount, maxPageRowCount);
         // A multiple of the block size wastes no padding in packed deltas.
         int blockSize = DeltaBinaryPacked.BLOCK_SIZE;
         int pageRowCount = Math.min(maxPageRowCount, Math.ceilDiv(rowCount, pageCount * blockSize) * blockSize);
-        pages.selectRows(selection, start, rowCount, pageRowCount);
-        for (int offset = 0; offset < rowCount; offset += pageRowCount) {
+        int[] pageStarts = findPageStarts(selection, start, start + rowCount, pageRowCount, rowBytes);
+        pages.selectRows(selection, pageStarts);
+        for (int pageIndex = 0; pageIndex < pages.getPageCount(); pageIndex++) {
             rowGroupPages.add(new PageRows(
-                    Math.min(pageRowCount, rowCount - offset), encodeKey(keyColumns, selection[start + offset])));
+                    pages.getRowCount(pageIndex), encodeKey(keyColumns, selection[pageStarts[pageIndex]])));
             pageKeyBytes += rowGroupPages.getLast().firstKey.length;
         }
         ByteString firstKey = ByteString.copyFrom(rowGroupPages.get(firstBatchPageIndex).firstKey);
@@ -163,16 +175,34 @@ public final class BaseFileWriter {
         }
         metadata.setMaxKey(ByteString.copyFrom(encodeKey(keyColumns, selection[start + rowCount - 1])))
                 .setRowCount(getRowCount() + rowCount);
-        for (int offset = 0; !isTemporary && offset < rowCount; offset += pageRowCount) {
+        for (int pageIndex = 0; !isTemporary && pageIndex < pages.getPageCount(); pageIndex++) {
             keyIndexPages.add(keyIndexEncoder.encodePage(
                     keyCodec,
                     keyColumns,
                     selection,
-                    start + offset,
-                    Math.min(pageRowCount, rowCount - offset),
+                    pageStarts[pageIndex],
+                    pages.getRowCount(pageIndex),
                     keyIndexBytes.getSize()));
             keyIndexBytes.appendBytes(keyIndexEncoder.getPageBytes());
         }
+    }
+
+    /** Returns the index in {@code selection} at which each page starts, followed by {@code end}. */
+    private static int[] findPageStarts(
+            int[] selection, int start, int end, int pageRowCount, int @Nullable [] rowBytes) {
+        IntStream.Builder pageStarts = IntStream.builder();
+        for (int pageStart = start, pageEnd; pageStart < end; pageStart = pageEnd) {
+            pageStarts.add(pageStart);
+            pageEnd = Math.min(end, pageStart + pageRowCount);
+            long pageBytes = 0;
+            for (int index = pageStart; rowBytes != null && index < pageEnd; index++) {
+                pageBytes += rowBytes[selection[index]];
+                if (pageBytes > MAX_PAGE_BYTES && index > pageStart) {
+                    pageEnd = index;
+                }
+            }
+        }
+        return pageStarts.add(end).build().toArray();
     }
 
     private byte[] encodeKey(List<ColumnBuffer> keyColumns, int rowIndex) {

@@ -57,7 +57,7 @@ public final class BaseFiles {
                     buffers.get(columnIndex).reset(null);
                     buffers.get(columnIndex).appendVector(vectors.get(columnIndex), start, rowCount);
                 }
-                writer.beginRows(keyColumns, selection, 0, rowCount, writer.computePageRowCount(averageRowBytes));
+                writer.beginRows(keyColumns, selection, 0, rowCount, writer.computePageRowCount(averageRowBytes), null);
                 for (int columnIndex = 0; columnIndex < buffers.size(); columnIndex++) {
                     writer.writeColumn(columnIndex, buffers.get(columnIndex));
                 }

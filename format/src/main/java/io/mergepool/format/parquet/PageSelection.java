@@ -10,9 +10,10 @@ import java.util.Arrays;
  */
 final class PageSelection {
     private int[] rows = new int[0];
-    private int start;
-    private int rowCount;
-    private int pageRowCount = 1;
+
+    /** By page, and one more: where its rows start. */
+    private int[] pageStarts = {0};
+
     private boolean hasNulls;
 
     /** The source's bits from which the fields below were computed; empty if they are stale. */
@@ -21,24 +22,25 @@ final class PageSelection {
     private int[] valueIndexes = new int[0];
     /** By page, and one more: where its valueIndexes start. */
     private int[] pageValueStarts = new int[0];
+    /** By page: the byte at which its presentBits start. */
+    private int[] pageBitOffsets = new int[0];
+
     /** For each page, whole words with one bit per row. */
     private final ByteOutput presentBits = new ByteOutput(0);
 
-    /** Selects {@code rows[start, start + rowCount)}. */
-    void selectRows(int[] rows, int start, int rowCount, int pageRowCount) {
+    /** Selects {@code rows[pageStarts[i], pageStarts[i + 1])} for page i. */
+    void selectRows(int[] rows, int[] pageStarts) {
         this.rows = rows;
-        this.start = start;
-        this.rowCount = rowCount;
-        this.pageRowCount = pageRowCount;
+        this.pageStarts = pageStarts;
         this.sourceBits = new long[0];
     }
 
     int getPageCount() {
-        return Math.ceilDiv(rowCount, pageRowCount);
+        return pageStarts.length - 1;
     }
 
     int getRowCount(int pageIndex) {
-        return Math.min(pageRowCount, rowCount - pageIndex * pageRowCount);
+        return pageStarts[pageIndex + 1] - pageStarts[pageIndex];
     }
 
     /** Prepares the other methods for {@code source}. */
@@ -57,15 +59,18 @@ final class PageSelection {
         for (int wordIndex = 1; wordIndex < sourceBits.length; wordIndex++) {
             wordValueStarts[wordIndex] = wordValueStarts[wordIndex - 1] + Long.bitCount(sourceBits[wordIndex - 1]);
         }
+        int rowCount = pageStarts[getPageCount()] - pageStarts[0];
         if (valueIndexes.length < rowCount) {
             valueIndexes = new int[rowCount + rowCount / 4];
         }
         pageValueStarts = new int[getPageCount() + 1];
+        pageBitOffsets = new int[getPageCount()];
         presentBits.setSize(0);
         int valueCount = 0;
         for (int pageIndex = 0; pageIndex < getPageCount(); pageIndex++) {
-            int pageStart = start + pageIndex * pageRowCount;
+            int pageStart = pageStarts[pageIndex];
             int pageEnd = pageStart + getRowCount(pageIndex);
+            pageBitOffsets[pageIndex] = presentBits.getSize();
             for (int wordStart = pageStart; wordStart < pageEnd; wordStart += Long.SIZE) {
                 long word = findWordValues(
                         wordStart, Math.min(pageEnd, wordStart + Long.SIZE), wordValueStarts, valueCount);
@@ -93,7 +98,7 @@ final class PageSelection {
     /** Copies a page's values that are not NULL to {@code target}, and returns their number. */
     int gatherValues(long[] source, int pageIndex, long[] target) {
         int[] indexes = hasNulls ? valueIndexes : rows;
-        int first = hasNulls ? pageValueStarts[pageIndex] : start + pageIndex * pageRowCount;
+        int first = hasNulls ? pageValueStarts[pageIndex] : pageStarts[pageIndex];
         int valueCount = hasNulls ? pageValueStarts[pageIndex + 1] - first : getRowCount(pageIndex);
         for (int index = 0; index < valueCount; index++) {
             target[index] = source[indexes[first + index]];
@@ -104,8 +109,6 @@ final class PageSelection {
     /** Appends one bit for each row of a page that has a NULL. */
     void writePresentBits(int pageIndex, ByteOutput output) {
         output.writeBytes(
-                presentBits.getData(),
-                pageIndex * Math.ceilDiv(pageRowCount, Long.SIZE) * Long.BYTES,
-                Math.ceilDiv(getRowCount(pageIndex), Byte.SIZE));
+                presentBits.getData(), pageBitOffsets[pageIndex], Math.ceilDiv(getRowCount(pageIndex), Byte.SIZE));
     }
 }

@@ -156,6 +156,16 @@ public final class ColumnBuffer {
         return dictionary == null ? value : dictionary.getSlice((int) value);
     }
 
+    /** Adds the slice length of each row that is not NULL to its element of {@code lengths}, from {@code firstIndex} on. */
+    public void addLengths(int[] lengths, int firstIndex) {
+        long[] bits = getPresentBits();
+        for (int rowIndex = 0, valueIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if (bits == null || (bits[rowIndex >>> 6] & (1L << rowIndex)) != 0) {
+                lengths[firstIndex + rowIndex] += getSliceLength(getSlice(valueIndex++));
+            }
+        }
+    }
+
     /** Stores the slices of the values at {@code indexes[start, start + count)} and loads their bytes into the cache. */
     public void gatherSlices(int[] indexes, int start, int count, long[] slices) {
         for (int index = 0; index < count; index++) {
