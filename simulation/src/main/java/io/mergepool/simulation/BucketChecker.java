@@ -70,6 +70,20 @@ final class BucketChecker implements SimulatedBucket.Listener {
                 .put(LedgerStates.createRequest(requestId).getRequestHash(), isDroppedId);
     }
 
+    /** A release does not wait for an install that is being prepared. That may then fail to read its outputs, and is ignored. */
+    boolean isAbandonedOutput(String name) {
+        return name.endsWith(".parquet")
+                && !liveNames.contains(name)
+                && !retiredNames.contains(name)
+                && historiesByKey.values().stream()
+                        .map(history -> history.manifest)
+                        .anyMatch(manifest -> {
+                            String prefix = BucketLayout.getFilePrefix(manifest.getShard());
+                            return name.startsWith(prefix)
+                                    && BucketLayout.parseEpoch(prefix, name) < manifest.getEpoch();
+                        });
+    }
+
     boolean isRevoked(String nodeId) {
         return revokedNodeIds.contains(nodeId);
     }

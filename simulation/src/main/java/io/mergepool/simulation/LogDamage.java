@@ -3,6 +3,8 @@ package io.mergepool.simulation;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.LogSlot;
+import io.mergepool.protocol.Manifest;
+import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StreamRecord;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.store.StoredMessages;
@@ -26,6 +28,7 @@ final class LogDamage implements SimulatedBucket.Listener {
     private final SimulatedBucket bucket;
     private final List<StreamRecord> records = new ArrayList<>();
     private final Set<String> damagedKeys = new HashSet<>();
+    private final Set<ShardId> shardsDroppedAfterDamage = new HashSet<>();
     private boolean isDamaged;
 
     LogDamage(Simulator simulator, SimulatedBucket bucket) {
@@ -46,7 +49,17 @@ final class LogDamage implements SimulatedBucket.Listener {
     public void handleWrite(String key, byte[] body) {
         if (key.equals(RECORD_KEY) && !isDamaged) {
             records.add(StoredMessages.decodeMessage(key, body, StreamRecord.parser()));
+        } else if (key.endsWith("/manifest") && !damagedKeys.isEmpty()) {
+            Manifest manifest = StoredMessages.decodeMessage(key, body, Manifest.parser());
+            if (manifest.getIsDropped()) {
+                shardsDroppedAfterDamage.add(manifest.getShard());
+            }
         }
+    }
+
+    /** A drop that meets a damaged log or manifest does not close the shard in the log. */
+    boolean isDroppedAfterDamage(ShardId shard) {
+        return shardsDroppedAfterDamage.contains(shard);
     }
 
     @Override

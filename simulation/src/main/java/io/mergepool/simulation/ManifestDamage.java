@@ -10,11 +10,9 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /** Replaces a manifest by one of its earlier versions, and later restores it unless its owner has written a later one. */
 final class ManifestDamage implements SimulatedBucket.Listener {
@@ -25,7 +23,6 @@ final class ManifestDamage implements SimulatedBucket.Listener {
     private final LogDamage logDamage;
     private final Map<ShardId, List<Manifest>> versionsByShard = new HashMap<>();
     private final Map<ShardId, Manifest> originalsByShard = new HashMap<>();
-    private final Set<ShardId> shardsDroppedAfterRollback = new HashSet<>();
 
     ManifestDamage(Simulator simulator, SimulatedBucket bucket, LogDamage logDamage) {
         this.simulator = simulator;
@@ -37,9 +34,6 @@ final class ManifestDamage implements SimulatedBucket.Listener {
     public void handleWrite(String key, byte[] body) {
         if (key.endsWith("/manifest")) {
             Manifest manifest = StoredMessages.decodeMessage(key, body, Manifest.parser());
-            if (manifest.getIsDropped() && originalsByShard.containsKey(manifest.getShard())) {
-                shardsDroppedAfterRollback.add(manifest.getShard());
-            }
             if (!isOutdatedWrite(manifest)) {
                 versionsByShard
                         .computeIfAbsent(manifest.getShard(), _ -> new ArrayList<>())
@@ -59,11 +53,6 @@ final class ManifestDamage implements SimulatedBucket.Listener {
 
     boolean isDamaged() {
         return !originalsByShard.isEmpty();
-    }
-
-    /** Such a drop does not close the shard in the log. */
-    boolean isDroppedAfterRollback(ShardId shard) {
-        return shardsDroppedAfterRollback.contains(shard);
     }
 
     /** Does nothing while the last swap is incomplete, because its loss equals a crash before it. */

@@ -168,7 +168,7 @@ final class SimulatedClient implements Client {
                     cluster.bucketChecker.getManifest(reference.id).getLog().getStreamIndex();
         }
         int targetIndex = streamIndex;
-        boolean wasDropped = reference.isDropped() && !cluster.manifestDamage.isDroppedAfterRollback(reference.id);
+        boolean wasDropped = reference.isDropped() && !cluster.logDamage.isDroppedAfterDamage(reference.id);
         DirectAppend append = DirectAppend.newBuilder()
                 .setTableId(reference.id.getTableId())
                 .setProducer(LedgerStates.createRequest(requestId))

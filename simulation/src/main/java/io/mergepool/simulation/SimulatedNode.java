@@ -51,7 +51,7 @@ final class SimulatedNode {
         fileCache = new BucketFileCache(
                 cluster.bucket,
                 name -> simulator.checkInvariant(
-                        !isProtected() || isPrefetched(name),
+                        !isProtected() || isPrefetched(name) || cluster.bucketChecker.isAbandonedOutput(name),
                         Invariant.NO_PINNED_FILE_DELETED,
                         () -> process.getName() + " read the deleted " + name));
         PoolJobQueue jobQueue = new PoolJobQueue(
