@@ -15,3 +15,4 @@ another tenant's aggregations took at most 0.4 s.
 **Cost:** A small allocation for each such key. Not measured.
 
 **Test:** `PartitionFunctionTest`, whose keys exceed the size of an array.
+It fails without the fix.

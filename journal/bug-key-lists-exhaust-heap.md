@@ -12,3 +12,4 @@ scans are planned, and holds their keys. The intersections of one scan are limit
 **Cost:** Such a query reads key ranges instead of single keys.
 
 **Test:** `PlanSizeTest.productOfKeyListsWithLongValueBecomesRanges` and `LimitsTest.countsSelectedKeysTowardMemoryLimit`.
+Both fail without the fix.

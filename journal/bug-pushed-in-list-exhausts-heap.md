@@ -13,3 +13,4 @@ aliases and WITH queries expand its text values to over 128 Mi characters, since
 **Cost:** A very long list may filter later than before.
 
 **Test:** `PlanSizeTest.longListIsNotCopiedToEveryBranchOrTable` and `refusesToFoldManyCopiesOfLongText`.
+Both fail when the limits are removed.

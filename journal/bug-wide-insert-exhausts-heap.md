@@ -14,3 +14,4 @@ The reproduction starts no executor, so its 400 million values wait for merges u
 **Cost:** A list that is divided is bound twice.
 
 **Test:** `PlanSizeTest.dividesValuesOfWideTable`, `keepsValuesWithSubqueryInOnePlan` and `dividesParameterRowsThatComputeLongValues`.
+The first and the last fail if no list is divided, and the second if every list is.

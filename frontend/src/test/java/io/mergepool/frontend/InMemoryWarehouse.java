@@ -52,6 +52,7 @@ final class InMemoryWarehouse implements Warehouse {
     final AtomicInteger readCount = new AtomicInteger();
     final AtomicInteger writeCount = new AtomicInteger();
     volatile BiFunction<TableDefinition, byte[], RowMutation> mutationDecoder;
+    volatile Runnable tokenCheck = () -> {};
     volatile MergepoolException writeError;
     volatile Runnable afterScan = () -> {};
 
@@ -89,7 +90,9 @@ final class InMemoryWarehouse implements Warehouse {
             }
 
             @Override
-            public void checkToken() {}
+            public void checkToken() {
+                tokenCheck.run();
+            }
 
             @Override
             public long runStatement(LongSupplier statement) {

@@ -200,10 +200,12 @@ class SelectTest {
                     .as(list)
                     .isEqualTo(server.queryText(query.formatted(list)));
         }
-        // Only the comparison of the rows that have no other column to match has no key. Its input is a few distinct
-        // flags.
-        assertThat(server.queryText("EXPLAIN " + query.formatted(subquery.formatted(0, 1))))
-                .doesNotContainPattern("Join MARK \\[\\] where is_null[^;]* = ");
+        // A join without a key may only test flags, of which the subquery has a few distinct combinations.
+        assertThat(server.queryText("EXPLAIN " + query.formatted(subquery.formatted(0, 1)))
+                        .split(";"))
+                .filteredOn(line -> line.contains("Join MARK") && line.contains(" where "))
+                .isNotEmpty()
+                .noneMatch(line -> line.contains(" [] ") && line.contains(" = "));
     }
 
     @Test

@@ -23,7 +23,10 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Statements within the limits whose plans could be far larger than their text. */
 class PlanSizeTest {
@@ -86,16 +89,20 @@ class PlanSizeTest {
                         .sum();
     }
 
-    @Test
-    void longListIsNotCopiedToEveryBranchOrTable() {
-        String condition = " WHERE t.id IN (" + joinNumbers("%d", 20_000, ", ") + ")";
-        for (String tables : List.of(
+    static Stream<String> listRepeatedTables() {
+        return Stream.of(
                 "(" + joinNumbers("SELECT id FROM notes n%d", 100, " UNION ALL ") + ") t",
                 "notes t " + joinNumbers("JOIN notes n%1$d ON n%1$d.id = t.id", 100, " "),
-                "notes t " + joinNumbers("LEFT JOIN notes n%1$d ON n%1$d.id = t.id", 100, " "))) {
-            assertThat(countConditionNodes(planQuery("SELECT count(*) FROM " + tables + condition)))
-                    .isBetween(20_000L, 2L * SqlLimits.MAX_SYNTAX_NODE_COUNT);
-        }
+                "notes t " + joinNumbers("LEFT JOIN notes n%1$d ON n%1$d.id = t.id", 100, " "));
+    }
+
+    @ParameterizedTest(name = "[{index}]")
+    @MethodSource("listRepeatedTables")
+    void longListIsNotCopiedToEveryBranchOrTable(String tables) {
+        String condition = " WHERE t.id IN (" + joinNumbers("%d", 20_000, ", ") + ")";
+
+        assertThat(countConditionNodes(planQuery("SELECT count(*) FROM " + tables + condition)))
+                .isBetween(20_000L, 2L * SqlLimits.MAX_SYNTAX_NODE_COUNT);
     }
 
     @Test
