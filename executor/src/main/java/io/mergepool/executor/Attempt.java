@@ -36,8 +36,14 @@ final class Attempt {
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
     private static final int MAX_REPORT_COUNT = 4;
 
+    /** The owner has either received the first report by then, or has expired the attempt. */
+    private static final Duration REPORT_RETRY_TIMEOUT = Duration.ofSeconds(10);
+
     /** About a second of merging. */
     private static final long MAX_UNPREEMPTED_ROW_COUNT = 2_000_000;
+
+    /** Wide rows, a slow store or a shortage of CPU can stretch such a merge, and a tenant is due its share in 30 s. */
+    private static final Duration PREEMPTION_GRACE_PERIOD = Duration.ofSeconds(10);
 
     /** A shorter attempt does not announce its end, which bounds the rate of those messages at one per slot in this time. */
     private static final long MIN_ANNOUNCED_ATTEMPT_MILLIS = 5000;
@@ -76,6 +82,7 @@ final class Attempt {
     private EventLoop.@Nullable Timer renewalTimer;
     private long grantedAtNanos;
     private long interruptedAtNanos;
+    private long firstReportNanos;
     private boolean isInterruptRequested;
     private boolean isFenced;
 
@@ -114,13 +121,15 @@ final class Attempt {
         return state == State.MERGING && StoreMerge.countDeltaRows(grant) > 0;
     }
 
-    /** Interrupts, except that a small merge of delta files finishes: it frees the slot as soon and loses no sort. */
+    /** Interrupts, except that a small merge of delta files gets time to finish, which loses no sort. */
     void preempt() {
         long inputRowCount = grant.getSpecification().getInputsList().stream()
                 .mapToLong(FileMetadata::getRowCount)
                 .sum();
         if (!isMergingDeltas() || inputRowCount > MAX_UNPREEMPTED_ROW_COUNT) {
             interrupt();
+        } else {
+            loop.schedule(PREEMPTION_GRACE_PERIOD, this::interrupt);
         }
     }
 
@@ -340,6 +349,9 @@ final class Attempt {
     /** If the owner stays unreachable, it expires the attempt by itself. */
     private void sendReport(ReportAttemptRequest report, int reportCount, Runnable completionHandler) {
         state = State.REPORTING;
+        if (reportCount == 1) {
+            firstReportNanos = loop.getNanoTime();
+        }
         Stream.of(delayTimer, announcementTimer, renewalTimer)
                 .filter(Objects::nonNull)
                 .forEach(EventLoop.Timer::cancel);
@@ -352,7 +364,9 @@ final class Attempt {
                     completionHandler.run();
                 },
                 error -> {
-                    if (error.getCode() == ErrorCode.UNAVAILABLE && reportCount < MAX_REPORT_COUNT) {
+                    if (error.getCode() == ErrorCode.UNAVAILABLE
+                            && reportCount < MAX_REPORT_COUNT
+                            && loop.getNanoTime() - firstReportNanos < REPORT_RETRY_TIMEOUT.toNanos()) {
                         loop.schedule(RETRY_DELAY, () -> sendReport(report, reportCount + 1, completionHandler));
                     } else {
                         LOGGER.warn("Cannot report: {}, cause={}", describeAttempt(), error.getMessage());

@@ -148,6 +148,36 @@ class AttemptTest {
     }
 
     @Test
+    void interruptsSmallDeltaMergeTenSecondsAfterPreemption() {
+        owner.grant
+                .getSpecificationBuilder()
+                .addInputs(FileMetadata.newBuilder().setKind(FileKind.DELTA).setRowCount(1000));
+        beginAttempt();
+        attempt.preempt();
+
+        advanceSeconds(9.9);
+        assertThat(merge.isInterrupted).isFalse();
+        advanceSeconds(0.1);
+        assertThat(merge.isInterrupted).isTrue();
+    }
+
+    @Test
+    void releasesSlotAfterOneReportThatTimesOut() {
+        beginAttempt();
+        owner.reportResponse = new CompletableFuture<>();
+        attempt.interrupt();
+        merge.result.complete(PARTIAL);
+        advanceSeconds(0);
+        advanceSeconds(10);
+
+        owner.reportResponse.completeExceptionally(FakeOwner.createError(ErrorCode.UNAVAILABLE));
+        advanceSeconds(1);
+
+        assertThat(owner.reports).hasSize(1);
+        assertThat(endReasons).containsExactly(Reason.INTERRUPTED);
+    }
+
+    @Test
     void leavesFencedJobToItsOwner() {
         beginAttempt();
         owner.renewalError = ErrorCode.FENCED;
