@@ -45,6 +45,9 @@ import java.util.stream.LongStream;
 final class StatementClient implements Client {
     private record Request(ToLongFunction<SimulatedWarehouse> attempt, long rowCount, long tableId) {}
 
+    /** The fingerprint_offset of the statement record of a partition drop, with which the ledgers store its request. */
+    private static final long RECORDED_FINGERPRINT_OFFSET = 1L << 47;
+
     private static final String TENANT_NAME = "tenant";
     /** Day 0 is past the retention period. */
     private static final int FIRST_RETAINED_ID = TestTable.IDS_PER_DAY;
@@ -210,7 +213,7 @@ final class StatementClient implements Client {
 
     private void sendPartitionDrop(PartitionRange range, LongPredicate isDroppedId) {
         sendStatement(
-                beginPartitionDrop(isDroppedId),
+                beginPartitionDrop(isDroppedId, RECORDED_FINGERPRINT_OFFSET),
                 (_, table) -> new PlannedUpdate.DropPartitions(table, range),
                 0,
                 this::confirmWrite);
@@ -221,7 +224,7 @@ final class StatementClient implements Client {
         CompletableFuture<Void> insertion = new CompletableFuture<>();
         sendInsert(simulator.random.nextLong(FIRST_RETAINED_ID), () -> insertion.complete(null));
         PartitionRange range = new PartitionRanges(cluster.table.schema()).selectValuesBelow(Values.createScalar(1L));
-        RequestId requestId = beginPartitionDrop(id -> id < FIRST_RETAINED_ID);
+        RequestId requestId = beginPartitionDrop(id -> id < FIRST_RETAINED_ID, 0);
         TableDefinition table = getTable();
         ToLongFunction<SimulatedWarehouse> attempt = warehouse -> {
             warehouse.dropExpiredRows(table, range, requestId);
@@ -233,13 +236,16 @@ final class StatementClient implements Client {
         }));
     }
 
-    private RequestId beginPartitionDrop(LongPredicate isDroppedId) {
+    private RequestId beginPartitionDrop(LongPredicate isDroppedId, long fingerprintOffset) {
         RequestId requestId = createRequestId();
         beginWrite(LongStream.range(0, FIRST_RETAINED_ID + RETAINED_ID_COUNT)
                 .filter(isDroppedId)
                 .mapToObj(id -> Map.entry(id, Optional.<Row>empty()))
                 .toList());
-        getShards().forEach(shard -> cluster.bucketChecker.expectPartitionDrop(shard.id, requestId, isDroppedId::test));
+        RequestId ledgerId = requestId.toBuilder()
+                .setFingerprint(requestId.getFingerprint() + fingerprintOffset)
+                .build();
+        getShards().forEach(shard -> cluster.bucketChecker.expectPartitionDrop(shard.id, ledgerId, isDroppedId::test));
         return requestId;
     }
 
