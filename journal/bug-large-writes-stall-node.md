@@ -7,7 +7,7 @@ average of about 130, with nodes limited to four CPUs, which gives ZGC one threa
 |---|---|---|---|---|
 | Batches of 7.8M narrow rows | Allocation stalls of up to 1.4 s, and a failed probe of the other tenant | After each search of 32,768 keys, the remaining sequences were copied: 22 of the 32 GB that a node allocated in 45 s | They are copied once half are searched | No stall |
 | 16M bound parameter rows, with default flags | Stalls of up to 1 s, during young collections of 1.5 s | Presumably the rows, which became objects before their count was checked | The count is checked for each batch | Not measured alone |
-| Rows of 58 MiB | Stalls of up to 1.1 s | Three nodes allocate 4.5 GB/s, about 60% of it in `UPDATE`, which copies a row about ten times. That garbage reaches the old generation, whose collection takes up to 2.4 s | Waiting steps no longer start together, and large ingest messages wait too | **Still up to 1.0 s** |
+| Rows of 58 MiB | Stalls of up to 1.1 s | Three nodes allocate about 3 GB/s, over half of it in `UPDATE`, which copies a row about ten times. That garbage reaches the old generation, whose collection takes up to 2.4 s | Waiting steps no longer start together, and large ingest messages wait too | **Still up to 1.0 s** |
 
 **Open:** The stalls with rows of 58 MiB. No request of the other tenant failed in these four runs, and its longest took 2.1 s.
 Queries on such rows do not wait for free heap, because that would block the query threads of all tenants. With
