@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 /** One incarnation of a storage node: the production shard host and job queue on a simulated process. */
 final class SimulatedNode {
     final SimulatedProcess process;
+    final MemoryManager memory = MemoryManager.createUnlimited();
     final StorageShardHost host;
     final JobOwner jobOwner;
     final CompletableFuture<Void> startup;
@@ -74,7 +75,7 @@ final class SimulatedNode {
                                 simulator.drawMillis(0, simulator.drawBoolean(0.1) ? 1500 : 20),
                                 () -> runWithReadFaults(task)),
                         jobQueue,
-                        MemoryManager.createUnlimited(),
+                        memory,
                         new SimpleMeterRegistry()));
         jobOwner = cluster.attemptChecker.observeOwner(this);
         jobQueue.start();

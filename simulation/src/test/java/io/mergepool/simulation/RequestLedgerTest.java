@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.DirectAppend;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.shard.ledger.LedgerStates;
@@ -42,6 +43,13 @@ class RequestLedgerTest {
         assertThat(findLastBatchNumber("producer-0")).isEqualTo(7);
         assertThat(findLastBatchNumber("unknown")).isEqualTo(-1);
         assertThat(script.getManifest().getLedger().getSerializedSize()).isLessThan(40_000);
+    }
+
+    @Test
+    void reservesMemoryForRecentProducers() {
+        writeRows(1, index -> createRequestId("producer-" + index, 7));
+
+        assertThat(script.owner.memory.getReservedBytes(MemoryUse.METADATA)).isGreaterThan(1000 * 64);
     }
 
     @Test

@@ -220,11 +220,11 @@ public final class ShardBacklog implements AutoCloseable {
      *
      * @param encodedBytes the size of the batches that are kept for a flush
      * @param fileMetadataBytes the heap size of the open base files
-     * @param hiddenRowLogBytes the heap size of the table's hidden row log
+     * @param otherMetadataBytes the heap size of the table's hidden row log and of the request ledger
      */
-    public void setMeasuredSize(MemtableSize size, long encodedBytes, long fileMetadataBytes, long hiddenRowLogBytes) {
+    public void setMeasuredSize(MemtableSize size, long encodedBytes, long fileMetadataBytes, long otherMetadataBytes) {
         memtableMemory.setBytes(size.usedBytes() + encodedBytes);
-        metadataMemory.setBytes(SHARD_BYTES + fileMetadataBytes + hiddenRowLogBytes);
+        metadataMemory.setBytes(SHARD_BYTES + fileMetadataBytes + otherMetadataBytes);
         this.fileMetadataBytes = fileMetadataBytes;
         measuredSize = size;
         updateSize();
