@@ -44,19 +44,19 @@ nothing was run for this triage, and the figures are from 0.2.0 or earlier unles
 | 33 | Metrics show tenant names without a token; one tenant could use all connections | The connections: tenant isolation | The connections are [fixed](bug-one-tenant-uses-all-connections.md); the rest is a limit of the design |
 | 34 | A dropped column's values, a stopped node's cache and a deleted tenant's names remain | No: documented, with procedures | Limit of the design. Leaks beyond it are fixed, in [tombstones](bug-dropped-column-stays-in-tombstones.md), the [cache](bug-deleted-tenant-values-stay-in-cache.md) and the [log](bug-deleted-tenant-rows-stay-in-log.md) |
 | 35 | A blob server that restarts while another is down waits for it | No: two faults at once | Limit of the design |
-| 36 | A takeover exceeds the backlog bound, and a shard that does not fit is unreadable | Yes: the backlog bound | [Open](bug-takeover-exceeds-backlog-bound.md). The further bound for an absent owner is [fixed](bug-leader-change-exceeds-backlog-bound.md) |
+| 36 | A takeover exceeds the backlog bound, and a shard that does not fit is unreadable | Yes: the backlog bound | [Fixed](bug-takeover-exceeds-backlog-bound.md) for the loss of one member; open for a second loss before the pool has merged the backlog, and for unequal bounds. The further bound for an absent owner is [fixed](bug-leader-change-exceeds-backlog-bound.md) |
 | 37 | A query in flight can fail at a stop, an owner's failure or under memory pressure, and a new one can be refused | Yes: a query finishes on its snapshot | [Fixed](bug-graceful-stop-fails-query.md) for a graceful stop within its grace period, a [long query's move](bug-long-query-is-not-repeated.md) and a [tenant within its share](bug-query-within-share-is-cancelled.md); the rest is [open](bug-query-in-flight-fails.md) |
 | 38 | A slow blob leader slows every request; a short pause or store outage costs a node its shards or its reads | In part: a slow store must serve | Fixed for a [slow store](bug-slow-store-link-stops-group.md), an [outage of writes](bug-write-outage-revokes-leases.md) and a [hung disk](bug-stalled-leader-disk-stops-service.md); the rest is a limit of the design |
 | 39 | For 25 hours after an upgrade from 0.1.0, the repeat of an earlier batch is refused | Yes: repeats return their result | Open: version 1 stored only the last number. The period now [ends](bug-version1-producer-never-expires.md) on a quiet table |
-| 40 | Small delta merges are not preempted, and a tenant has a share in each group | Not shown: fair share in 30 s is at risk only by inference | Not examined |
+| 40 | Small delta merges are not preempted, and a tenant has a share in each group | Not shown: fair share in 30 s is at risk only by inference | Such a merge is now [interrupted after 10 s](bug-attempt-holds-slot-too-long.md). The shares are a limit of the design |
 | 41 | Ratis may deadlock at a stop until a timeout of 30 s, or delay an append by 175 ms | No | Upstream; not examined |
 | 42 | A blob server exits without its disk reserve, and a single one needs a flag after a power loss | No: documented | Limit of the design |
 | 43 | `smoke.json` has little margin for its drain on two cores | No: a test | Not examined |
 | 44 | The promise checker accepted the refusal of row 39 | No: a test | Restored ([review](weakened-tests.md)) |
 | 45 | The backlog bound of the 300M-row workload was raised tenfold | No: a test | Still weaker ([review](weakened-tests.md)) |
 | 46 | No answer at 300M rows was checked, and `bench isolation` checks 1 aggregate in 50 | No: a test | Open ([review](weakened-tests.md)) |
-| 47 | `bench faults` allows the backlog that a takeover adds | No: a test of row 36 | Unchanged ([review](weakened-tests.md)) |
-| 48 | `bench faults` found an under-reported backlog, and the fix was unproven | Yes: the backlog is never under-reported | That cause has a test ([review](weakened-tests.md)). Open: a later run reported 112,407 of 112,741 rows, 1.5 s after a partition, for an unconfirmed cause |
+| 47 | `bench faults` allows the backlog that a takeover adds | No: a test of row 36 | Restored: the allowance is [removed](backlog-bound-check.md#removal) |
+| 48 | `bench faults` found an under-reported backlog, and the fix was unproven | Yes: the backlog is never under-reported | That cause has a test ([review](weakened-tests.md)). A partitioned node now [marks its backlog as stale](bug-partitioned-node-under-reports-backlog.md), and the audit skips that sample |
 | 49 | The method of `bench isolation` changed after undecided runs | No: a test | The limit is unchanged ([review](weakened-tests.md)); not run again |
 | 50 | `LimitsTest` allowed 8 MiB instead of 1 MiB | No: a test | Partly restored: new tests have the earlier ratio and the node's limit |
 | 51 | The simulation accepts `NOT_FOUND` for a dropped shard | No: a test | As strict ([review](weakened-tests.md)) |
@@ -84,8 +84,8 @@ nothing was run for this triage, and the figures are from 0.2.0 or earlier unles
 | N6 | Some faults stall requests for longer than the gap limits | Yes: gaps of 2 s | Causes are fixed (rows 3 to 5); not measured again on separate machines |
 | N7 | A query in flight is cancelled under memory pressure | Yes: a query finishes on its snapshot | Open (row 37) |
 | N8 | It also fails at an owner's failure, a revoked lease, a stop, or its time and memory limits | Yes, except for the configured limits | [Fixed](bug-graceful-stop-fails-query.md) for a graceful stop; the rest is open (row 37) |
-| N9 | Queries are refused on a cold cache, on an unloaded shard, or behind an equal aggregation | The unloaded shard: the backlog refuses only writes | [Open](bug-takeover-exceeds-backlog-bound.md) for that; the others are limits of the design |
-| N10 | A takeover, an absent owner or one large write exceeds the bound or a share | Yes: the backlog bound | Open for the takeover, fixed for the absent owner (row 36); the one write is a limit of the design |
+| N9 | Queries are refused on a cold cache, on an unloaded shard, or behind an equal aggregation | The unloaded shard: the backlog refuses only writes | As row 36 for that; the others are limits of the design |
+| N10 | A takeover, an absent owner or one large write exceeds the bound or a share | Yes: the backlog bound | As row 36; the one write is a limit of the design |
 | N11 | Atomicity and snapshots are per shard | No | Limit of the design (row 29) |
 | N12 | `UPDATE` and `DELETE` skip concurrently changed rows | Yes: correct results | [Fixed](bug-skipped-rows.md); rows that match only after the statement's selection are a limit of the design |
 | N13 | A final error does not cover an abandoned attempt, or one before a token rotation or rename; a large ingest may leave a prefix | Yes: a final error changes nothing | Partly fixed (row 25). The Java client [reports an unknown outcome](bug-final-error-after-abandoned-attempt.md), and a rename gives [`PARTLY_APPLIED`](bug-partly-applied-is-not-final.md). The prefix is a limit of the design |
@@ -94,6 +94,6 @@ nothing was run for this triage, and the figures are from 0.2.0 or earlier unles
 | N16 | Two copies of a new body, one zone in S3 Express, MinIO's `If-Match`, no run on Amazon S3 | No | Limit of the design (rows 20 and 23) |
 | N17 | Fresh reads need clock rates within 4%, and a clock that advances in a pause | No: a stated assumption | Limit of the design |
 | N18 | A restarted blob server waits for all others, and a slow leader slows every request | No | Limit of the design (rows 35 and 38) |
-| N19 | Small merges are not preempted, shares are per group, and the large runs are synthetic | Not shown | Not examined (rows 7 and 40) |
+| N19 | Small merges are not preempted, shares are per group, and the large runs are synthetic | Not shown | As row 40; the rest was not examined (row 7) |
 | N20 | The three-minute merge is a delayed small one; an executor slot can exceed 512 MiB; Kubernetes ran on a stand-in kubelet | No: limits of the checks, and a documented excess | Not examined |
 | N21 | Tenant names in metrics, an executor's access, dropped columns' values, Arrow's JDBC driver | No | Limit of the design (rows 30 and 32 to 34) |

@@ -10,7 +10,7 @@ Each change was reviewed from its diff by someone who did not make it. No benchm
 | 53360e76, 389e4b6c: the checker repeated every refused write, and `reused-names` sends its definition changes with an eighth of the timeout | **Restored** by `refused-writes` and `refused-versions`, which repeat nothing. The short timeout stays: with 40 s, the change would end only after the partition that it must overlap. So `reused-names` does not see an error that a partitioned node sends after 5 s; `definitions` still does. Each fault still occurs once in a run, and without TLS |
 | ce3ba4bd: the backlog bound of `full-size-node.json` rose from 2M to 20M rows | **Weaker.** Nothing checks a takeover of 300M rows at a bound of 2M. It would probably still refuse writes: the one later takeover reached a backlog of 7M rows. Refusal at the bound is the promised behavior, and 20M is the default, so the change stays |
 | 6fc9ac0b, df0c668e: `bench run` can check a sample of the aggregate answers, and `bench isolation` checks 1 in 50 | **Weaker** for `bench isolation`, which can miss a rare wrong aggregate; its lookups and scans are all checked. `bench run` and `bench faults` check every answer by default. No answer at 300M rows has been checked, as docs/results.md says |
-| 342d4499, 52223400: `bench faults` allows a node the rows that it inherited above its bound | **As strict** without a takeover. After one it does not limit what is inherited, so it cannot detect a log that admitted too much while the owner was down. See [backlog-bound-check.md](backlog-bound-check.md) |
+| 342d4499, 52223400: `bench faults` allows a node the rows that it inherited above its bound | **Restored:** the allowance is removed. See [backlog-bound-check.md](backlog-bound-check.md) |
 | b1825a24: after `bench faults` found too low a reported backlog, a replaying shard no longer counts as owned | **As strict.** The product changed and the check did not. `GroupLogTest` forces the order that the seed cannot. While a shard replays, its backlog is in no node's status |
 | 299ebd9a, 2e9b50f6, 6ff67759: `bench isolation` took 6,000 samples instead of 2,000, and a longer warm-up | **The samples are as strict**, since the limit of 1.10 is unchanged. The warm-up with a backlog was weaker and is gone. What remains unchecked is a node's first installs, which the warm-up now has, and the first tenth of each window. A pass at a second attempt has less than the nominal 95% confidence |
 | 8b10b2d5: the simulation accepts `NOT_FOUND` | **As strict.** It does so only if the stored manifest of that shard is marked as dropped, where the error is the right answer |

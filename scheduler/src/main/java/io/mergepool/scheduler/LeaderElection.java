@@ -1,10 +1,13 @@
 package io.mergepool.scheduler;
 
+import io.mergepool.common.ErrorCode;
 import io.mergepool.common.EventLoop;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.store.Lease;
 import io.mergepool.store.LeaseConfiguration;
 import io.mergepool.store.RetryingStore;
+import io.mergepool.store.StoredMessages;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +37,9 @@ final class LeaderElection {
     /** While renewals are late and no successor is known, the term continues for this long. */
     private static final Duration STORE_OUTAGE_TOLERANCE = Duration.ofSeconds(3);
 
+    /** Longer than any timeout that a holder stores. */
+    private static final Duration UNREADABLE_LEASE_TIMEOUT = Duration.ofSeconds(10);
+
     private final RetryingStore store;
     private final EventLoop loop;
     private final String address;
@@ -45,6 +51,8 @@ final class LeaderElection {
     private long lastAssignmentCount;
     private long lastActivityNanos;
     private boolean hasResigned;
+    private @Nullable String unreadableEtag;
+    private long unreadableSinceNanos;
 
     /** @param leaderAddressListener receives the address of the other scheduler that holds the lease, or "" */
     LeaderElection(
@@ -96,10 +104,30 @@ final class LeaderElection {
         var _ = lease.acquire().exceptionally(error -> {
             if (!hasResigned) {
                 LOGGER.error("Cannot acquire the leadership lease: key={}, cause={}", LEASE_KEY, error.getMessage());
+                if (MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA)) {
+                    revokeUnreadableLease();
+                }
             }
             return null;
         });
         var _ = lease.getTermination().thenRun(() -> loop.schedule(CONTENTION_DELAY, this::contendForLease));
+    }
+
+    /** A later release may hold a lease that this one cannot read, so only one that has stopped changing is replaced. */
+    private void revokeUnreadableLease() {
+        var _ = store.get(LEASE_KEY)
+                .thenAccept(object -> object.ifPresent(unreadable -> {
+                    if (!unreadable.etag().equals(unreadableEtag)) {
+                        unreadableEtag = unreadable.etag();
+                        unreadableSinceNanos = loop.getNanoTime();
+                    } else if (loop.getNanoTime() - unreadableSinceNanos >= UNREADABLE_LEASE_TIMEOUT.toNanos()) {
+                        LOGGER.warn("Replacing the unreadable leadership lease: key={}", LEASE_KEY);
+                        LeaseRecord revoked =
+                                LeaseRecord.newBuilder().setIsRevoked(true).build();
+                        var _ = store.writeConditionally(
+                                LEASE_KEY, StoredMessages.encodeMessage(revoked), unreadable.etag());
+                    }
+                }));
     }
 
     private boolean isIdle() {

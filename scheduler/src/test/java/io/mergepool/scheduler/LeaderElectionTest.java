@@ -9,6 +9,7 @@ import io.mergepool.store.InMemoryObjectStore;
 import io.mergepool.store.ObjectStore;
 import io.mergepool.store.RetryingStore;
 import io.micrometer.core.instrument.Timer;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +48,20 @@ class LeaderElectionTest {
 
         assertThat(first.leaderAddress).isEqualTo("second:1");
         assertThat(second.leaderAddress).isEmpty();
+    }
+
+    @Test
+    void replacesUnreadableLeaseOnceItHasStoppedChanging() {
+        for (int index = 0; index < 10; index++) {
+            store.put("scheduler/leader", ByteBuffer.wrap(new byte[] {(byte) index}))
+                    .join();
+            loop.advanceTime(Duration.ofSeconds(4));
+            assertThat(first.isActive || second.isActive).isFalse();
+        }
+
+        loop.advanceTime(Duration.ofSeconds(11));
+
+        assertThat(first.isActive).isNotEqualTo(second.isActive);
     }
 
     @Test
