@@ -16,6 +16,14 @@ last 16 slots in a log of 0.1.0 or 0.2.0, still looks like the end of the log.
 **Rejected.** A commit marker after the slot doubles the latency of every write, and only detects the loss. A marker beside the slot
 proves nothing, because it may arrive alone. Recovery does not write a slot from its copy, because a full store would refuse that.
 
-**Cost.** Twice the log's PUTs and bytes, one more listing in each recovery, and a write waits for the slower of two PUTs.
+**Cost.** Twice the log's PUTs and bytes, one more listing in each recovery, and a write waits for the slower of two PUTs. With the
+uploader alone in virtual time, small slots and a budget of 27 PUTs a second, the p50 / p99 of a commit was:
+
+| Store latency, p50 / p99 in ms | Without the copy | With it |
+|---|---|---|
+| 20 / 20 | 38 / 57 | 39 / 57 |
+| 30 / 90 | 52 / 114 | 61 / 118 |
+| 70 / 200 | 94 / 172 | 106 / 188 |
 
 **Test.** `LogDamageTest.recoversMissingLastSlotsAfterImmediateCrash`, which replaces the expected failure, and two rule removals.
+On real processes, a node that was killed after its last write had all 61 rows without that slot.
