@@ -2,7 +2,7 @@
 
 **Found by:** reading the code behind the promise that a query in flight finishes.
 
-**How it showed:** It was not shown on real processes. A query that had run or been queued for 30 s failed at once if a shard had moved or
+**How it showed:** A query that had run or been queued for 30 s failed at once if a shard had moved or
 an owner stopped, with the false message that the shard had been unavailable for 30 s.
 
 **Cause:** The 30 s for repeats counted from the start of the first attempt.
@@ -11,4 +11,5 @@ an owner stopped, with the false message that the shard had been unavailable for
 
 **Cost:** Each attempt has the whole timeout, so a repeated query can take about twice as long.
 
-**Test:** `QueryRetryWindowTest.repeatsQueryWhoseShardMovesAfter30Seconds`, which fails without the fix.
+**Test:** `QueryRetryWindowTest.repeatsQueryWhoseShardMovesAfter30Seconds`, which fails without the fix. On two nodes, a query whose
+other owner stopped after 33 s failed before the fix and returns its result now, once each.

@@ -8,7 +8,7 @@
 **Cause:** The parser repeats the operand in each comparison, and each copy became a subquery with its own join. With ties, the joins
 selected different rows.
 
-**Fix:** Within one expression, the binder gives all copies of a subquery one placeholder.
+**Fix:** Within one expression, the binder gives all copies of a subquery one placeholder, also inside an aggregate or a window.
 
 **Cost:** None.
 

@@ -38,8 +38,8 @@ final class ExpressionBinder {
     private final Scope scope;
     private final boolean isInAggregate;
 
-    /** The subqueries of the outermost expression that is being bound. */
-    private final IdentityHashMap<ExpressionSyntax, Operand> operandsBySubquery = new IdentityHashMap<>(1);
+    /** The subqueries of the outermost expression that is being bound, and its aggregates and windows, which may hold some. */
+    private final IdentityHashMap<ExpressionSyntax, Operand> operandsBySyntax = new IdentityHashMap<>(1);
 
     private int nodeDepth;
 
@@ -91,18 +91,18 @@ final class ExpressionBinder {
     private Operand bindNode(ExpressionSyntax syntax) {
         nodeDepth++;
         Operand operand = convertNode(syntax);
-        if (--nodeDepth == 0 && !operandsBySubquery.isEmpty()) {
-            operandsBySubquery.clear();
+        if (--nodeDepth == 0 && !operandsBySyntax.isEmpty()) {
+            operandsBySyntax.clear();
         }
         return operand;
     }
 
     /** The parser repeats the operand of a simple CASE and of BETWEEN, and two evaluations of a subquery can differ. */
-    private Operand bindOnce(ExpressionSyntax subquery, Supplier<Operand> binder) {
-        Operand operand = operandsBySubquery.get(subquery);
+    private Operand bindOnce(ExpressionSyntax syntax, Supplier<Operand> binder) {
+        Operand operand = operandsBySyntax.get(syntax);
         if (operand == null) {
             operand = binder.get();
-            operandsBySubquery.put(subquery, operand);
+            operandsBySyntax.put(syntax, operand);
         }
         return operand;
     }
@@ -128,6 +128,9 @@ final class ExpressionBinder {
                 bindQuotientCast(bindOperands(division.operands()), cast.type());
             case ExpressionSyntax.Cast cast -> bindCast(bindOperand(cast.operand()), cast.type());
             case ExpressionSyntax.Interval interval -> bindInterval(bindOperand(interval.amount()), interval.unit());
+            case ExpressionSyntax.FunctionCall call
+            when call.window() != null || AggregateBinder.isAggregate(call.name()) ->
+                bindOnce(syntax, () -> bindCall(call));
             case ExpressionSyntax.FunctionCall call -> bindCall(call);
             case ExpressionSyntax.ScalarSubquery subquery ->
                 bindOnce(syntax, () -> bindScalarSubquery(subquery.query()));

@@ -112,6 +112,8 @@ class OptimizerTest {
                 "SELECT CASE (SELECT line FROM sales WHERE item_id = i.item_id LIMIT 1) WHEN 1 THEN 'a' WHEN 2 THEN 'b' END FROM items i",
                 "SELECT CASE WHEN brand = '' THEN '' ELSE CASE 1 + (SELECT 9 / line FROM sales LIMIT 1) WHEN 1 THEN 'a' WHEN 2 THEN 'b' END END FROM items",
                 "SELECT 1 FROM items i WHERE (SELECT line FROM sales WHERE item_id = i.item_id LIMIT 1) BETWEEN 2 AND 3",
+                "SELECT CASE max((SELECT line FROM sales WHERE item_id = i.item_id LIMIT 1)) WHEN 1 THEN 'a' WHEN 2 THEN 'b' END FROM items i",
+                "SELECT lag((SELECT line FROM sales WHERE item_id = i.item_id LIMIT 1)) OVER (ORDER BY item_id) BETWEEN 2 AND 3 FROM items i",
                 "SELECT coalesce(city_id, nullif((SELECT item_id / line FROM sales WHERE store_id = s.store_id LIMIT 1), 0)) FROM stores s"
             })
     void evaluatesOrderDependentSubplanOnce(String sql) {
