@@ -6,6 +6,7 @@ import io.mergepool.blobserver.disk.BodyFiles;
 import io.mergepool.blobserver.disk.BodyStore;
 import io.mergepool.blobserver.disk.ChunkCache;
 import io.mergepool.blobserver.disk.DataDirectory;
+import io.mergepool.blobserver.network.Membership;
 import io.mergepool.blobserver.network.Network;
 import io.mergepool.blobserver.network.Peers;
 import io.mergepool.blobserver.raft.LeaderFailover;
@@ -56,7 +57,8 @@ final class BlobServer implements AutoCloseable {
                             FileChannel::open,
                             directory.getHeaderKey()),
                     registry));
-            Peers peers = closer.register(new Peers(config, secrets.clusterSecret(), network));
+            Membership membership = closer.register(new Membership(config));
+            Peers peers = closer.register(new Peers(config, secrets.clusterSecret(), network, membership));
             ObjectIndex index = new ObjectIndex(id -> {
                 cache.removeBody(id);
                 bodies.releaseBody(id);
@@ -72,8 +74,8 @@ final class BlobServer implements AutoCloseable {
                 PeerHandshake handshake = Peers.createHandshake(config, "", config.name());
                 network.listen(
                         listener.getBindAddress(peerAddress.getPort(), tls),
-                        pipeline -> pipeline.addLast(
-                                new PeerHandler(network, secrets, handshake, raft, metadata, bodies, replicas)));
+                        pipeline -> pipeline.addLast(new PeerHandler(
+                                network, secrets, handshake, membership, raft, metadata, bodies, replicas)));
             }
             S3Operations operations = new S3Operations(config, metadata, index, replicas);
             SignatureVerifier verifier = new SignatureVerifier(secrets.s3AccessKey(), secrets.s3SecretKey());

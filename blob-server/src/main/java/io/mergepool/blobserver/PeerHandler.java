@@ -7,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.mergepool.blobserver.disk.BodyStore;
 import io.mergepool.blobserver.disk.BodyWriter;
 import io.mergepool.blobserver.network.FrameHandler;
+import io.mergepool.blobserver.network.Membership;
 import io.mergepool.blobserver.network.Network;
 import io.mergepool.blobserver.network.PeerConnection.Reply;
 import io.mergepool.blobserver.raft.MetadataService;
@@ -44,6 +45,7 @@ final class PeerHandler extends FrameHandler<PeerRequest> {
     /** Without the secret. */
     private final PeerHandshake expectedHandshake;
 
+    private final Membership membership;
     private final RaftMember raft;
     private final MetadataService metadata;
     private final BodyStore bodies;
@@ -58,6 +60,7 @@ final class PeerHandler extends FrameHandler<PeerRequest> {
             Network network,
             Secrets secrets,
             PeerHandshake expectedHandshake,
+            Membership membership,
             RaftMember raft,
             MetadataService metadata,
             BodyStore bodies,
@@ -66,6 +69,7 @@ final class PeerHandler extends FrameHandler<PeerRequest> {
         this.expectedHandshake = expectedHandshake;
         this.network = network;
         this.secrets = secrets;
+        this.membership = membership;
         this.raft = raft;
         this.metadata = metadata;
         this.bodies = bodies;
@@ -159,6 +163,11 @@ final class PeerHandler extends FrameHandler<PeerRequest> {
     }
 
     private CompletableFuture<Reply> executeRequest(PeerRequest request, ByteBuf payload) {
+        Optional<String> refusal = membership.findRefusal(request.getSenderIdentity());
+        // A caller with an identity needs this server's to join, and checks it before it uses the status.
+        if (refusal.isPresent() && !(request.hasGetStatus() && request.hasSenderIdentity())) {
+            return failedFuture(S3Error.createUnavailable(refusal.get()));
+        }
         if (request.hasReadChunk()) {
             ReadChunkRequest read = request.getReadChunk();
             return bodies.readChunk(read.getBody().getId(), read.getOffset(), read.getLength())
@@ -166,8 +175,11 @@ final class PeerHandler extends FrameHandler<PeerRequest> {
         }
         CompletableFuture<PeerResponse> response = switch (request.getOperationCase()) {
             case GET_STATUS ->
-                completedFuture(
-                        PeerResponse.newBuilder().setStatus(raft.getStatus()).build());
+                completedFuture(PeerResponse.newBuilder()
+                        .setStatus(raft.getStatus())
+                        .setSenderIdentity(membership.getIdentity())
+                        .setIsOnForeignDisk(refusal.isPresent() && membership.isOutvotedBy(request.getSenderIdentity()))
+                        .build());
             case METADATA ->
                 metadata.executeAsLeader(request.getMetadata())
                         .thenApply(result ->

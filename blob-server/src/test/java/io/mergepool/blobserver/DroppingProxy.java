@@ -1,33 +1,43 @@
 package io.mergepool.blobserver;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 
 /** Forwards loopback connections. A connection that carries bytes during a partition stays open and silent for good. */
 final class DroppingProxy implements AutoCloseable {
-    private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    private final ServerSocket listener;
+    private final AtomicInteger connectionCount = new AtomicInteger();
+    private final Thread acceptThread;
     private final int targetPort;
     private final BooleanSupplier isPartitioned;
 
-    DroppingProxy(int targetPort, BooleanSupplier isPartitioned) throws IOException {
+    DroppingProxy(int listenPort, int targetPort, BooleanSupplier isPartitioned) throws IOException {
+        this.listener = new ServerSocket(listenPort, 50, InetAddress.getLoopbackAddress());
         this.targetPort = targetPort;
         this.isPartitioned = isPartitioned;
-        Thread.startVirtualThread(this::acceptConnections);
+        this.acceptThread = Thread.startVirtualThread(this::acceptConnections);
     }
 
     int getPort() {
         return listener.getLocalPort();
     }
 
+    int getConnectionCount() {
+        return connectionCount.get();
+    }
+
     private void acceptConnections() {
         try {
             while (true) {
                 Socket client = listener.accept();
+                connectionCount.incrementAndGet();
                 Thread.startVirtualThread(() -> serveConnection(client));
             }
         } catch (IOException _) {
@@ -64,5 +74,7 @@ final class DroppingProxy implements AutoCloseable {
     @Override
     public void close() throws IOException {
         listener.close();
+        // The port stays bound until the pending accept has returned.
+        Uninterruptibles.joinUninterruptibly(acceptThread);
     }
 }

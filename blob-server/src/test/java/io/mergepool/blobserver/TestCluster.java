@@ -112,12 +112,23 @@ final class TestCluster implements AutoCloseable {
         isolatedIndexes.clear();
     }
 
+    /** Makes the replication address of the stopped server {@code index} lead to the same server of {@code other}. */
+    DroppingProxy redirectPeer(int index, TestCluster other) throws IOException {
+        DroppingProxy proxy = new DroppingProxy(
+                peerAddresses.get(getName(index)).getPort(),
+                other.peerAddresses.get(getName(index)).getPort(),
+                () -> false);
+        proxies.add(proxy);
+        return proxy;
+    }
+
     /** Returns the addresses with which server {@code index} reaches each peer through a proxy. */
     private Map<String, HostAndPort> createProxiedAddresses(int index) throws IOException {
         Map<String, HostAndPort> addresses = new HashMap<>(peerAddresses);
         for (int peerIndex :
                 IntStream.range(0, ports.size()).filter(other -> other != index).toArray()) {
             DroppingProxy proxy = new DroppingProxy(
+                    0,
                     peerAddresses.get(getName(peerIndex)).getPort(),
                     () -> isolatedIndexes.contains(index) || isolatedIndexes.contains(peerIndex));
             proxies.add(proxy);

@@ -14,6 +14,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -41,10 +42,13 @@ public final class Peer {
 
     private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(3);
     private static final int AVERAGE_HEARTBEAT_COUNT = 32;
+    private static final RaftStatus EMPTY_DISK_STATUS =
+            RaftStatus.newBuilder().setLastEntryTerm(-1).setLastEntryIndex(-1).build();
 
     private final Network network;
     private final HostAndPort address;
     private final PeerHandshake handshake;
+    private final Membership membership;
     /** Counted in intervals, not in time, so that a pause of this process does not count against the peer. */
     private final long maxMissedHeartbeatCount;
 
@@ -57,13 +61,20 @@ public final class Peer {
     private volatile String lastFailure = "not connected yet";
     private volatile @Nullable RaftStatus firstStatus;
     private volatile RaftStatus latestStatus = RaftStatus.getDefaultInstance();
+    private volatile boolean hasForeignDisk;
     private volatile Runnable failureListener = () -> {};
 
-    Peer(Network network, HostAndPort address, PeerHandshake handshake, Duration silenceTimeout) {
+    Peer(
+            Network network,
+            HostAndPort address,
+            PeerHandshake handshake,
+            Membership membership,
+            Duration silenceTimeout) {
         this.maxMissedHeartbeatCount = silenceTimeout.dividedBy(HEARTBEAT_INTERVAL);
         this.network = network;
         this.address = address;
         this.handshake = handshake;
+        this.membership = membership;
     }
 
     public String getName() {
@@ -87,6 +98,11 @@ public final class Peer {
     /** Returns the peer's answer to the last successful heartbeat. */
     public RaftStatus getLatestStatus() {
         return latestStatus;
+    }
+
+    /** Returns whether the last heartbeat gave a status. A peer on another service's disk reports an empty one. */
+    public boolean hasCurrentStatus() {
+        return isResponsive() || hasForeignDisk;
     }
 
     /** Returns whether the peer could commit entries if it is the leader. */
@@ -120,7 +136,7 @@ public final class Peer {
             payload.release();
             return failedFuture(S3Error.createUnavailable(lastFailure));
         }
-        return getConnection(trafficClass).call(request, payload, timeout);
+        return getConnection(trafficClass).call(request.setSenderIdentity(membership.getIdentity()), payload, timeout);
     }
 
     private PeerConnection getConnection(TrafficClass trafficClass) {
@@ -161,25 +177,49 @@ public final class Peer {
         }
         missedHeartbeatCount.set(0);
         long startNanos = System.nanoTime();
-        var _ = getConnection(TrafficClass.CONTROL)
-                .call(PeerRequest.newBuilder().setGetStatus(true), Unpooled.EMPTY_BUFFER, HEARTBEAT_TIMEOUT)
+        PeerConnection connection = getConnection(TrafficClass.CONTROL);
+        var _ = connection
+                .call(
+                        PeerRequest.newBuilder().setGetStatus(true).setSenderIdentity(membership.getIdentity()),
+                        Unpooled.EMPTY_BUFFER,
+                        HEARTBEAT_TIMEOUT)
                 .whenComplete((reply, error) -> {
                     if (error != null) {
+                        hasForeignDisk = false;
                         markUnresponsive(S3Error.convertError(error).getMessage());
                     } else {
                         long sampleNanos = System.nanoTime() - startNanos;
                         roundTripNanos.updateAndGet(mean -> mean + (sampleNanos - mean) / AVERAGE_HEARTBEAT_COUNT);
-                        markResponsive(reply.response().getStatus());
+                        handleHeartbeatResponse(connection, reply.response());
                     }
                     isHeartbeatInFlight.set(false);
                 });
     }
 
-    private void markResponsive(RaftStatus status) {
+    private void handleHeartbeatResponse(PeerConnection connection, PeerResponse response) {
+        membership.recordReport(getName(), response.getSenderIdentity());
+        Optional<String> refusal = membership.findRefusal(response.getSenderIdentity());
+        hasForeignDisk = refusal.isPresent() && response.getIsOnForeignDisk();
+        if (hasForeignDisk) {
+            recordStatus(EMPTY_DISK_STATUS);
+        }
+        if (refusal.isPresent()) {
+            // The address may lead to the right server on the next connection.
+            connection.close(refusal.get());
+        } else {
+            markResponsive(response.getStatus());
+        }
+    }
+
+    private void recordStatus(RaftStatus status) {
         if (firstStatus == null) {
             firstStatus = status;
         }
         latestStatus = status;
+    }
+
+    private void markResponsive(RaftStatus status) {
+        recordStatus(status);
         slowStart.recordSuccess();
         if (!isResponsive.getAndSet(true)) {
             LOG.info("Peer is responsive: server={}", getName());

@@ -19,13 +19,14 @@ public final class Peers implements Closeable {
     private final ScheduledExecutorService scheduler = Threads.createScheduler("blob-heartbeat");
     private volatile long minRoundTripNanos;
 
-    public Peers(BlobServerConfig config, String clusterSecret, Network network) {
+    public Peers(BlobServerConfig config, String clusterSecret, Network network, Membership membership) {
         config.peerAddresses().forEach((name, address) -> {
             if (!name.equals(config.name())) {
                 Peer peer = new Peer(
                         network,
                         address,
                         createHandshake(config, clusterSecret, name),
+                        membership,
                         config.timing().electionTimeout());
                 peersByName.put(name, peer);
             }

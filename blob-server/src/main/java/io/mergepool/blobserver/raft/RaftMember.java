@@ -92,7 +92,7 @@ public final class RaftMember implements Closeable {
                         .filter(Objects::nonNull)
                         .toList(),
                 () -> peers.getPeers().stream()
-                        .filter(Peer::isResponsive)
+                        .filter(Peer::hasCurrentStatus)
                         .map(Peer::getLatestStatus)
                         .toList());
         leaderStall = new StallDetector(config.timing().electionTimeout().multipliedBy(2));
@@ -132,9 +132,13 @@ public final class RaftMember implements Closeable {
             raftDirectory.syncAll();
         } catch (IOException | RuntimeException error) {
             server.close();
+            String advice = names.size() > 1
+                    ? "If it is damaged and the other servers are intact, delete it"
+                    : "Do not delete it: it is the only index of the objects. After a power loss, start once with"
+                            + " --trust-data-directory; otherwise restore a backup";
             throw new IOException(
-                    "Cannot load the Raft state in %s: %s. If it is damaged and the other servers are intact, delete it"
-                            .formatted(directory, Throwables.getRootCause(error).getMessage()),
+                    "Cannot load the Raft state in %s: %s. %s"
+                            .formatted(directory, Throwables.getRootCause(error).getMessage(), advice),
                     error);
         }
         requestHandler = new RaftRequestHandler(division, gate, raftDirectory);

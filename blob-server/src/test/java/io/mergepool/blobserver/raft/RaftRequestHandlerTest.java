@@ -7,6 +7,7 @@ import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.mergepool.blobserver.BlobServerConfig;
+import io.mergepool.blobserver.network.Membership;
 import io.mergepool.blobserver.network.Network;
 import io.mergepool.blobserver.network.Peers;
 import io.mergepool.common.StoreLatency;
@@ -15,6 +16,7 @@ import io.mergepool.protocol.blob.PeerRequest;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -151,8 +153,9 @@ final class RaftRequestHandlerTest {
                 0,
                 BlobServerConfig.Timing.DEFAULT.withElectionTimeout(Duration.ofHours(1)),
                 true);
+        Files.createDirectories(directory.resolve("raft"));
         Network network = closer.register(new Network(TlsSettings.DISABLED, 10));
-        Peers peers = closer.register(new Peers(config, "secret", network));
+        Peers peers = closer.register(new Peers(config, "secret", network, closer.register(new Membership(config))));
         return closer.register(new RaftMember(config, new ObjectIndex(_ -> {}), peers));
     }
 

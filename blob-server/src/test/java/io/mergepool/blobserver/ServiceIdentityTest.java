@@ -1,0 +1,143 @@
+package io.mergepool.blobserver;
+
+import static io.mergepool.blobserver.ObjectStoreContract.assertFails;
+import static io.mergepool.blobserver.ObjectStoreContract.encodeText;
+import static io.mergepool.blobserver.ObjectStoreContract.readText;
+import static io.mergepool.blobserver.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.store.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Disks and servers of another service that has the same names and secrets. */
+@Timeout(180)
+final class ServiceIdentityTest {
+    @TempDir
+    private Path directory;
+
+    private TestCluster cluster;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = new TestCluster(directory, 3).startAll();
+        cluster.createClient().put("key", encodeText("value")).join();
+    }
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    private Path getIdentityFile(int index) {
+        return cluster.getDataDirectory(index).resolve("raft/service-identity");
+    }
+
+    private List<String> listKeys(int index) {
+        return cluster.createClient(Duration.ofSeconds(30), index).list("").join().stream()
+                .map(ObjectStore.ObjectSummary::key)
+                .toList();
+    }
+
+    /** Starts a second service whose log has a higher term than that of {@link #cluster}. */
+    private TestCluster startForeignCluster() throws IOException {
+        TestCluster foreign = new TestCluster(directory.resolve("foreign"), 3).startAll();
+        for (int restartCount = 0; restartCount < 3; restartCount++) {
+            foreign.stopAll();
+            foreign.startAll();
+        }
+        foreign.createClient().put("foreign", encodeText("value")).join();
+        return foreign;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesDiskOfAnotherService(boolean isOfEarlierRelease) throws IOException {
+        cluster.stopAll();
+        TestCluster foreign = startForeignCluster();
+        foreign.close();
+        cluster.deleteDisk(2);
+        Files.move(foreign.getDataDirectory(2), cluster.getDataDirectory(2));
+        if (isOfEarlierRelease) {
+            Files.delete(getIdentityFile(2));
+        }
+
+        for (int index = 0; index < 3; index++) {
+            cluster.startServer(index);
+        }
+
+        assertThat(listKeys(0)).containsExactly("key");
+        cluster.createClient(Duration.ofSeconds(30), 1)
+                .put("later", encodeText("value"))
+                .join();
+        assertThat(cluster.isReady(2)).isFalse();
+        assertFails(cluster.createClient(Duration.ZERO, 2).list(""), ErrorCode.UNAVAILABLE);
+
+        cluster.stopServer(2);
+        MoreFiles.deleteRecursively(cluster.getDataDirectory(2).resolve("raft"), RecursiveDeleteOption.ALLOW_INSECURE);
+        cluster.startAll();
+        cluster.stopServer(0);
+        assertThat(listKeys(2)).containsExactly("key", "later");
+    }
+
+    @Test
+    void refusesServerOfAnotherServiceAtPeerAddress() throws IOException {
+        try (TestCluster foreign = startForeignCluster()) {
+            cluster.stopServer(2);
+            DroppingProxy proxy = cluster.redirectPeer(2, foreign);
+            waitUntil("the foreign server has been refused repeatedly", () -> proxy.getConnectionCount() > 20);
+            proxy.close();
+
+            cluster.startAll();
+
+            assertThat(listKeys(2)).containsExactly("key");
+            assertThat(foreign.createClient().list("").join())
+                    .extracting(ObjectStore.ObjectSummary::key)
+                    .containsExactly("foreign");
+        }
+    }
+
+    @Test
+    void acceptsOwnDiskFromBeforeUpgrade() throws IOException {
+        cluster.stopAll();
+        for (int index = 0; index < 3; index++) {
+            Files.delete(getIdentityFile(index));
+        }
+        TestCluster.copyDirectory(cluster.getDataDirectory(2), directory.resolve("copy"));
+        cluster.startAll();
+        cluster.createClient().put("later", encodeText("value")).join();
+        cluster.stopServer(2);
+        cluster.deleteDisk(2);
+        Files.move(directory.resolve("copy"), cluster.getDataDirectory(2));
+
+        cluster.startAll();
+
+        cluster.stopServer(0);
+        assertThat(readText(cluster.createClient(Duration.ofSeconds(30), 2), "later"))
+                .isEqualTo("value");
+    }
+
+    @Test
+    void refusesToStartWithDamagedIdentity() throws IOException {
+        cluster.stopServer(0);
+        byte[] bytes = Files.readAllBytes(getIdentityFile(0));
+        bytes[3] ^= 1;
+        Files.write(getIdentityFile(0), bytes);
+
+        assertThatThrownBy(() -> cluster.startServer(0)).hasMessageContaining("service-identity is damaged");
+    }
+}
