@@ -73,6 +73,19 @@ final class DerivedDataTest {
     }
 
     @Test
+    void replacesAnUnreadableCheckpointOfAShardWithOneRun() {
+        createCheckpoint();
+        script.compactFully();
+        FileMetadata checkpoint = script.getManifest().getVisibility();
+
+        moveShard(DerivedDataFault.MISSING);
+        script.simulator.advanceTime(ScriptedCluster.COLLECTION_DURATION);
+
+        assertThat(script.getManifest().getVisibility().getName()).isNotEqualTo(checkpoint.getName());
+        script.verifyRows();
+    }
+
+    @Test
     void verificationFindsACheckpointWithTheWrongBits() {
         String name = createCheckpoint().getName();
         script.deleteRows(10);

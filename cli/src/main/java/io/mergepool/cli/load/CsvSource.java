@@ -50,6 +50,7 @@ final class CsvSource implements RowSource {
     private final Consumer<String> noteSink;
     private final Iterator<CsvRecord> records;
     private final BitSet quotedFields = new BitSet();
+    private final BitSet paddedFields = new BitSet();
     private int @Nullable [] columnIndexes;
     private long lineNumber = 1;
 
@@ -83,11 +84,14 @@ final class CsvSource implements RowSource {
                     new CsvSource(path, options, matcher, new Layout(delimiter, 0, 0, false), noteSink)) {
                 layout = options.hasNoHeader ? trial.scoreHeaderlessRows() : trial.findHeader();
             }
-            if (layout.isPadded() && options.hasNoHeader && layout.score() < 2) {
+            if (options.hasNoHeader && layout.score() < (layout.isPadded() ? 2 : 1)) {
                 // A quoted delimiter counts as one unless the space before the quote is padding.
-                try (CsvSource trial = new CsvSource(path, options, matcher, layout, noteSink)) {
-                    layout =
-                            new Layout(delimiter, 0, trial.scoreHeaderlessRows().score(), true);
+                try (CsvSource trial =
+                        new CsvSource(path, options, matcher, new Layout(delimiter, 0, 0, true), noteSink)) {
+                    Layout padded = trial.scoreHeaderlessRows();
+                    if (layout.isPadded() || (padded.isPadded() && padded.score() == 2)) {
+                        layout = new Layout(delimiter, 0, padded.score(), true);
+                    }
                 }
             }
             layouts.add(layout);
@@ -112,7 +116,7 @@ final class CsvSource implements RowSource {
     private Layout scoreHeaderlessRows() {
         int columnCount = matcher.getColumnCount();
         int matchCount = 0;
-        boolean hasPadding = false;
+        boolean hasPadding = layout.isPadded();
         boolean lacksPadding = false;
         try {
             for (CsvRecord record = readRecord();
@@ -132,9 +136,12 @@ final class CsvSource implements RowSource {
                 }
                 for (int index = 1; index < record.getFieldCount(); index++) {
                     // An editor strips the space of an empty last field, so an empty field shows nothing.
-                    boolean isEmpty = record.getField(index).isEmpty() && !quotedFields.get(index);
-                    hasPadding |= isPadded(record, index);
-                    lacksPadding |= !isEmpty && !isPadded(record, index);
+                    // Neither does a quoted one if the reader removes the space before its quote.
+                    boolean isIgnored = quotedFields.get(index)
+                            ? layout.isPadded()
+                            : record.getField(index).isEmpty();
+                    hasPadding |= paddedFields.get(index);
+                    lacksPadding |= !isIgnored && !paddedFields.get(index);
                 }
                 matchCount++;
             }
@@ -169,11 +176,7 @@ final class CsvSource implements RowSource {
 
     private boolean isPadded(CsvRecord record) {
         return record.getFieldCount() > 1
-                && IntStream.range(1, record.getFieldCount()).allMatch(index -> isPadded(record, index));
-    }
-
-    private boolean isPadded(CsvRecord record, int index) {
-        return record.getField(index).startsWith(" ") && !quotedFields.get(index);
+                && IntStream.range(1, record.getFieldCount()).allMatch(paddedFields::get);
     }
 
     @Override
@@ -301,9 +304,8 @@ final class CsvSource implements RowSource {
         @Override
         public String modify(long startingLineNumber, int fieldIndex, boolean isQuoted, String field) {
             quotedFields.set(fieldIndex, isQuoted);
-            return layout.isPadded() && !isQuoted && fieldIndex > 0 && field.startsWith(" ")
-                    ? field.substring(1)
-                    : field;
+            paddedFields.set(fieldIndex, !isQuoted && fieldIndex > 0 && field.startsWith(" "));
+            return layout.isPadded() && paddedFields.get(fieldIndex) ? field.substring(1) : field;
         }
     }
 

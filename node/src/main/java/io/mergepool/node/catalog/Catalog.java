@@ -16,6 +16,7 @@ import io.mergepool.store.StoredMessages;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -145,7 +146,7 @@ public final class Catalog implements AutoCloseable {
     public CompletableFuture<CatalogSnapshot> pollSnapshot() {
         return runOnLoop(_ -> store.getAttributes(key)
                 .thenCompose(attributes ->
-                        attributes.isEmpty() || attributes.get().etag().equals(snapshot.getEtag())
+                        Objects.equals(attributes.map(stored -> stored.etag()).orElse(null), snapshot.getEtag())
                                 ? CompletableFuture.completedFuture(snapshot)
                                 : refreshSnapshot()));
     }
@@ -226,7 +227,7 @@ public final class Catalog implements AutoCloseable {
                 .build();
         return store.writeConditionally(key, StoredMessages.encodeMessage(updated), base.getEtag())
                 .thenCompose(result -> {
-                    CatalogSnapshot current = acceptObject(result.current());
+                    CatalogSnapshot current = acceptObject(result.current(), base);
                     if (result.isApplied()
                             || current.getMessage().getUpdateIdsList().contains(updateId)) {
                         return CompletableFuture.completedFuture(current);
@@ -248,7 +249,8 @@ public final class Catalog implements AutoCloseable {
         }
         isReading = true;
         nextRead = null;
-        var _ = readObject().thenApply(this::acceptObject).whenComplete((current, error) -> {
+        CatalogSnapshot known = snapshot;
+        var _ = readObject().thenApply(object -> acceptObject(object, known)).whenComplete((current, error) -> {
             isReading = false;
             if (error == null) {
                 read.complete(current);
@@ -290,15 +292,32 @@ public final class Catalog implements AutoCloseable {
         });
     }
 
-    private CatalogSnapshot acceptObject(Optional<StoredObject> object) {
-        if (object.isPresent() && !object.get().etag().equals(snapshot.getEtag())) {
-            byte[] body = object.get().body();
-            GroupCatalog message = StoredMessages.decodeMessage(key, body, GroupCatalog.parser());
-            if (message.getVersion() > snapshot.getMessage().getVersion()) {
-                snapshot = new CatalogSnapshot(message, object.get().etag());
-                changeListeners.forEach(listener -> listener.accept(snapshot));
-                wakeWaiters();
-            }
+    /**
+     * Fails with CORRUPT_DATA if the stored catalog was removed or rolled back.
+     *
+     * @param known the snapshot from before the request that returned {@code object}
+     */
+    private CatalogSnapshot acceptObject(Optional<StoredObject> object, CatalogSnapshot known) {
+        if (object.isPresent() && object.get().etag().equals(snapshot.getEtag())) {
+            return snapshot;
+        }
+        GroupCatalog message = object.map(
+                        stored -> StoredMessages.decodeMessage(key, stored.body(), GroupCatalog.parser()))
+                .orElse(GroupCatalog.getDefaultInstance());
+        if (message.getVersion() <= known.getMessage().getVersion() && !message.equals(known.getMessage())) {
+            throw new MergepoolException(
+                    ErrorCode.CORRUPT_DATA,
+                    "Catalog %s is missing or was rolled back. Restore version %d or later of that object: stored_version=%d"
+                            .formatted(key, known.getMessage().getVersion(), message.getVersion()));
+        }
+        boolean isNewer = message.getVersion() > snapshot.getMessage().getVersion();
+        // A restored object has the same content, but the store may have given it another ETag.
+        if (object.isPresent() && (isNewer || message.equals(snapshot.getMessage()))) {
+            snapshot = new CatalogSnapshot(message, object.get().etag());
+        }
+        if (isNewer) {
+            changeListeners.forEach(listener -> listener.accept(snapshot));
+            wakeWaiters();
         }
         return snapshot;
     }

@@ -157,7 +157,11 @@ public final class Membership implements AutoCloseable {
             try {
                 if (poll.isDone() && System.nanoTime() - nextPollNanos >= 0) {
                     nextPollNanos = System.nanoTime() + CATALOG_POLL_INTERVAL.toNanos();
-                    poll = catalog.pollSnapshot();
+                    poll = catalog.pollSnapshot().whenComplete((_, error) -> {
+                        if (error != null && MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA)) {
+                            LOGGER.error("Cannot read the catalog: {}", error.getMessage());
+                        }
+                    });
                 }
                 boolean isRemoved = updateOwnEntry();
                 hasSuspect = failureMonitor.checkNodes();

@@ -81,9 +81,17 @@ public final class ShardRouter {
             List<ShardOutcome> outcomes =
                     results.values().stream().map(ShardErrors::getOutcome).toList();
             ShardOutcome.checkOutcomes(
-                    outcomes, requestId != null && outcomes.stream().anyMatch(ShardOutcome::isComplete));
+                    outcomes, requestId != null && outcomes.stream().anyMatch(ShardRouter::mayBeApplied));
             return results;
         });
+    }
+
+    /** A shard that cannot be opened may have applied the operation before, because a partition drop reopens it. */
+    private static boolean mayBeApplied(ShardOutcome outcome) {
+        MergepoolException error = outcome.error();
+        return error == null
+                ? outcome.isComplete()
+                : error.getCode() == ErrorCode.CORRUPT_DATA || error.getCode() == ErrorCode.INTERNAL;
     }
 
     /** Like {@link #executeOperations}, but a result may hold an error that its shard's owner returned. */

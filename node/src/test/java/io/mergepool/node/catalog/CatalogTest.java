@@ -1,6 +1,7 @@
 package io.mergepool.node.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -111,6 +112,33 @@ class CatalogTest {
                 return;
             }
         }
+    }
+
+    @Test
+    void refusesRolledBackCatalogAndResumesOnceItIsRestored() {
+        Catalog catalog = new Catalog("g", store, firstLoop);
+        addTenant(catalog, "first").join();
+        String key = store.list("").join().getFirst().key();
+        byte[] earlierBody = store.get(key).join().orElseThrow().body();
+        addTenant(catalog, "second").join();
+        byte[] currentBody = store.get(key).join().orElseThrow().body();
+
+        store.put(key, ByteBuffer.wrap(earlierBody)).join();
+        assertReportsCorruption(addTenant(catalog, "refused"), key);
+        store.delete(List.of(key)).join();
+        assertReportsCorruption(catalog.pollSnapshot(), key);
+        store.put(key, ByteBuffer.wrap(currentBody)).join();
+
+        assertThat(store.get(key).join().orElseThrow().etag())
+                .isNotEqualTo(catalog.getSnapshot().getEtag());
+        assertThat(listTenantNames(Futures.awaitResult(addTenant(catalog, "third"), "add a tenant")))
+                .containsExactly("first", "second", "third");
+    }
+
+    private static void assertReportsCorruption(CompletableFuture<CatalogSnapshot> result, String key) {
+        assertThatThrownBy(() -> Futures.awaitResult(result, "use the catalog"))
+                .hasMessageContaining(key)
+                .matches(error -> MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA));
     }
 
     private static CompletableFuture<CatalogSnapshot> addTenant(Catalog catalog, String name) {

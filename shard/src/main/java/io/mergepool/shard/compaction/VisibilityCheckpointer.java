@@ -71,6 +71,10 @@ public final class VisibilityCheckpointer {
     }
 
     private boolean isCheckpointDue() {
+        if (storedSequence < shard.getManifest().getVisibility().getMaxSequence()) {
+            // The manifest names a checkpoint that could not be read.
+            return true;
+        }
         long minWriteCount = context.configuration.mergePolicy().targetFileBytes() / TARGET_FILE_BYTES_PER_MIN_WRITE;
         List<FileMetadata> files = KeyRanges.selectFiles(shard.getManifest().getFilesList(), FileKind.BASE);
         return files.stream()

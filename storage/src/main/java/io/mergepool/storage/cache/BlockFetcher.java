@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.FileMetadata;
 import io.mergepool.store.ObjectStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -192,7 +193,12 @@ final class BlockFetcher {
         var _ = CompletableFuture.completedFuture(download.file.metadata.getName())
                 .thenCompose(name -> store.getRange(
                         name, offset, download.length, purpose.isFill ? this::acquireBuffer : byte[]::new))
-                .exceptionallyCompose(error -> CompletableFuture.failedFuture(convertRangeError(download, error)))
+                .exceptionallyCompose(error -> {
+                    if (MergepoolException.hasCode(error, ErrorCode.NOT_FOUND) && !download.file.isClosed) {
+                        failedReadCount.incrementAndGet();
+                    }
+                    return CompletableFuture.failedFuture(convertRangeError(download.file.metadata, error));
+                })
                 .whenComplete((data, error) -> {
                     if (error == null) {
                         download.setBuffer(data);
@@ -205,9 +211,6 @@ final class BlockFetcher {
                         download.arrival.complete(null);
                     } else {
                         removeDownload(download);
-                        if (MergepoolException.hasCode(error, ErrorCode.NOT_FOUND) && !download.file.isClosed) {
-                            failedReadCount.incrementAndGet();
-                        }
                         download.arrival.completeExceptionally(error);
                         download.completion.completeExceptionally(error);
                         // A store that fails at once would otherwise recurse through the whole queue.
@@ -216,15 +219,19 @@ final class BlockFetcher {
                 });
     }
 
-    /** Every requested range is within the file's stated size, so the store rejects one only if the object is truncated. */
-    private static Throwable convertRangeError(BlockDownload download, Throwable error) {
+    /**
+     * Every requested range is within the file's stated size, so the store rejects one only if the object is truncated.
+     * NOT_FOUND must not reach a request, for which it means that its table is dropped.
+     */
+    static Throwable convertRangeError(FileMetadata file, Throwable error) {
         return MergepoolException.hasCode(error, ErrorCode.INVALID_ARGUMENT)
+                        || MergepoolException.hasCode(error, ErrorCode.NOT_FOUND)
                 ? new MergepoolException(
                         ErrorCode.CORRUPT_DATA,
                         "Cannot read the %d bytes of file %s: %s"
                                 .formatted(
-                                        download.file.metadata.getSizeBytes(),
-                                        download.file.metadata.getName(),
+                                        file.getSizeBytes(),
+                                        file.getName(),
                                         Throwables.getRootCause(error).getMessage()),
                         error)
                 : error;

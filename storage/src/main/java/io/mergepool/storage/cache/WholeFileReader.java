@@ -17,17 +17,16 @@ final class WholeFileReader {
     private static final int RANGE_BYTES = 2 << 20;
     private static final int MAX_REQUESTS_IN_FLIGHT = 16;
 
-    private record FileRange(String name, long offset, int length) {}
+    private record FileRange(FileMetadata file, long offset, int length) {}
 
     private WholeFileReader() {}
 
-    /** Passes the content of each of {@code files} to {@code consumer} in order. A wrong checksum fails with CORRUPT_DATA. */
+    /** Passes the content of each of {@code files} to {@code consumer} in order. A missing or damaged one fails with CORRUPT_DATA. */
     static void readFiles(ObjectStore store, List<FileMetadata> files, Consumer<byte[]> consumer) {
         Deque<FileRange> ranges = new ArrayDeque<>();
         for (FileMetadata file : files) {
             for (long offset = 0; offset < file.getSizeBytes(); offset += RANGE_BYTES) {
-                ranges.add(new FileRange(
-                        file.getName(), offset, (int) Math.min(RANGE_BYTES, file.getSizeBytes() - offset)));
+                ranges.add(new FileRange(file, offset, (int) Math.min(RANGE_BYTES, file.getSizeBytes() - offset)));
             }
         }
         Deque<CompletableFuture<byte[]>> requests = new ArrayDeque<>();
@@ -36,7 +35,9 @@ final class WholeFileReader {
             while (content.hasRemaining()) {
                 while (!ranges.isEmpty() && requests.size() < MAX_REQUESTS_IN_FLIGHT) {
                     FileRange range = ranges.remove();
-                    requests.add(store.getRange(range.name, range.offset, range.length));
+                    requests.add(store.getRange(range.file.getName(), range.offset, range.length)
+                            .exceptionallyCompose(error ->
+                                    CompletableFuture.failedFuture(BlockFetcher.convertRangeError(range.file, error))));
                 }
                 content.put(BlockFetcher.awaitResult(requests.remove()));
             }

@@ -498,6 +498,20 @@ final class BlockCacheTest {
     }
 
     @Test
+    void reportsMissingObjectAsCorrupt() {
+        FileMetadata file = storeFile("missing", 2, 0);
+        CachedFile source = cache.openFile(file);
+        deleteObject(file);
+
+        assertThatThrownBy(() -> source.read(BLOCK_BYTES, new byte[1], 0, 1))
+                .hasMessageContaining(file.getName())
+                .matches(error -> MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA));
+        assertThatThrownBy(() -> cache.readFile(file))
+                .hasMessageContaining(file.getName())
+                .matches(error -> MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA));
+    }
+
+    @Test
     void reportsTruncatedObjectAsCorrupt() {
         FileMetadata file = storeFile("truncated", 2, 0);
         CachedFile source = cache.openFile(file);
