@@ -1,14 +1,15 @@
 # A deleted tenant's query reported an operator's cancellation
 
-**Found by:** one run of `TenantLifecycleTest` on a loaded machine.
+**Found by:** an intermittent failure of `TenantLifecycleTest` under load.
 
-**How it showed:** The client got `QUERY_LIMIT_EXCEEDED`, "cancelled with `mergepool query cancel`", instead of `UNAUTHENTICATED`. No release had it.
+**How it showed:** The query ended with `QUERY_LIMIT_EXCEEDED` and a message about `query cancel`, instead of `UNAUTHENTICATED`.
 
-**Cause:** The deletion cancels the tenant's queries. A result checks its token before each batch, so a deletion during the read of a batch
-surfaced as that cancellation.
+**Cause:** Each node cancelled its part with the error of `query cancel` when it saw the deletion. That error could reach the client before the coordinator had seen the deletion.
 
-**Fix:** A failed read checks the token again.
+**Fix:** The cancellation itself has the code `UNAUTHENTICATED`.
+
+**Other attempts and options:** A second check of the token after a failed read did not help if another node's part was cancelled first.
 
 **Cost:** None.
 
-**Test:** `LimitsTest.queryThatDeletionOfItsTenantCancelsReportsInvalidToken`, which fails without the fix.
+**Test:** `TenantLifecycleTest.unreadResultOfDeletedTenantEndsAndIsNotListedForSuccessor`, which does not force the order and fails only now and then without the fix.

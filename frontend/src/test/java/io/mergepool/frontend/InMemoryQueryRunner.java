@@ -49,7 +49,6 @@ final class InMemoryQueryRunner implements QueryRunner, QueryCluster {
     final QueryEngine engine;
     final AtomicInteger readRowCount = new AtomicInteger();
     volatile PlanNode lastPlan;
-    volatile Runnable beforeRead = () -> {};
     private final Function<TableDefinition, RowBatch> readRows;
     private final Map<Long, TableDefinition> tablesById = new ConcurrentHashMap<>();
 
@@ -70,7 +69,6 @@ final class InMemoryQueryRunner implements QueryRunner, QueryCluster {
         return new BatchIterator() {
             @Override
             public RowBatch readBatch() {
-                beforeRead.run();
                 RowBatch batch = batches.readBatch();
                 readRowCount.addAndGet(batch == null ? 0 : batch.rowCount());
                 return batch;

@@ -52,7 +52,6 @@ final class InMemoryWarehouse implements Warehouse {
     final AtomicInteger readCount = new AtomicInteger();
     final AtomicInteger writeCount = new AtomicInteger();
     volatile BiFunction<TableDefinition, byte[], RowMutation> mutationDecoder;
-    volatile Runnable tokenCheck = () -> {};
     volatile MergepoolException writeError;
     volatile Runnable afterScan = () -> {};
 
@@ -90,9 +89,7 @@ final class InMemoryWarehouse implements Warehouse {
             }
 
             @Override
-            public void checkToken() {
-                tokenCheck.run();
-            }
+            public void checkToken() {}
 
             @Override
             public long runStatement(LongSupplier statement) {

@@ -3,8 +3,6 @@ package io.mergepool.frontend;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.mergepool.common.ErrorCode;
-import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryUse;
@@ -106,24 +104,6 @@ class LimitsTest {
             SqlServerFixture.waitUntil(() -> server.queries.countRunningQueries() > 0);
             stream.cancel("No longer needed", null);
             server.waitUntilReleased();
-        }
-    }
-
-    @Test
-    void queryThatDeletionOfItsTenantCancelsReportsInvalidToken() throws Exception {
-        try (SqlServerFixture server = startServer(1 << 28, LONG_TIMEOUT, LONG_TIMEOUT)) {
-            server.queries.beforeRead = () -> {
-                if (server.queries.readRowCount.get() > 0) {
-                    server.warehouse.tokenCheck = () -> {
-                        throw new MergepoolException(ErrorCode.UNAUTHENTICATED, "The tenant is deleted");
-                    };
-                    server.queries.engine.selectQueries(
-                            QuerySelection.newBuilder().setCancels(true).build());
-                }
-            };
-
-            assertThatThrownBy(() -> server.queryRows("SELECT * FROM t")).hasMessageContaining("The tenant is deleted");
-            server.warehouse.tokenCheck = () -> {};
         }
     }
 

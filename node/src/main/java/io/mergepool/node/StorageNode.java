@@ -49,7 +49,6 @@ import io.mergepool.protocol.JobServiceGrpc;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.PeerServiceGrpc;
-import io.mergepool.protocol.QuerySelection;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.execution.QueryEngine;
 import io.mergepool.shard.BucketLayout;
@@ -189,7 +188,8 @@ final class StorageNode implements Incarnation {
         membership = new Membership(self, catalog, peers, host);
 
         RunningOperations operations = new RunningOperations();
-        CatalogBarrier barrier = new CatalogBarrier(catalog, peers, host, operations, this::selectQueries);
+        CatalogBarrier barrier =
+                new CatalogBarrier(catalog, peers, host, operations, this::cancelQueriesOfDeletedTenant);
         catalog.addChangeListener(barrier::confirmInLease);
         Tenants tenants = new Tenants(catalog, peers, barrier);
         Tables tables = new Tables(catalog, peers, host, barrier);
@@ -345,8 +345,8 @@ final class StorageNode implements Incarnation {
         workerThreads.shutdown();
     }
 
-    private void selectQueries(QuerySelection selection) {
-        queryEngine.selectQueries(selection);
+    private void cancelQueriesOfDeletedTenant(String tenantName) {
+        queryEngine.cancelQueriesOfDeletedTenant(tenantName);
     }
 
     private RowMutation decodeMutation(TableDefinition table, byte[] encodedMutation) {

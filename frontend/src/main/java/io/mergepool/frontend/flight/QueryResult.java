@@ -82,14 +82,7 @@ final class QueryResult implements IdleStreamMonitor.IdleStream {
     }
 
     private boolean readBatch() {
-        RowBatch batch;
-        try {
-            batch = batches.readBatch();
-        } catch (MergepoolException error) {
-            // The deletion of a tenant cancels its queries, which its client must see as an invalid token.
-            access.checkToken();
-            throw error;
-        }
+        RowBatch batch = batches.readBatch();
         if (batch != null) {
             pendingMessages = encoder.encodeBatch(batch);
             pendingBatch = batch;

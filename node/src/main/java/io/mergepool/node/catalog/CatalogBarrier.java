@@ -9,7 +9,6 @@ import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.CatalogTenant;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.OperationScope;
-import io.mergepool.protocol.QuerySelection;
 import io.mergepool.shard.ShardHost;
 import io.mergepool.shard.ownership.NodeMember;
 import java.time.Duration;
@@ -31,15 +30,15 @@ public final class CatalogBarrier {
     private final Peers peers;
     private final ShardHost host;
     private final RunningOperations operations;
-    private final Consumer<QuerySelection> queryCanceller;
+    private final Consumer<String> queryCanceller;
 
-    /** @param queryCanceller applies a selection to this node's queries */
+    /** @param queryCanceller cancels this node's queries of the deleted tenant that it is given */
     public CatalogBarrier(
             Catalog catalog,
             Peers peers,
             ShardHost host,
             RunningOperations operations,
-            Consumer<QuerySelection> queryCanceller) {
+            Consumer<String> queryCanceller) {
         this.catalog = catalog;
         this.peers = peers;
         this.host = host;
@@ -118,10 +117,7 @@ public final class CatalogBarrier {
 
     private void cancelQueriesIfDeleting(CatalogTenant tenant) {
         if (tenant.getIsDeleting()) {
-            queryCanceller.accept(QuerySelection.newBuilder()
-                    .setTenantName(tenant.getPolicy().getTenantName())
-                    .setCancels(true)
-                    .build());
+            queryCanceller.accept(tenant.getPolicy().getTenantName());
         }
     }
 }

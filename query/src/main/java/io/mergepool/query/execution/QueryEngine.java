@@ -371,6 +371,15 @@ public final class QueryEngine implements AutoCloseable {
         return queries.build();
     }
 
+    /** Fails this node's part of the tenant's queries. Their coordinators may not know of the deletion yet. */
+    public void cancelQueriesOfDeletedTenant(String tenantName) {
+        registrationsByQueryId.values().stream()
+                .map(Registration::fragment)
+                .filter(fragment -> fragment.message.getTenantName().equals(tenantName))
+                .forEach(fragment -> fragment.tasks.failGroup(new MergepoolException(
+                        ErrorCode.UNAUTHENTICATED, "Tenant %s was deleted during the query".formatted(tenantName))));
+    }
+
     /** Returns whether this node coordinates a query, runs a fragment of one, or has links that another node's fragment needs. */
     public boolean hasRunningQueries() {
         return !registrationsByQueryId.isEmpty() || peerLinks.hasQueries();
