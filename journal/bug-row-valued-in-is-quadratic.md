@@ -6,12 +6,10 @@
 
 **Cause:** The join that finds comparisons whose result is NULL had no key.
 
-**Fix:** For up to three nullable columns there is one join for each subset that holds the NULLs, keyed by the other columns, on the
-subquery's distinct rows. With more columns or a large subquery, one join compares only the pairs of rows that have a NULL. A correlated
-subquery gets the columns that cannot be NULL as further keys. Three such queries took 1.6 to 7 s on an overloaded machine, and 2,500 random
-ones equal SQLite's results.
+**Fix:** Its key is now whether the outer row has a NULL, so it compares only the pairs of rows that have one. The columns that cannot be
+NULL are further keys. A first fix had one join for each subset of the nullable columns, which is linear for any NULLs. It was undone,
+because it exceeded the memory and depth limits for queries that 0.2.0 answers.
 
-**Cost:** The subquery is read up to eight times instead of twice. With four nullable columns and many NULLs, the time is still quadratic,
-up to the timeout.
+**Cost:** The time still grows with the rows that have a NULL on one side times all rows of the other, up to the timeout.
 
 **Test:** `SelectTest.rowValuedInOfNullableColumnsNeedsNoNestedLoop`, which fails without the fix.

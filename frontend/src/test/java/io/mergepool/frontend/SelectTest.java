@@ -200,12 +200,12 @@ class SelectTest {
                     .as(list)
                     .isEqualTo(server.queryText(query.formatted(list)));
         }
-        // A join without a key may only test flags, of which the subquery has a few distinct combinations.
+
         assertThat(server.queryText("EXPLAIN " + query.formatted(subquery.formatted(0, 1)))
                         .split(";"))
                 .filteredOn(line -> line.contains("Join MARK") && line.contains(" where "))
                 .isNotEmpty()
-                .noneMatch(line -> line.contains(" [] ") && line.contains(" = "));
+                .noneMatch(line -> line.contains(" [] "));
     }
 
     @Test
@@ -251,7 +251,7 @@ class SelectTest {
         assertThat(server.queryText("SELECT quantity FROM parcels")).isEqualTo("2");
     }
 
-    /** The fifth lookup and the later ones are guarded only by the conditions before the first. */
+    /** The fifth lookup and the later ones are guarded only by the conditions on the outer row. */
     @Test
     void longChainOfGuardedSubqueriesKeepsConditionsOnOuterRow() throws Exception {
         assertThat(server.queryText(
@@ -259,6 +259,24 @@ class SelectTest {
                                 .formatted(joinLookups(
                                         "(SELECT amount / c.divisor FROM orders WHERE id = c.id + 8 - %d)"))))
                 .isEqualTo("-1;25;null");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "%s THEN CASE WHEN divisor <> 0 THEN %s END",
+                "%s AND divisor <> 0 THEN %s",
+                "NOT %s THEN NULL WHEN divisor = 0 THEN NULL ELSE %s"
+            })
+    void conditionOnOuterRowGuardsAfterConditionOnSubquery(String branchFormat) throws Exception {
+        String branches = branchFormat.formatted(
+                "EXISTS (SELECT 1 FROM orders WHERE id = c.id)",
+                "(SELECT amount / c.divisor FROM orders WHERE id = c.id)");
+
+        assertThat(server.queryText("SELECT "
+                        + joinLookups("CASE WHEN " + branches + " END").replace("END, ", "END + ")
+                        + " FROM customers c ORDER BY id"))
+                .isEqualTo("null;100;null");
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.mergepool.sql.relation.Calls;
 import io.mergepool.sql.relation.Relations;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 
 /** Builds <em>guards</em>: the conditions, never NULL, under which CASE and COALESCE evaluate an argument. */
@@ -73,29 +74,67 @@ final class Guards {
         return branches.size() == 3 && branches.getLast().equals(Expression.FALSE);
     }
 
-    /** Returns a guard that {@code guard} implies: its conditions before the first that reads one of {@code excludedIds}. */
+    /** Returns a guard that {@code guard} implies, and that reads none of {@code excludedIds}. */
     static Expression weakenGuard(Expression guard, BitSet excludedIds) {
-        if (!Relations.readsAny(guard, excludedIds)) {
-            return guard;
+        return Relations.readsAny(guard, excludedIds)
+                ? Calls.createPredicate(
+                        ScalarFunction.CASE,
+                        weakenCondition(guard, excludedIds, true),
+                        Expression.TRUE,
+                        Expression.FALSE)
+                : guard;
+    }
+
+    /** @param mayFail false if an omitted condition may have kept {@code condition} from failing */
+    private static Expression weakenCondition(Expression condition, BitSet excludedIds, boolean mayFail) {
+        if (canRetain(condition, excludedIds, mayFail)) {
+            return condition;
         }
-        List<Expression> branches = Calls.findArguments(guard, ScalarFunction.CASE);
-        if (isConjunction(branches) && Relations.readsAny(branches.getFirst(), excludedIds)) {
-            return Calls.createPredicate(
-                    ScalarFunction.CASE,
-                    weakenGuard(branches.getFirst(), excludedIds),
-                    Expression.TRUE,
-                    Expression.FALSE);
+        if (!(condition instanceof Call call)) {
+            return Expression.TRUE;
         }
+        return switch (call.function()) {
+            case AND, OR ->
+                Calls.createConnective(
+                        call.function(),
+                        call.arguments().stream()
+                                .map(argument -> weakenCondition(argument, excludedIds, false))
+                                .toList());
+            case CASE -> weakenBranches(call.arguments(), excludedIds, mayFail);
+            default -> Expression.TRUE;
+        };
+    }
+
+    private static Expression weakenBranches(List<Expression> branches, BitSet excludedIds, boolean mayFirstFail) {
         List<Expression> retained = new ArrayList<>();
-        int index = 0;
-        for (; index + 1 < branches.size() && !Relations.readsAny(branches.get(index), excludedIds); index += 2) {
-            retained.add(branches.get(index));
-            retained.add(weakenGuard(branches.get(index + 1), excludedIds));
+        boolean mayFail = mayFirstFail;
+        for (int index = 0; index + 1 < branches.size(); index += 2) {
+            Expression condition = branches.get(index);
+            Expression result = branches.get(index + 1);
+            if (canRetain(condition, excludedIds, mayFail)) {
+                Collections.addAll(retained, condition, weakenCondition(result, excludedIds, mayFail));
+                continue;
+            }
+            // The branch is taken only if it may give TRUE. Any other row continues with the next one.
+            if (!result.equals(Expression.FALSE)) {
+                Collections.addAll(
+                        retained,
+                        Calls.createPredicate(
+                                ScalarFunction.AND,
+                                weakenCondition(condition, excludedIds, mayFail),
+                                weakenCondition(result, excludedIds, false)),
+                        Expression.TRUE);
+            }
+            mayFail = false;
         }
-        retained.add(index + 1 == branches.size() ? weakenGuard(branches.getLast(), excludedIds) : Expression.TRUE);
+        retained.add(weakenCondition(branches.getLast(), excludedIds, mayFail));
         return retained.size() == 1
                 ? retained.getFirst()
                 : Calls.createCall(ScalarFunction.CASE, ColumnType.BOOLEAN, retained);
+    }
+
+    private static boolean canRetain(Expression condition, BitSet excludedIds, boolean mayFail) {
+        return !Relations.readsAny(condition, excludedIds) && (mayFail || !Expressions.canFail(condition));
     }
 
     /** Makes the parts of {@code expression} that can fail and read none of {@code innerIds} NULL unless {@code guard} holds. */

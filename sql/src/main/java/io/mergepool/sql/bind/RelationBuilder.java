@@ -368,12 +368,8 @@ final class RelationBuilder {
             return Expression.FALSE;
         }
         if (!isUncorrelatedColumn(match)) {
-            return Calls.createConnective(
-                    ScalarFunction.OR,
-                    new UnknownMatches(context.allocator, match, nullableIndexes)
-                            .listSearches().stream()
-                                    .<Expression>map(search -> joinMark(search.relation(), search.condition()))
-                                    .toList());
+            UnknownMatches.Search search = new UnknownMatches(context.allocator, match, nullableIndexes).createSearch();
+            return joinMark(search.relation(), search.condition());
         }
         List<ColumnReference> counts = joinAggregates(
                 match.relation(),
