@@ -13,10 +13,22 @@ counts a slot with either object as part of the log, and reads the copy if the s
 object of a slot loses nothing and needs no operator. The loss of both objects of the last slot within that 0.6 s, or of one of the
 last 16 slots in a log of 0.1.0 or 0.2.0, still looks like the end of the log.
 
+An independent tester found that the blob service answers 503 for a slot that is damaged on its disk, so that read never ended. The
+leader now also reads the copy after 1 s (`recoversSlotWhoseReadsKeepFailing`).
+
 **Rejected.** A commit marker after the slot doubles the latency of every write, and only detects the loss. A marker beside the slot
 proves nothing, because it may arrive alone. Recovery does not write a slot from its copy, because a full store would refuse that.
 
-**Cost.** Twice the log's PUTs and bytes, one more listing in each recovery, and a write waits for the slower of two PUTs. With the
+**Cost.** Twice the log's PUTs and bytes, one more listing in each recovery, and a write waits for the slower of two PUTs.
+`flash-sale.json` with phases of 12, 12, 30 and 3 s and no events ran alternately on 32 cores, three times each. All runs passed at
+242,000 rows/s. The second commit also has the [version records](bug-rolled-back-manifest-is-undetected.md).
+
+| Commit | Worst write p99, ms | Dollars a node-month: normal / sale | Bucket peak / live data |
+|---|---|---|---|
+| `39b03c47` | 78, 74, 71 | 181 / 630 to 650 | 1.5 to 1.6 |
+| `b5b4e51a` | 94, 83, 73 | 322 / 1,154 to 1,211 | 1.8 |
+
+With the
 uploader alone in virtual time, small slots and a budget of 27 PUTs a second, the p50 / p99 of a commit was:
 
 | Store latency, p50 / p99 in ms | Without the copy | With it |

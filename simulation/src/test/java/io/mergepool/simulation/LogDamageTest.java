@@ -137,6 +137,17 @@ class LogDamageTest {
     }
 
     @Test
+    void recoversSlotWhoseReadsKeepFailing() {
+        String key = crashWithUnflushedRows(Duration.ZERO).getLast();
+        bucket.setFaultScript(
+                request -> request.operation() == Operation.GET && request.key().equals(key) ? Fault.FAIL : Fault.NONE);
+
+        script.acquireOnNewNode("second");
+
+        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
+    }
+
+    @Test
     void acknowledgesNoWriteBeforeItsCopyIsStored() {
         bucket.setFaultScript(request -> request.key().startsWith(LogDamage.COPY_PREFIX) ? Fault.HOLD : Fault.NONE);
         CompletableFuture<Void> write =

@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
 final class LeaderTerm {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeaderTerm.class);
 
+    /** A store that finds an object damaged answers with a server error, and such a read is repeated without a limit. */
+    private static final Duration COPY_READ_DELAY = Duration.ofSeconds(1);
+
     final HostContext host;
     final LogConfiguration configuration;
     final EventLoop loop;
@@ -89,23 +92,40 @@ final class LeaderTerm {
     /** Fails with CORRUPT_DATA if both the slot and its copy are damaged or missing. A later leader may have trimmed them. */
     CompletableFuture<LogSlot> readSlot(long slot) {
         List<String> keys = stream.getObjectKeys(slot);
-        return readObject(keys.getFirst(), slot)
-                .exceptionallyCompose(error -> readObject(keys.getLast(), slot).handle((content, copyError) -> {
-                    if (copyError == null) {
-                        // A crash between the two PUTs leaves this state too.
-                        LOGGER.info("Read the copy {} in place of its slot", keys.getLast());
-                        return content;
-                    }
-                    throw MergepoolException.hasCode(copyError, ErrorCode.CORRUPT_DATA)
-                            ? new MergepoolException(
-                                    ErrorCode.CORRUPT_DATA,
-                                    "%s, and its copy %s is not readable either"
-                                            .formatted(
-                                                    HostContext.unwrapError(error)
-                                                            .getMessage(),
-                                                    keys.getLast()))
-                            : createEndedError();
-                }));
+        CompletableFuture<LogSlot> result = new CompletableFuture<>();
+        CompletableFuture<LogSlot> slotRead = readObject(keys.getFirst(), slot);
+        CompletableFuture<Void> isCopyNeeded = new CompletableFuture<>();
+        CompletableFuture<LogSlot> copyRead = isCopyNeeded.thenCompose(_ -> readObject(keys.getLast(), slot));
+        EventLoop.Timer hedge = loop.schedule(COPY_READ_DELAY, () -> isCopyNeeded.complete(null));
+        var _ = copyRead.thenAccept(content -> {
+            if (result.complete(content)) {
+                // A crash between the two PUTs leaves only a copy too.
+                LOGGER.info("Read the copy {} in place of its slot", keys.getLast());
+            }
+        });
+        var _ = slotRead.whenComplete((content, error) -> {
+            hedge.cancel();
+            if (error == null) {
+                result.complete(content);
+                return;
+            }
+            isCopyNeeded.complete(null);
+            var _ = copyRead.whenComplete((_, copyError) -> {
+                if (copyError != null) {
+                    result.completeExceptionally(createSlotError(error, keys.getLast(), copyError));
+                }
+            });
+        });
+        return result;
+    }
+
+    private MergepoolException createSlotError(Throwable slotError, String copyKey, Throwable copyError) {
+        return MergepoolException.hasCode(copyError, ErrorCode.CORRUPT_DATA)
+                ? new MergepoolException(
+                        ErrorCode.CORRUPT_DATA,
+                        "%s, and its copy %s is not readable either"
+                                .formatted(HostContext.unwrapError(slotError).getMessage(), copyKey))
+                : createEndedError();
     }
 
     private CompletableFuture<LogSlot> readObject(String key, long slot) {
