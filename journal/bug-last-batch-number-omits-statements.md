@@ -11,6 +11,9 @@ statement's record. An ingest without rows logs an empty entry on one shard.
 An empty log entry for statements too was rejected: a `DROP TABLE` has no shard left, and a record outlives the ledger of a
 dropped table.
 
+A write of that record gave up after 20 losses, so more concurrent statements of one producer could get `UNAVAILABLE`. It now
+continues while others succeed (`StatementStoreTest.raisesBatchNumberAfterManyOtherStatementsOfProducer`).
+
 **Cost.** One GET and one PUT for each statement with a request id, beside the requests for its record.
 
 **Test.** `StatementRecordsTest.lastBatchNumberCoversRequestsThatWroteNoRow`. It fails without the fix.

@@ -75,7 +75,8 @@ public interface TableChanges {
 
     /**
      * Changes nothing, and returns by shard index what each of those shards has applied of {@code requestId}, whatever the
-     * table's name is now. An outcome has no error, and counts rows only for an UPDATE or DELETE.
+     * table's name is now. An outcome has no error, and counts rows only for an UPDATE or DELETE. First blocks for the changes
+     * that still run under outdated names.
      */
     CompletableFuture<Map<Integer, ShardOutcome>> findOutcomes(
             TableDefinition table, Set<Integer> shardIndexes, RequestId requestId);

@@ -126,7 +126,10 @@ public interface ShardHost {
      */
     CompletableFuture<Void> checkMutation(ShardId shard, @Nullable RowMutation mutation, @Nullable RequestId requestId);
 
-    /** Changes nothing. Returns what the shard has applied of {@code requestId}, which includes all that was acknowledged. */
+    /**
+     * Changes nothing. Returns what the shard has applied of {@code requestId}, which includes all that was acknowledged. Fails
+     * with UNAVAILABLE while the shard runs a statement with that id.
+     */
     CompletableFuture<Optional<RequestOutcome>> findOutcome(ShardId shard, RequestId requestId);
 
     /**

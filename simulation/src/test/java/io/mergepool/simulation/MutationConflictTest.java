@@ -152,4 +152,28 @@ class MutationConflictTest {
         assertThat(repeat).isCompleted();
         assertThat(other).isCompletedExceptionally();
     }
+
+    @Test
+    void reportsNoOutcomeWhileStatementIsEvaluated() {
+        ScriptedCluster script = new ScriptedCluster(BOUND, TABLE);
+        script.upsertRows(1, 1);
+        script.simulator.waitForResult(script.owner.host.mutate(SHARD, new Replacement(0, 0), false, null));
+        script.cluster.bucket.setFaultScript(
+                request -> request.key().contains("/slots/") ? SimulatedBucket.Fault.HOLD : SimulatedBucket.Fault.NONE);
+        // The second statement conflicts with the first, which cannot be stored, and so waits outside the ledger.
+        var _ = script.owner.host.mutate(SHARD, new Replacement(1, 2), false, null);
+        script.simulator.advanceTime(Duration.ofMillis(20));
+        CompletableFuture<RequestOutcome> statement = script.owner.host.mutate(
+                SHARD, TABLE.createMutation(_ -> true, Optional::of), false, createRequestId("p", 1));
+        script.simulator.advanceTime(Duration.ofMillis(50));
+        CompletableFuture<Optional<RequestOutcome>> outcome =
+                script.owner.host.findOutcome(SHARD, createRequestId("p", 1));
+        script.simulator.advanceTime(Duration.ofMillis(50));
+        script.cluster.bucket.releaseHeldRequests();
+        script.simulator.waitForResult(statement);
+
+        assertThat(outcome).isCompletedExceptionally();
+        assertThat(script.simulator.waitForResult(script.owner.host.findOutcome(SHARD, createRequestId("p", 1))))
+                .contains(new RequestOutcome(1));
+    }
 }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * if a statement wrote to no shard or its table is dropped, so a producer that resumes above them sends no repeat.
  */
 public final class ProducerNumbers {
+    /** For one version of the record. A write that loses to another one starts the count again. */
     private static final int MAX_WRITE_COUNT = 20;
 
     private record Version(ProducerRecord record, @Nullable String etag) {}
@@ -97,6 +98,8 @@ public final class ProducerNumbers {
         return (version.etag() == null ? store.putIfAbsent(key, body) : store.putIfMatch(key, body, version.etag()))
                 .thenCompose(etag -> etag.isPresent()
                         ? CompletableFuture.completedFuture(null)
-                        : startRead().thenCompose(current -> writeEntry(current, tableName, entry, writeCount + 1)));
+                        : startRead()
+                                .thenCompose(current -> writeEntry(
+                                        current, tableName, entry, current.equals(version) ? writeCount + 1 : 1)));
     }
 }

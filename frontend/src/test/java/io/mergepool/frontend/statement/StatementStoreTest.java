@@ -12,6 +12,7 @@ import io.mergepool.protocol.StatementRecord;
 import io.mergepool.store.InMemoryObjectStore;
 import io.mergepool.store.ObjectStore;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -64,6 +65,29 @@ class StatementStoreTest {
         writes.forEach(Runnable::run);
         assertThat(store.readRecord(key).record()).isEqualTo(record);
         assertThat(store.readProducerNumbers("shop", "p").findLastBatchNumber("t"))
+                .hasValue(2);
+    }
+
+    @Test
+    void raisesBatchNumberAfterManyOtherStatementsOfProducer() {
+        AtomicInteger otherCount = new AtomicInteger();
+        StatementStore slowStore = new StatementStore(
+                Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
+                    if (method.getName().startsWith("putIf") && otherCount.incrementAndGet() <= 30) {
+                        store.readProducerNumbers("shop", "p")
+                                .raiseBatchNumber("t" + otherCount, 1, Long.MAX_VALUE)
+                                .join();
+                    }
+                    return method.invoke(bucket, arguments);
+                }),
+                "statements/");
+
+        slowStore
+                .readProducerNumbers("shop", "p")
+                .raiseBatchNumber("u", 2, Long.MAX_VALUE)
+                .join();
+
+        assertThat(store.readProducerNumbers("shop", "p").findLastBatchNumber("u"))
                 .hasValue(2);
     }
 

@@ -183,6 +183,11 @@ public final class Tables {
         catalog.applyUpdate(request.getTenantName(), request::addFence);
     }
 
+    /** Blocks until no node runs a change of the table's rows under a name that has changed its meaning. */
+    public void awaitOutdatedChanges(long tableId) {
+        barrier.awaitConfirmations(RunningOperations.selectTable(tableId));
+    }
+
     public long readCatalogVersion(TableDefinition table) {
         CatalogSnapshot snapshot = catalog.readSnapshot();
         var _ = snapshot.getActiveTable(table);

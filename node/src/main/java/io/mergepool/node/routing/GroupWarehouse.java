@@ -250,6 +250,7 @@ public final class GroupWarehouse implements Warehouse {
     @Override
     public CompletableFuture<Map<Integer, ShardOutcome>> findOutcomes(
             TableDefinition table, Set<Integer> shardIndexes, RequestId requestId) {
+        tables.awaitOutdatedChanges(table.tableId());
         return router.executeOperations(
                         table,
                         copyOperation(

@@ -163,6 +163,11 @@ public final class MutationSequencer {
 
     /** See {@link io.mergepool.shard.ShardHost#findOutcome}. */
     public CompletableFuture<Optional<RequestOutcome>> findOutcome(ProducerState request) {
+        if (unansweredStatements.stream()
+                .anyMatch(statement -> statement.lookup != null
+                        && statement.lookup.getRequest().getRequestHash() == request.getRequestHash())) {
+            throw new MergepoolException(ErrorCode.UNAVAILABLE, "The shard is still applying the statement");
+        }
         CompletableFuture<RequestOutcome> completeOutcome = new CompletableFuture<>();
         CompletableFuture<Optional<RequestOutcome>> result = new CompletableFuture<>();
         HostContext.forwardOutcome(completeOutcome.thenApply(Optional::of), result);
