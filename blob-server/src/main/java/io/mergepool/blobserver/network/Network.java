@@ -27,6 +27,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.ThreadFactory;
@@ -43,11 +44,17 @@ public final class Network implements Closeable {
 
     private final EventLoopGroup eventLoops;
     private final EventLoopGroup bulkEventLoops;
+    private final BackgroundResolverGroup resolvers;
     private final int maxConnectionCount;
     private final @Nullable SslContext serverContext;
     private final @Nullable SslContext clientContext;
 
     public Network(TlsSettings tls, int maxConnectionCount) {
+        this(tls, maxConnectionCount, InetAddress::getAllByName);
+    }
+
+    Network(TlsSettings tls, int maxConnectionCount, BackgroundResolverGroup.HostLookup lookup) {
+        this.resolvers = new BackgroundResolverGroup(lookup);
         this.serverContext = tls.isEnabled() ? tls.buildContext(tls.createServerContextBuilder()) : null;
         this.clientContext = tls.isEnabled() ? tls.buildContext(tls.createClientContextBuilder()) : null;
         this.maxConnectionCount = maxConnectionCount;
@@ -109,6 +116,7 @@ public final class Network implements Closeable {
         return new Bootstrap()
                 .group(isBulk ? bulkEventLoops : eventLoops)
                 .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+                .resolver(resolvers)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .handler(createInitializer(pipeline -> {
                     if (clientContext != null) {
@@ -141,5 +149,6 @@ public final class Network implements Closeable {
         for (EventLoopGroup group : List.of(eventLoops, bulkEventLoops)) {
             group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
         }
+        resolvers.close();
     }
 }
