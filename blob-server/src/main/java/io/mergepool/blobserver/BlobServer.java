@@ -25,7 +25,6 @@ import io.mergepool.common.TlsSettings;
 import io.mergepool.protocol.blob.PeerHandshake;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +39,12 @@ final class BlobServer implements AutoCloseable {
     private final int port;
 
     BlobServer(
-            BlobServerConfig config, ListenerOptions listener, Secrets secrets, TlsSettings tls, MeterRegistry registry)
+            BlobServerConfig config,
+            ListenerOptions listener,
+            Secrets secrets,
+            TlsSettings tls,
+            MeterRegistry registry,
+            BodyFiles.FileOpener fileOpener)
             throws IOException {
         BlobServerConfig.checkSetting(
                 !secrets.s3AccessKey().isEmpty() && !secrets.s3SecretKey().isEmpty(),
@@ -54,7 +58,7 @@ final class BlobServer implements AutoCloseable {
                     BodyFiles.open(
                             config.dataDirectory().resolve("bodies"),
                             config.spaceLimits(),
-                            FileChannel::open,
+                            fileOpener,
                             directory.getHeaderKey()),
                     registry));
             Membership membership = closer.register(new Membership(config));

@@ -14,6 +14,7 @@ import io.mergepool.common.ThreadScheduling;
 import io.mergepool.common.TlsSettings;
 import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -118,7 +119,8 @@ public final class BlobServerCommand implements Callable<Integer> {
         Secrets secrets = security.loadSecrets();
         try (ShutdownSignal signal = ShutdownSignal.install();
                 StatusServer status = StatusServer.start(listener, tls);
-                BlobServer server = new BlobServer(config, listener, secrets, tls, status.getRegistry())) {
+                BlobServer server =
+                        new BlobServer(config, listener, secrets, tls, status.getRegistry(), FileChannel::open)) {
 
             status.setReadinessCheck(server::isReady);
             CompletableFuture<String> failure = server.getFailure();

@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.mergepool.blobserver.disk.BodyFiles;
 import io.mergepool.common.ListenerOptions;
 import io.mergepool.common.LoopbackPorts;
 import io.mergepool.common.Secrets;
@@ -16,6 +17,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.File;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -59,6 +61,7 @@ final class TestCluster implements AutoCloseable {
     private final MeterRegistry clientRegistry = new SimpleMeterRegistry();
     private final List<DroppingProxy> proxies = new ArrayList<>();
     private final Set<Integer> isolatedIndexes = ConcurrentHashMap.newKeySet();
+    final Map<Integer, BodyFiles.FileOpener> fileOpenersByIndex = new HashMap<>();
     BlobServerConfig.Timing timing = TIMING;
     BlobServerConfig.SpaceLimits spaceLimits = new BlobServerConfig.SpaceLimits(Long.MAX_VALUE, 0);
     long cacheBytes = 4 << 20;
@@ -169,7 +172,15 @@ final class TestCluster implements AutoCloseable {
                 timing,
                 isRecoveryGateDisabled);
         MeterRegistry registry = new SimpleMeterRegistry();
-        servers.put(index, new BlobServer(config, listener, SECRETS, TlsSettings.DISABLED, registry));
+        servers.put(
+                index,
+                new BlobServer(
+                        config,
+                        listener,
+                        SECRETS,
+                        TlsSettings.DISABLED,
+                        registry,
+                        fileOpenersByIndex.getOrDefault(index, FileChannel::open)));
         registries.put(index, registry);
     }
 

@@ -54,6 +54,7 @@ public final class Peer {
 
     private final Map<TrafficClass, PeerConnection> connections = new ConcurrentHashMap<>();
     private final AtomicInteger missedHeartbeatCount = new AtomicInteger();
+    private final AtomicInteger stalledWriteCount = new AtomicInteger();
     private final AtomicBoolean isHeartbeatInFlight = new AtomicBoolean();
     private final AtomicBoolean isResponsive = new AtomicBoolean();
     private final AtomicLong roundTripNanos = new AtomicLong();
@@ -117,6 +118,16 @@ public final class Peer {
 
     public String getLastFailure() {
         return lastFailure;
+    }
+
+    /** Makes {@link #hasStalledWrite} true until {@code write} ends. */
+    public void recordStalledWrite(CompletableFuture<?> write) {
+        stalledWriteCount.incrementAndGet();
+        var _ = write.whenComplete((_, _) -> stalledWriteCount.decrementAndGet());
+    }
+
+    public boolean hasStalledWrite() {
+        return stalledWriteCount.get() > 0;
     }
 
     public int getCallCount(TrafficClass trafficClass) {

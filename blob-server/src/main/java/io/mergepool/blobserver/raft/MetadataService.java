@@ -119,8 +119,15 @@ public final class MetadataService implements Closeable {
 
     /** A server that is cut off will get no leader, so its clients should try another server at once. */
     private boolean reachesMajority() {
-        return 1 + peers.getPeers().stream().filter(Peer::isResponsive).count()
-                >= BlobServerConfig.computeMajority(1 + peers.getPeers().size());
+        return 1 + countResponsivePeers() >= computeServerMajority();
+    }
+
+    private long countResponsivePeers() {
+        return peers.getPeers().stream().filter(Peer::isResponsive).count();
+    }
+
+    private int computeServerMajority() {
+        return BlobServerConfig.computeMajority(1 + peers.getPeers().size());
     }
 
     private void scheduleRetry(Runnable task) {
@@ -157,6 +164,11 @@ public final class MetadataService implements Closeable {
                 && reachesMajority()
                 && !raft.isDiskStalled()
                 && (raft.isLeader() || findRemoteLeader().isPresent());
+    }
+
+    /** Returns whether this server's disk hangs, while enough other servers respond to serve without it. */
+    public boolean shouldRefuseUploads() {
+        return raft.isDiskStalled() && countResponsivePeers() >= computeServerMajority();
     }
 
     public boolean isLeader() {

@@ -76,8 +76,11 @@ public final class Replicas {
         if (!peer.isResponsive()) {
             return Integer.MAX_VALUE;
         }
-        if (!peer.getSlowStart().acceptsRequest((int) id.getNonce()) || (isLatencyCritical && peers.isSlow(peer))) {
+        if (peer.hasStalledWrite()) {
             return Integer.MAX_VALUE - 1;
+        }
+        if (!peer.getSlowStart().acceptsRequest((int) id.getNonce()) || (isLatencyCritical && peers.isSlow(peer))) {
+            return Integer.MAX_VALUE - 2;
         }
         return peer.getCallCount(selectTrafficClass(isLatencyCritical))
                 / (isLatencyCritical ? CRITICAL_CALLS_PER_RANK : 1);

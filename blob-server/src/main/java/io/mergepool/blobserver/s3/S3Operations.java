@@ -87,7 +87,12 @@ public final class S3Operations {
     private S3Operation createObjectOperation(S3Request request, S3Exchange exchange) {
         checkParameters(request, Set.of());
         return switch (request.method().name()) {
-            case "PUT" -> new PutOperation(request, exchange, index.getClockMillis(), metadata, replicas, budget);
+            case "PUT" -> {
+                if (metadata.shouldRefuseUploads()) {
+                    throw S3Error.createUnavailable("This server's disk does not sync");
+                }
+                yield new PutOperation(request, exchange, index.getClockMillis(), metadata, replicas, budget);
+            }
             case "GET", "HEAD" -> new GetOperation(request, exchange, metadata, replicas, budget);
             case "DELETE" -> {
                 if (request.headers().contains(HttpHeaderNames.IF_MATCH)) {
