@@ -12,4 +12,4 @@
 
 **Cost:** About 30 bytes in each request between servers, and 8 more for each replaced disk. A service that an earlier release created accepts any directory without an identity, because its own old disks have none. A copy of a service's directories has the original's identity.
 
-**Tests:** `ServiceIdentityTest` and `MembershipTest`. On separate processes, the tester's `address` case passes. Its `disk` case expected the foreign server to become healthy; it passes when it instead requires 503 from that server, all objects from the others, and health after its `raft/` is deleted. Rolling upgrades from 0.2.0 and from the previous build, with a replaced disk in the middle and an old disk afterwards, kept all 120 objects.
+**Tests:** `MembershipTest`, and `ServiceIdentityTest`, whose three foreign cases fail when every server is accepted. On separate processes, the tester's `address` case passes. Its `disk` case expected the foreign server to become healthy; it passes when it instead requires 503 from that server, all objects from the others, and health after its `raft/` is deleted. Rolling upgrades from 0.1.0, 0.2.0 and the previous build, with a replaced disk in the middle and an old disk afterwards, kept all 120 objects.
