@@ -7,11 +7,11 @@
 
 **Cause:** Both run outside the query engine, which had the only timeout. A shard's owner did not learn of a client's cancellation.
 
-**Fix:** Binding, folding and each evaluation on an owner check a `StatementTimer`. The coordinator forwards a cancellation to the owners
+**Fix:** Binding, folding and each [check of rows](bug-update-timeout-after-commit-never-ends.md) on an owner check a `StatementTimer`. The coordinator forwards a cancellation to the owners
 that check a statement's rows, which changes nothing. Work of less than 1 s ignores a cancellation, and so does the application of a
 committed statement. Both statements now fail after about 13 s with an error that names the timeout, and the nodes are idle within 2.5 s of
 a cancellation.
 
-**Cost:** The evaluation of an `INSERT ... VALUES`, or of an `UPDATE` or `DELETE` on one shard, now fails after `--query-timeout-seconds`.
+**Cost:** The evaluation of an `INSERT ... VALUES`, or the check of an `UPDATE` or `DELETE` on one shard, now fails after `--query-timeout-seconds`.
 
 **Test:** `StatementTimeoutTest` and `MutationCancellationTest`, which fail without the fix.

@@ -176,4 +176,50 @@ class MutationConflictTest {
         assertThat(script.simulator.waitForResult(script.owner.host.findOutcome(SHARD, createRequestId("p", 1))))
                 .contains(new RequestOutcome(1));
     }
+
+    @Test
+    void timeoutEndsCheckButNotApplication() {
+        ScriptedCluster script = new ScriptedCluster(BOUND, TABLE);
+        script.upsertRows(1, 1);
+        Replacement replacement = new Replacement(1, 2);
+        RowMutation slowMutation = new RowMutation() {
+            private boolean hasTimeout = true;
+
+            @Override
+            public void restartTimeout() {
+                hasTimeout = true;
+            }
+
+            @Override
+            public void removeTimeout() {
+                hasTimeout = false;
+            }
+
+            @Override
+            public ScanRequest getScanRequest() {
+                return replacement.getScanRequest();
+            }
+
+            @Override
+            public long getMaxAssignedBytes() {
+                return 0;
+            }
+
+            @Override
+            public RowBatch computeChanges(RowBatch candidates) {
+                if (hasTimeout) {
+                    throw new MergepoolException(ErrorCode.QUERY_LIMIT_EXCEEDED, "The timeout has passed");
+                }
+                return replacement.computeChanges(candidates);
+            }
+        };
+
+        CompletableFuture<RequestOutcome> application = script.owner.host.mutate(SHARD, slowMutation, true, null);
+        script.simulator.advanceTime(Duration.ofSeconds(1));
+        CompletableFuture<Void> check = script.owner.host.checkMutation(SHARD, slowMutation, null);
+        script.simulator.advanceTime(Duration.ofSeconds(1));
+
+        assertThat(application).isCompletedWithValue(new RequestOutcome(1));
+        assertThat(check).isCompletedExceptionally();
+    }
 }

@@ -34,6 +34,7 @@ import io.mergepool.sql.relation.Calls;
 import io.mergepool.sql.relation.Relations;
 import io.mergepool.storage.scan.PageFilter;
 import io.mergepool.storage.scan.RowMutation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -117,6 +118,11 @@ public final class BoundMutation implements RowMutation {
     @Override
     public void restartTimeout() {
         timer = createTimer();
+    }
+
+    @Override
+    public void removeTimeout() {
+        timer = new StatementTimer(Duration.ofNanos(Long.MAX_VALUE), () -> false);
     }
 
     @Override

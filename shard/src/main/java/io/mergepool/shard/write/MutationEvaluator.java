@@ -85,11 +85,11 @@ public final class MutationEvaluator {
         this.schema = schema;
         this.keyCodec = new KeyCodec(schema);
         this.mutation = mutation;
-        mutation.restartTimeout();
     }
 
     /** Throws the error of the first row for which the statement is invalid. */
     public void checkRows(ShardSnapshot snapshot) {
+        mutation.restartTimeout();
         scanChanges(
                 snapshot,
                 mutation.getScanRequest(),

@@ -130,6 +130,7 @@ public final class MutationSequencer {
             @Nullable ProducerState request,
             CompletableFuture<RequestOutcome> completion) {
         if (checkCapacity(completion)) {
+            mutation.removeTimeout();
             Statement statement = new Statement(
                     mutation,
                     request == null ? null : new RequestLookup(request),

@@ -15,8 +15,11 @@ public interface RowMutation {
         }
     }
 
-    /** Precedes each evaluation. One that outlasts the statement's timeout fails with QUERY_LIMIT_EXCEEDED. */
+    /** Precedes a check of the rows. One that outlasts the statement's timeout fails with QUERY_LIMIT_EXCEEDED. */
     default void restartTimeout() {}
+
+    /** Precedes the application of a committed statement, which a timeout would leave partly applied. */
+    default void removeTimeout() {}
 
     /** Lets a long evaluation fail with UNAVAILABLE once {@code cancellationCheck} returns true. */
     default void setCancellationCheck(BooleanSupplier cancellationCheck) {}
