@@ -14,8 +14,20 @@
 **The check:** Its limit and sampling are unchanged. `network_cache` is measured, which moves the ratio toward 1, so the heap alone
 must now be within 20% too. A buffer in use without a reservation still shows as a difference.
 
-**Left:** Single samples still range from about 0.3 to 2. A sample may use a collection that the node started itself, whose live size
-includes garbage. Up to about 13 MiB of cached syntax trees are not reported.
+**Left:** Single samples still range from 0.14 to 2.9. A sample may use a collection that the node started itself, whose live size
+includes garbage. The lowest was of a node that had just been resumed after losing its lease, and was not examined. Up to about 13 MiB of cached syntax trees are not reported.
 
 **Test:** `RequestLedgerTest.reservesMemoryForRecentProducers`, which failed without the fix. Only `bench extremes` covers the pool and the
 batch that is being applied.
+
+## Runs
+
+All runs of 30 minutes, with default flags and collection logs, on 32 shared cores at a load average of up to 250. None had an exit,
+a wrong answer, or a failed attempt of the other tenant outside the takeovers. The last three ran each of the 49 scenarios.
+
+| Commit | Seed | Result | The other tenant's requests outside takeovers; its longest | Median ratio; for the heap | Samples within 20% |
+|---|---|---|---|---|---|
+| ca525573, before the fixes | 41 | Failed on the ratio | 48,454; 4.0 s | 0.77; 0.89 | 39% |
+| 915ce55f, before its last rebases | 41 | Passed | 50,937; 4.4 s | 0.94; 0.93 | 80% |
+| 7ce0c0a3 | 73 (new) | Passed | 44,895; 3.3 s | 0.93; 0.91 | 80% |
+| 62258f43 | 41 | Passed | 57,355; 3.0 s | 0.93; 0.91 | 84% |

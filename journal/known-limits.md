@@ -9,7 +9,7 @@ nothing was run for this triage, and the figures are from 0.2.0 or earlier unles
 
 | Row | What | Breaks a promise | State |
 |---|---|---|---|
-| 1 | One tenant's extreme load ended a node, out of heap | Yes: tenant isolation | Open. Several such exits are fixed, but this one's cause is unconfirmed. A 9 minute run with 2 GiB heaps had another exit, after which [takeovers were limited](bug-long-keys-exhaust-node-heap.md). The 30 minute run was not repeated |
+| 1 | One tenant's extreme load ended a node, out of heap | Yes: tenant isolation | Not seen in [four runs of 30 minutes](bug-live-memory-exceeds-reservations.md#runs), three of them on seed 41, which now selects other scenarios. That exit left no heap dump; its [likely cause](bug-prefetch-timer-retains-shard.md) is fixed, as is that of a [later exit](bug-takeover-of-long-keys-exhausts-heap.md) |
 | 2 | With a full backlog, the p99 of aggregations rose by up to 16% | Yes: p99 within 10% | Open; not measured again |
 | 3 | A partitioned blob leader stalled requests for up to 4.0 s | Yes: gaps of 2 s | A [likely cause](bug-slow-sync-prevents-election.md) is fixed; the stall was not measured again |
 | 4 | Two rejoining nodes stalled requests for up to 5.3 s | Yes: gaps of 2 s | [Fixed](bug-balancing-exceeds-backlog-bound.md); the stall was not measured again |
@@ -20,7 +20,7 @@ nothing was run for this triage, and the figures are from 0.2.0 or earlier unles
 | 9 | The in-memory flash sale fails at 5.2 times its rate | No: no promise names that rate | Speed target |
 | 10 | After a log leader's failure, writes took 1.56 s and reads 5.86 s (targets 1.5 and 4 s) | No: within gaps of 15 s | Speed target |
 | 11 | After a takeover of 300M uncached rows, scans lagged for over 3 minutes | No: shards were served after 8.3 s | Speed target |
-| 12 | Rows of 58 MiB stall a node for 1.1 s, and another tenant's request for up to 18.1 s; reserved memory is often not within 20% of the live | Yes: tenant isolation, memory accounting | Open. The stalls were not examined. Three runs of `bench extremes` with 2 GiB heaps failed, with 0.63 to 0.74 of the measured memory reserved |
+| 12 | Rows of 58 MiB stall a node for 1.1 s, and another tenant's request for up to 18.1 s; reserved memory is often not within 20% of the live | Yes: tenant isolation, memory accounting | The [stalls](bug-large-writes-stall-node.md) are open: up to 1.0 s with four CPUs. The median of [reserved memory](bug-live-memory-exceeds-reservations.md) is 0.93 of the measured, and about a fifth of the samples are not within 20% |
 | 13 | A split group stalls queries for up to 13.6 s, and one side answers `UNAVAILABLE` | No: within gaps of 15 s | Limit of the design |
 | 14 | A two-hour run missed its scan latency, and its files and threads were not shown to level off | No | Speed target; the growth was not examined |
 | 15 | Another tenant's heavy queries raise lookup p99 up to 3.1 times | No: tenants share the CPU | Speed target |
@@ -80,7 +80,7 @@ nothing was run for this triage, and the figures are from 0.2.0 or earlier unles
 | N2 | That bound was measured with a backlog of 1M rows, where the default bound is 20M | Not shown either way | Not examined |
 | N3 | The in-memory sale fails at 1.25M rows/s, and 48 nodes miss the p99 limits | No: no promise names that rate | Speed target |
 | N4 | Tenants share the CPU, the cache and the garbage collector | No | Limit of the design (row 15) |
-| N5 | One tenant's extremes ended a node, and rows of 58 MiB stall one | Yes: tenant isolation | Open (rows 1 and 12) |
+| N5 | One tenant's extremes ended a node, and rows of 58 MiB stall one | Yes: tenant isolation | The stalls are open (rows 1 and 12) |
 | N6 | Some faults stall requests for longer than the gap limits | Yes: gaps of 2 s | Causes are fixed (rows 3 to 5); not measured again on separate machines |
 | N7 | A query in flight is cancelled under memory pressure | Yes: a query finishes on its snapshot | Open (row 37) |
 | N8 | It also fails at an owner's failure, a revoked lease, a stop, or its time and memory limits | Yes, except for the configured limits | [Fixed](bug-graceful-stop-fails-query.md) for a graceful stop; the rest is open (row 37) |
