@@ -69,3 +69,18 @@ The medians' ratios were at most 1.08. `eb0741f` changed the scheduling of threa
   access to each array.
 - **Redialing a dead scheduler every 4 s** instead of every second would save 0.4% of a CPU, and delay the recovery from an outage.
   It was dropped.
+
+## Collector options, at 09b6f932
+
+Proactive major collections take 0.6 to 0.8 s about every 50 s, which is enough to decide a p99. So `-XX:-ZProactive -XX:MaxTenuringThreshold=1` was
+compared with the defaults: `bench isolation --pairs 4 --samples 4000 --conditions pool_killed`, alternately, on one otherwise idle 32-core machine. One run with the
+defaults exceeded its timeout while the host withheld CPU time. Cells are the baseline's p99 in ms, and the treatment's ratio with its 95% interval.
+
+| Options | Pairs | Write | Lookup | Unrepeated aggregate | Unrepeated group-by |
+|---|---|---|---|---|---|
+| Defaults | 8 | 291, 0.99 (0.95-1.03) | 14, 0.96 (0.86-1.07) | 42, 1.30 (0.61-2.74) | 69, 1.28 (0.57-2.84) |
+| Both options | 12 | 330, 1.02 (0.98-1.06) | 46, 1.08 (0.91-1.29) | 114, 0.98 (0.88-1.10) | 161, 0.98 (0.84-1.14) |
+
+**The options were not kept.** They bring the ratio near 1 only by making both nodes' tails two to three times as long. The medians' ratios were 1.04 to 1.06 either way.
+
+These runs are no evaluation: writes exceeded the workload's p99 limit on both nodes, for a cause that was not examined. The four pairs' blob servers shared one disk.
