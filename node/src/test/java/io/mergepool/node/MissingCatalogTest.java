@@ -9,6 +9,8 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.store.ObjectStore;
+import io.mergepool.testsupport.ExpectedFailure;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +40,24 @@ class MissingCatalogTest {
                             MergepoolException.class,
                             error -> assertThat(error.getCode()).isEqualTo(ErrorCode.CORRUPT_DATA));
             assertThat(group.listKeys()).doesNotContain(catalogKey);
+        }
+    }
+
+    @Test
+    @ExpectedFailure("A starting node does not compare the catalog with the versions that the leases confirm")
+    void refusesToStartWithRolledBackCatalog() throws Exception {
+        try (TestGroup group = new TestGroup(directory)) {
+            group.startNode("first").close();
+            String catalogKey = group.listKeys().stream()
+                    .filter(key -> key.contains("/catalog/"))
+                    .findFirst()
+                    .orElseThrow();
+            byte[] earlierCatalog =
+                    group.store.get(catalogKey).join().orElseThrow().body();
+            group.startNode("second").close();
+            group.store.put(catalogKey, ByteBuffer.wrap(earlierCatalog)).join();
+
+            TestGroup.assertFails(ErrorCode.CORRUPT_DATA, () -> group.startNode("third"));
         }
     }
 

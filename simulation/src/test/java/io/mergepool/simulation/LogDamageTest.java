@@ -20,6 +20,7 @@ import io.mergepool.shard.BucketLayout;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
 import io.mergepool.store.StoredMessages;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -125,6 +126,28 @@ class LogDamageTest {
         script.acquireOnNewNode("second");
 
         script.verifyRows();
+    }
+
+    @Test
+    @ExpectedFailure("The bucket equals one in which the crash preceded the slot")
+    void reportsLossOfBothObjectsOfLastSlotAfterImmediateCrash() {
+        String key = crashWithUnflushedRows(Duration.ZERO).getLast();
+        deleteSlot(key);
+
+        assertFailsOnNewNode(key);
+    }
+
+    @Test
+    @ExpectedFailure("No other object records the manifest's version")
+    void reportsManifestThatIsRolledBackWithItsVersionRecord() {
+        byte[] earlierManifest = flushTwice();
+        simulator.advanceTime(ScriptedCluster.COLLECTION_DURATION);
+        script.owner.process.kill();
+        bucket.removeListener(script.cluster.bucketChecker);
+        script.putObject(MANIFEST_KEY, earlierManifest);
+        deleteObjects(List.of(BucketLayout.getManifestVersionKey(SHARD)));
+
+        assertFailsOnNewNode(MANIFEST_KEY);
     }
 
     @Test
