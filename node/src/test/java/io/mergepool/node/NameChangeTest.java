@@ -2,6 +2,7 @@ package io.mergepool.node;
 
 import static io.mergepool.node.TestGroup.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.client.MergepoolClient;
@@ -25,6 +26,7 @@ import io.mergepool.protocol.RequestId;
 import io.mergepool.query.value.Batches;
 import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.wal.GroupLog;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -142,6 +144,22 @@ class NameChangeTest {
         assertFails(ErrorCode.PARTLY_APPLIED, () -> first.executeWithId("p", 1, "DELETE FROM t WHERE is_obsolete"));
 
         assertThat(first.queryRows("SELECT k FROM t")).containsExactly(List.of(1));
+    }
+
+    @Test
+    @ExpectedFailure("A statement checks the names of all columns, also of those that it does not use")
+    void statementCompletesAfterUnusedColumnIsReplaced() {
+        first.execute("CREATE TABLE t (k INT PRIMARY KEY, n INT, note VARCHAR)");
+        first.execute("INSERT INTO t (k, n) VALUES (1, 0)");
+        group.runBeforeNextStatementRecord(() -> {
+            second.execute("ALTER TABLE t DROP COLUMN note");
+            second.execute("ALTER TABLE t ADD COLUMN note VARCHAR");
+        });
+
+        assertThatCode(() -> first.executeWithId("p", 1, "UPDATE t SET n = n + 1"))
+                .doesNotThrowAnyException();
+
+        assertThat(first.queryRows("SELECT n FROM t")).containsExactly(List.of(1));
     }
 
     @Test
