@@ -50,6 +50,23 @@ class BacklogIsolationTest {
         }
     }
 
+    @Test
+    void submitsMergeForWriteThatWouldFillTakeoverReserve() {
+        ScriptedCluster script = new ScriptedCluster(new BacklogBound(20_000, 1L << 30, 10_000));
+        script.owner.host.setTakeoverReserve(true);
+        long[] oversizedKeys = LongStream.range(0, 9500).toArray();
+        script.upsertRows(1, LongStream.range(0, 1000).toArray());
+
+        assertRefused(() -> script.upsertRows(2, oversizedKeys), "at its bound");
+
+        script.simulator.advanceTime(Duration.ofSeconds(3));
+        assertThat(script.owner.getStatus().getJobsList()).hasSize(1);
+        script.upsertRows(3, LongStream.range(0, 1000).toArray());
+        script.beginQueuedJob().installResult();
+        script.upsertRows(2, oversizedKeys);
+        script.verifyRows();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {8, 10_000})
     void keepsFewDeltaFilesThroughPoolOutage(int maxFileCount) {

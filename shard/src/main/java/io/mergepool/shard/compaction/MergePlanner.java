@@ -259,6 +259,7 @@ public final class MergePlanner {
                 computeDeltaThreshold(backlog.getFraction(), backlog.getHeadroomFraction(shard.getTenantName()))
                         / shard.getHostShardCount();
         return !shard.isLoaded()
+                || shard.getBacklog().isWriteWaitingForMerge()
                 || bytes >= ShardFlusher.TARGET_DELTA_BYTES
                 || shard.getBacklog().computeFraction(KeyRanges.sumRows(deltas), bytes) >= threshold;
     }

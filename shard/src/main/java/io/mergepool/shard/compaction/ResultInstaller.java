@@ -167,6 +167,7 @@ final class ResultInstaller {
     }
 
     private void countInstall(MergeJob job) {
+        shard.getBacklog().recordMergeInstall();
         context.metrics.installedJobs.increment();
         context.metrics.mergeInputRows.increment((double) job.checkpoint.getInputRowCount());
         context.metrics.mergeOutputRows.increment((double) KeyRanges.sumRows(job.checkpoint.getOutputsList()));

@@ -258,6 +258,9 @@ public final class OwnedShard {
         keySearches.handleTick();
         ledgerCheckpoints.handleTick();
         checkpointer.handleTick();
+        if (isServing() && backlog.isWriteWaitingForFlush()) {
+            flusher.startFlush();
+        }
 
         if ((isServing() && backlog.isReadyToLoad()) || (!isServing() && shouldStopWaitingForLog())) {
             // Placement opens the shard again.

@@ -89,7 +89,8 @@ public final class ShardSet {
                 context.environment.random(),
                 context.configuration.backlogBound(),
                 context.environment.memory().getHeapCapacityBytes(),
-                context.environment.meterRegistry());
+                context.environment.meterRegistry(),
+                context.loop::getNanoTime);
         flushPolicy = new FlushPolicy(backlog, () -> Lists.transform(orderedShards, OwnedShard::getFlusher));
         collectors = new ShardCollectors(context, membership);
         snapshotTracker = new SnapshotTracker(context.environment.memory());

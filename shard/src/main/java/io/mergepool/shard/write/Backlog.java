@@ -11,7 +11,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * The node's un-compacted backlog by tenant, and admission below its limit; see docs/backpressure.md. A tenant's share
@@ -26,6 +29,12 @@ public final class Backlog {
     /** Below this fraction of the limit, a write may exceed its tenant's share: waiting would free no more. */
     private static final double OVERSIZED_WRITE_FRACTION = 0.5;
 
+    /** A tenant that holds at most this fraction of the limit does not wait for a merge before it uses the reserve. */
+    private static final double NEGLIGIBLE_BACKLOG_FRACTION = 1.0 / 16;
+
+    /** How long an installed merge shows that the pool works, and a refusal that its write is still being retried. */
+    private static final Duration RECENT_EVENT_DURATION = Duration.ofSeconds(5);
+
     /** The part of the heap capacity that the default byte bound leaves. */
     private static final double METADATA_CAPACITY_FRACTION = 0.4;
 
@@ -38,7 +47,9 @@ public final class Backlog {
 
     private final RandomGenerator random;
     private final MeterRegistry registry;
+    private final LongSupplier getNanoTime;
     private final BacklogSize bound;
+    private boolean hasReserve;
 
     /** The part of the bound that writes may fill. */
     private BacklogSize limit;
@@ -57,7 +68,13 @@ public final class Backlog {
     private long peakRowCount;
     private long inheritedRowCount;
 
-    public Backlog(RandomGenerator random, BacklogBound bound, long heapCapacityBytes, MeterRegistry registry) {
+    public Backlog(
+            RandomGenerator random,
+            BacklogBound bound,
+            long heapCapacityBytes,
+            MeterRegistry registry,
+            LongSupplier getNanoTime) {
+        this.getNanoTime = getNanoTime;
         this.random = random;
         this.registry = registry;
         long maxMetadataBytes = (long) (METADATA_CAPACITY_FRACTION * heapCapacityBytes);
@@ -71,6 +88,7 @@ public final class Backlog {
      * half is the room that its failure needs.
      */
     public void setTakeoverReserve(boolean hasReserve) {
+        this.hasReserve = hasReserve;
         int divisor = hasReserve ? 2 : 1;
         limit = new BacklogSize(
                 Math.ceilDiv(bound.rowCount(), divisor),
@@ -193,6 +211,12 @@ public final class Backlog {
     /** Returns the RETRY_LATER error for a write of {@code writeSize}, or nothing if the write is admitted. */
     Optional<MergepoolException> findRefusal(TenantUsage tenant, BacklogSize writeSize) {
         Optional<Unit> exceededUnit = findExceededUnit(tenant.getSize(), writeSize);
+        if (exceededUnit.isEmpty()) {
+            exceededUnit = findReservedUnit(tenant, writeSize);
+            if (exceededUnit.isPresent()) {
+                tenant.reserveRefusalNanos = OptionalLong.of(getNanoTime.getAsLong());
+            }
+        }
         tenant.refusedSize = exceededUnit.isPresent() ? writeSize : BacklogSize.ZERO;
         return exceededUnit.map(unit -> {
             if (unit == Unit.METADATA) {
@@ -231,6 +255,39 @@ public final class Backlog {
         return Optional.empty();
     }
 
+    /**
+     * Returns the unit in which {@code writeSize} would take the node into its takeover reserve, if the write must wait for a
+     * merge of the tenant's backlog. It waits for one merge only, because under steady ingest the backlog is never empty, and
+     * not for other tenants' merges, which may be paused.
+     */
+    private Optional<Unit> findReservedUnit(TenantUsage tenant, BacklogSize writeSize) {
+        BacklogSize size = tenant.loadedSize;
+        if (!hasReserve
+                || size.rowCount() == 0
+                || computeFraction(size.rowCount(), size.bytes()) <= NEGLIGIBLE_BACKLOG_FRACTION
+                || isRecent(tenant.mergeInstallNanos)) {
+            return Optional.empty();
+        }
+        return Stream.of(Unit.ROWS, Unit.BYTES)
+                .filter(unit -> sharedTotal.getAmount(unit) + writeSize.getAmount(unit) > limit.getAmount(unit))
+                .findFirst();
+    }
+
+    void recordMergeInstall(TenantUsage tenant) {
+        tenant.mergeInstallNanos = OptionalLong.of(getNanoTime.getAsLong());
+        tenant.reserveRefusalNanos = OptionalLong.empty();
+    }
+
+    /** Returns whether a write of {@code tenant} was recently refused that the tenant's next merge would admit. */
+    boolean isWriteWaitingForMerge(TenantUsage tenant) {
+        return isRecent(tenant.reserveRefusalNanos);
+    }
+
+    private boolean isRecent(OptionalLong eventNanos) {
+        return eventNanos.isPresent()
+                && getNanoTime.getAsLong() - eventNanos.getAsLong() < RECENT_EVENT_DURATION.toNanos();
+    }
+
     MergepoolException createRefusal(TenantUsage tenant, String cause, String description) {
         tenant.countRefusal(cause);
         Duration retryAfter = Duration.ofMillis(random.nextLong(MIN_RETRY_AFTER_MILLIS, MAX_RETRY_AFTER_MILLIS));
@@ -256,7 +313,9 @@ public final class Backlog {
         tenants.forEach((tenantName, tenant) -> {
             BacklogSize size = tenant.getSize();
             boolean isRefusingWrites =
-                    findExceededUnit(size, tenant.refusedSize).isPresent() || tenant.unloadedSize.rowCount() > 0;
+                    findExceededUnit(size, tenant.refusedSize).isPresent()
+                            || isWriteWaitingForMerge(tenant)
+                            || tenant.unloadedSize.rowCount() > 0;
             if (size.rowCount() > 0
                     || size.bytes() > 0
                     || size.fileCount() > 0

@@ -159,6 +159,20 @@ public final class ShardBacklog implements AutoCloseable {
                 : Optional.of(backlog.createRefusal(tenant, "shard_unloaded", UNLOADED_MESSAGE));
     }
 
+    public void recordMergeInstall() {
+        backlog.recordMergeInstall(tenant);
+    }
+
+    /** Returns whether a refused write waits for a merge of any of the tenant's shards. */
+    public boolean isWriteWaitingForMerge() {
+        return backlog.isWriteWaitingForMerge(tenant);
+    }
+
+    /** Returns whether a refused write waits for a merge, and this shard has rows but no delta file to merge. */
+    public boolean isWriteWaitingForFlush() {
+        return deltaRowCount == 0 && unflushedRowCount > 0 && isWriteWaitingForMerge();
+    }
+
     /** Returns the fraction of the node's row or byte bound, whichever is higher, that the given rows make up. */
     public double computeFraction(long rowCount, long expandedBytes) {
         return backlog.computeFraction(rowCount, estimator.estimateBytes(rowCount, expandedBytes));

@@ -3,6 +3,7 @@ package io.mergepool.shard.write;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
@@ -24,6 +25,12 @@ final class TenantUsage {
 
     /** The size of the last write if it was refused, and otherwise zero. */
     BacklogSize refusedSize = BacklogSize.ZERO;
+
+    /** The time of the last installed merge. */
+    OptionalLong mergeInstallNanos = OptionalLong.empty();
+
+    /** The time at which a write was last refused to keep the takeover reserve, unless a merge was installed since. */
+    OptionalLong reserveRefusalNanos = OptionalLong.empty();
 
     private final String tenantName;
     private final MeterRegistry registry;

@@ -2,7 +2,10 @@ package io.mergepool.shard.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergepool.testsupport.ExpectedFailure;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,8 +15,9 @@ class BacklogTest {
     private static final BacklogSize ONE_ROW = new BacklogSize(1, 0, 0);
 
     private final SimpleMeterRegistry registry = new SimpleMeterRegistry();
+    private long nanoTime;
     private final Backlog backlog =
-            new Backlog(new SplittableRandom(1), new BacklogBound(1700, 1700, 1700), 4250, registry);
+            new Backlog(new SplittableRandom(1), new BacklogBound(1700, 1700, 1700), 4250, registry, () -> nanoTime);
     private final TenantUsage large = backlog.getTenant("large");
     private final TenantUsage small = backlog.getTenant("small");
 
@@ -78,6 +82,81 @@ class BacklogTest {
     void admitsWriteAboveShareOnlyWhileBacklogIsLow() {
         assertThat(countAdmittedWrites(large, new BacklogSize(5000, 0, 0))).isEqualTo(1);
         assertThat(countAdmittedWrites(small, new BacklogSize(5000, 0, 0))).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300, 0, 550, 0", "0, 300, 0, 550"})
+    void refusesWriteIntoReserveUntilMergeOfItsTenant(long rowCount, long bytes, long freeRowCount, long freeBytes) {
+        backlog.setTakeoverReserve(true);
+        backlog.addSize(large, new BacklogSize(Math.max(1, rowCount), bytes, 0), true);
+        BacklogSize oversizedWrite = new BacklogSize(freeRowCount + 1, freeBytes + 1, 0);
+        assertThat(backlog.findRefusal(large, new BacklogSize(freeRowCount, freeBytes, 0)))
+                .isEmpty();
+        assertThat(backlog.isWriteWaitingForMerge(large)).isFalse();
+
+        backlog.recordMergeInstall(small);
+        assertThat(backlog.findRefusal(large, oversizedWrite)).isPresent();
+        assertThat(backlog.isWriteWaitingForMerge(large)).isTrue();
+
+        backlog.recordMergeInstall(large);
+        assertThat(backlog.findRefusal(large, oversizedWrite)).isEmpty();
+        assertThat(backlog.isWriteWaitingForMerge(large)).isFalse();
+
+        nanoTime += Duration.ofSeconds(5).toNanos();
+        assertThat(backlog.findRefusal(large, oversizedWrite)).isPresent();
+
+        nanoTime += Duration.ofSeconds(5).toNanos();
+        assertThat(backlog.isWriteWaitingForMerge(large)).isFalse();
+    }
+
+    @Test
+    void admitsOversizedWriteWithoutMergeOnOnlyMember() {
+        backlog.addSize(large, new BacklogSize(300, 0, 0), true);
+
+        assertThat(backlog.findRefusal(large, new BacklogSize(5000, 0, 0))).isEmpty();
+    }
+
+    @Test
+    void admitsWriteAboveLimitBesideBacklogOfPausedTenant() {
+        backlog.setTakeoverReserve(true);
+        backlog.addSize(small, new BacklogSize(300, 0, 0), true);
+        backlog.addSize(large, new BacklogSize(50, 0, 0), true);
+
+        assertThat(backlog.findRefusal(large, new BacklogSize(5000, 0, 0))).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("A tenant with a negligible backlog may take the node into its reserve with one write")
+    void keepsReserveAgainstFirstWriteOfTenant() {
+        backlog.setTakeoverReserve(true);
+        backlog.addSize(small, new BacklogSize(300, 0, 0), true);
+
+        assertThat(backlog.findRefusal(large, new BacklogSize(700, 0, 0))).isPresent();
+    }
+
+    @Test
+    @ExpectedFailure("The owner's admission does not subtract the credit that log leaders hold")
+    void keepsReserveWhileLeadersHoldCredit() {
+        backlog.setTakeoverReserve(true);
+        backlog.addSize(large, new BacklogSize(300, 0, 0), true);
+        backlog.addSize(small, new BacklogSize(300, 0, 0), true);
+        long limitRowCount = backlog.getAdmissionLimit().rowCount();
+        long creditRowCount = (long) (0.4 * backlog.getHeadroomFraction("large") * limitRowCount);
+
+        List.of(large, small).forEach(tenant -> countAdmittedWrites(tenant, ONE_ROW));
+        backlog.addSize(large, new BacklogSize(creditRowCount, 0, 0), true);
+
+        assertThat(large.getSize().rowCount() + small.getSize().rowCount()).isLessThanOrEqualTo(limitRowCount);
+    }
+
+    @Test
+    @ExpectedFailure("The file metadata limit has no takeover reserve")
+    void loadsKeysOfMemberAtItsMetadataLimit() {
+        backlog.setTakeoverReserve(true);
+        int keyBytes = countAdmittedWrites(large, new BacklogSize(0, 0, 0, 1));
+        backlog.addLoadedKeyBytes(large, keyBytes);
+
+        assertThat(backlog.canLoadKeyBytes(large, keyBytes)).isTrue();
     }
 
     @Test
