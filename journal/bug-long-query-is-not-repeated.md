@@ -9,7 +9,7 @@ an owner stopped, with the false message that the shard had been unavailable for
 
 **Fix:** They start anew after an attempt of 10 s or more, unless that attempt waited for the log or the query's timeout has passed.
 
-**Cost:** Each attempt has the whole timeout, so a repeated query can take about twice as long.
+**Cost:** A repeated query does its work again, [within its timeout](bug-repeated-query-exceeds-timeout.md).
 
 **Test:** `QueryRetryWindowTest.repeatsQueryWhoseShardMovesAfter30Seconds`, which fails without the fix. On two nodes, a query whose
 other owner stopped after 33 s failed before the fix and returns its result now, once each.

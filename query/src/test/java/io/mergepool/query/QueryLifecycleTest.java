@@ -188,6 +188,16 @@ class QueryLifecycleTest {
     }
 
     @Test
+    void earlierAttemptsCountTowardTimeout() {
+        QueryEngine engine = GROUP.members.getFirst().engine;
+        checkFailure(
+                () -> engine.executeQuery(countRows(scanIds(77)), EngineGroup.OPTIONS, EngineGroup.OPTIONS.timeout())
+                        .close(),
+                ErrorCode.QUERY_LIMIT_EXCEEDED,
+                "timeout of 60000 ms");
+    }
+
+    @Test
     void fiftyOversizedGroupingsFailWhileAnotherTenantIsServed() {
         List<CompletableFuture<List<Object[]>>> results = Stream.generate(
                         () -> startPlan(countPairs(6000), Context.ROOT))

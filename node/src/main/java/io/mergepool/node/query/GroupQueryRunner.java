@@ -18,7 +18,7 @@ import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.plan.TableStatistics;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /**
  * Runs queries on the group. While a shard is moving or its owner is unreachable, it reads the placement again and
@@ -57,7 +57,7 @@ public final class GroupQueryRunner implements QueryRunner {
 
     @Override
     public BatchIterator executeQuery(PlanNode plan, QueryOptions options) {
-        return runOnOwners(options.timeout(), () -> engine.executeQuery(plan, options));
+        return runOnOwners(options.timeout(), usedTime -> engine.executeQuery(plan, options, usedTime));
     }
 
     @Override
@@ -72,7 +72,7 @@ public final class GroupQueryRunner implements QueryRunner {
             return cached.statistics;
         }
         TableStatistics statistics =
-                runOnOwners(Futures.REQUEST_TIMEOUT, () -> engine.readStatistics(table, Futures.REQUEST_TIMEOUT));
+                runOnOwners(Futures.REQUEST_TIMEOUT, _ -> engine.readStatistics(table, Futures.REQUEST_TIMEOUT));
         Duration lifetime = Duration.ofMillis(
                 Math.clamp(statistics.rowCount() / ROWS_PER_CACHED_MILLISECOND, 2000, MAX_CACHED_MILLIS));
         statisticsByTableId.put(
@@ -81,14 +81,15 @@ public final class GroupQueryRunner implements QueryRunner {
         return statistics;
     }
 
-    private <T> T runOnOwners(Duration queryTimeout, Supplier<T> attempt) {
+    /** {@code attempt} receives the part of {@code queryTimeout} that earlier attempts have used. */
+    private <T> T runOnOwners(Duration queryTimeout, Function<Duration, T> attempt) {
         Stopwatch stopwatch = Stopwatch.createStarted();
         QueryRetryWindow window = new QueryRetryWindow(queryTimeout);
         boolean hasWaitedInFull = false;
         for (int retryIndex = 0; ; retryIndex++) {
             Duration startTime = stopwatch.elapsed();
             try {
-                T result = attempt.get();
+                T result = attempt.apply(window.getUsedTime());
                 if (hasWaitedInFull) {
                     catalog.wakeWaiters();
                 }

@@ -12,17 +12,26 @@ final class QueryRetryWindow {
 
     private final Duration queryTimeout;
     private Duration endTime = Futures.REQUEST_TIMEOUT;
+    private Duration usedTime = Duration.ZERO;
 
     QueryRetryWindow(Duration queryTimeout) {
         this.queryTimeout = queryTimeout;
     }
 
+    /** Returns the total duration of the failed attempts that were running or queued, which counts toward the timeout. */
+    Duration getUsedTime() {
+        return usedTime;
+    }
+
     /** Returns whether another attempt follows the one that started at {@code startTime} and failed with {@code error}. */
     boolean allowsRetry(Duration startTime, Duration failureTime, MergepoolException error) {
-        if (failureTime.minus(startTime).compareTo(MIN_LONG_ATTEMPT) >= 0
-                && failureTime.compareTo(queryTimeout) < 0
+        Duration attemptDuration = failureTime.minus(startTime);
+        if (attemptDuration.compareTo(MIN_LONG_ATTEMPT) >= 0
                 && !GroupQueryCluster.LOG_TIMEOUT_MESSAGE.equals(error.getMessage())) {
-            endTime = failureTime.plus(Futures.REQUEST_TIMEOUT);
+            usedTime = usedTime.plus(attemptDuration);
+            if (failureTime.compareTo(queryTimeout) < 0) {
+                endTime = failureTime.plus(Futures.REQUEST_TIMEOUT);
+            }
         }
         return failureTime.compareTo(endTime) <= 0;
     }

@@ -33,6 +33,16 @@ class QueryRetryWindowTest {
     }
 
     @Test
+    void countsOnlyLongAttemptsTowardQueryTimeout() {
+        assertThat(allowsRetry(0, 4)).isTrue();
+        assertThat(window.getUsedTime()).isZero();
+        assertThat(allowsRetry(5, 105)).isTrue();
+        assertThat(allowsRetry(106, 107)).isTrue();
+        assertThat(allowsRetry(120, 170)).isTrue();
+        assertThat(window.getUsedTime()).hasSeconds(150);
+    }
+
+    @Test
     void startsNoWindowAfterQueryTimeout() {
         assertThat(allowsRetry(0, 200)).isTrue();
         assertThat(allowsRetry(200, 301)).isFalse();
@@ -44,5 +54,6 @@ class QueryRetryWindowTest {
 
         assertThat(window.allowsRetry(Duration.ZERO, Duration.ofSeconds(31), error))
                 .isFalse();
+        assertThat(window.getUsedTime()).isZero();
     }
 }

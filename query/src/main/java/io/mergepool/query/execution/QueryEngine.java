@@ -109,13 +109,19 @@ public final class QueryEngine implements AutoCloseable {
      * @throws MergepoolException NOT_OWNER or UNAVAILABLE if the query may be run again
      */
     public BatchIterator executeQuery(PlanNode plan, QueryOptions options) {
+        return executeQuery(plan, options, Duration.ZERO);
+    }
+
+    /** Like {@link #executeQuery(PlanNode, QueryOptions)} after attempts that used {@code usedTime} of the timeout. */
+    public BatchIterator executeQuery(PlanNode plan, QueryOptions options, Duration usedTime) {
         try {
-            return coordinateQuery(plan, options, PlanFragment.newBuilder().setSplitsRowLimit(true));
+            return coordinateQuery(
+                    plan, options, usedTime, PlanFragment.newBuilder().setSplitsRowLimit(true));
         } catch (MergepoolException error) {
             if (!(error.getCause() instanceof SortExecutor.ShareExceededException)) {
                 throw error;
             }
-            return coordinateQuery(plan, options, PlanFragment.newBuilder());
+            return coordinateQuery(plan, options, usedTime, PlanFragment.newBuilder());
         }
     }
 
@@ -151,12 +157,14 @@ public final class QueryEngine implements AutoCloseable {
                                 .toList(),
                         Expression.TRUE),
                 options,
+                Duration.ZERO,
                 PlanFragment.newBuilder().setReadsStatistics(true))) {
             return StatisticsRows.readStatistics(rows);
         }
     }
 
-    private BatchIterator coordinateQuery(PlanNode plan, QueryOptions options, PlanFragment.Builder message) {
+    private BatchIterator coordinateQuery(
+            PlanNode plan, QueryOptions options, Duration usedTime, PlanFragment.Builder message) {
         long startNanos = System.nanoTime();
         MemoryReservation reservation =
                 memory.createReservation(options.tenantName(), MemoryUse.STATEMENT, options.memoryLimitBytes());
@@ -194,7 +202,7 @@ public final class QueryEngine implements AutoCloseable {
                 options,
                 index -> cluster.getLink(nodes.get(index), isBulk));
         TaskGroup tasks = fragment.tasks;
-        tasks.setTimeout(options.timeout());
+        tasks.setTimeout(options.timeout(), usedTime);
         Context call = Context.current();
         Context.CancellationListener listener =
                 _ -> tasks.failGroup(new MergepoolException(ErrorCode.UNAVAILABLE, "The client cancelled the query"));

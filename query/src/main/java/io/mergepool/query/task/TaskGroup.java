@@ -82,8 +82,9 @@ public final class TaskGroup {
         return Duration.ofNanos(cpuNanos.get());
     }
 
-    public void setTimeout(Duration duration) {
-        deadlineNanos.set(System.nanoTime() + duration.toNanos());
+    /** Sets a timeout of {@code duration}, of which {@code usedTime} has already passed. */
+    public void setTimeout(Duration duration, Duration usedTime) {
+        deadlineNanos.set(System.nanoTime() + duration.minus(usedTime).toNanos());
         timeout = duration;
     }
 
