@@ -11,24 +11,32 @@ import io.mergepool.store.StoredMessages;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Loses, damages or rolls back the record or one slot of the first log stream at a time, and later restores it as an operator would. */
 final class LogDamage implements SimulatedBucket.Listener {
-    private static final String PREFIX = BucketLayout.getStreamPrefix(SimulatedCluster.GROUP_NAME, 0);
+    private static final int STREAM_INDEX = 0;
+    private static final String PREFIX = BucketLayout.getStreamPrefix(SimulatedCluster.GROUP_NAME, STREAM_INDEX);
     static final String RECORD_KEY = PREFIX + "leader";
     static final String SLOT_PREFIX = PREFIX + "slots/";
     static final String COPY_PREFIX = PREFIX + "copies/";
+
+    /** A leader reports damage until it repeats its recovery, and a store response may take seconds. */
+    private static final Duration REPORT_DURATION_AFTER_REPAIR = Duration.ofSeconds(6);
 
     private final Simulator simulator;
     private final SimulatedBucket bucket;
     private final List<StreamRecord> records = new ArrayList<>();
     private final Set<String> damagedKeys = new HashSet<>();
-    private final Set<ShardId> shardsDroppedAfterDamage = new HashSet<>();
+    private final Map<ShardId, Long> lastSwapNanosByShard = new HashMap<>();
+    private final Set<ShardId> shardsDroppedDuringDamage = new HashSet<>();
+    private long reportEndNanos = Long.MIN_VALUE;
     private boolean isDamaged;
 
     LogDamage(Simulator simulator, SimulatedBucket bucket) {
@@ -49,17 +57,22 @@ final class LogDamage implements SimulatedBucket.Listener {
     public void handleWrite(String key, byte[] body) {
         if (key.equals(RECORD_KEY) && !isDamaged) {
             records.add(StoredMessages.decodeMessage(key, body, StreamRecord.parser()));
-        } else if (key.endsWith("/manifest") && !damagedKeys.isEmpty()) {
+        } else if (key.endsWith("/manifest")) {
             Manifest manifest = StoredMessages.decodeMessage(key, body, Manifest.parser());
-            if (manifest.getIsDropped()) {
-                shardsDroppedAfterDamage.add(manifest.getShard());
+            // The swap before the one that marks a shard dropped is the claim of that drop.
+            Long claimNanos = lastSwapNanosByShard.put(manifest.getShard(), simulator.loop.getNanoTime());
+            if (manifest.getIsDropped()
+                    && manifest.getLog().getStreamIndex() == STREAM_INDEX
+                    && claimNanos != null
+                    && claimNanos < reportEndNanos) {
+                shardsDroppedDuringDamage.add(manifest.getShard());
             }
         }
     }
 
-    /** A drop that meets a damaged log or manifest does not close the shard in the log. */
-    boolean isDroppedAfterDamage(ShardId shard) {
-        return shardsDroppedAfterDamage.contains(shard);
+    /** A drop that meets a damaged log does not close the shard in the log. */
+    boolean isDroppedDuringDamage(ShardId shard) {
+        return shardsDroppedDuringDamage.contains(shard);
     }
 
     @Override
@@ -153,6 +166,8 @@ final class LogDamage implements SimulatedBucket.Listener {
     private void replaceObjects(List<String> keys, Optional<byte[]> content, Duration duration) {
         simulator.recordEvent("log damaged", keys.toString());
         isDamaged = true;
+        reportEndNanos = simulator.loop.getNanoTime()
+                + duration.plus(REPORT_DURATION_AFTER_REPAIR).toNanos();
         for (String key : keys) {
             bucket.readObject(key).ifPresent(original -> {
                 expectDamage(key);

@@ -10,9 +10,11 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Replaces a manifest by one of its earlier versions, and later restores it unless its owner has written a later one. */
 final class ManifestDamage implements SimulatedBucket.Listener {
@@ -23,6 +25,7 @@ final class ManifestDamage implements SimulatedBucket.Listener {
     private final LogDamage logDamage;
     private final Map<ShardId, List<Manifest>> versionsByShard = new HashMap<>();
     private final Map<ShardId, Manifest> originalsByShard = new HashMap<>();
+    private final Set<ShardId> shardsDroppedDuringRollback = new HashSet<>();
 
     ManifestDamage(Simulator simulator, SimulatedBucket bucket, LogDamage logDamage) {
         this.simulator = simulator;
@@ -34,6 +37,9 @@ final class ManifestDamage implements SimulatedBucket.Listener {
     public void handleWrite(String key, byte[] body) {
         if (key.endsWith("/manifest")) {
             Manifest manifest = StoredMessages.decodeMessage(key, body, Manifest.parser());
+            if (manifest.getIsDropped() && originalsByShard.containsKey(manifest.getShard())) {
+                shardsDroppedDuringRollback.add(manifest.getShard());
+            }
             if (!isOutdatedWrite(manifest)) {
                 versionsByShard
                         .computeIfAbsent(manifest.getShard(), _ -> new ArrayList<>())
@@ -53,6 +59,11 @@ final class ManifestDamage implements SimulatedBucket.Listener {
 
     boolean isDamaged() {
         return !originalsByShard.isEmpty();
+    }
+
+    /** Such a drop does not close the shard in the log. */
+    boolean isDroppedDuringRollback(ShardId shard) {
+        return shardsDroppedDuringRollback.contains(shard);
     }
 
     /** Does nothing while the last swap is incomplete, because its loss equals a crash before it. */

@@ -168,7 +168,9 @@ final class SimulatedClient implements Client {
                     cluster.bucketChecker.getManifest(reference.id).getLog().getStreamIndex();
         }
         int targetIndex = streamIndex;
-        boolean wasDropped = reference.isDropped() && !cluster.logDamage.isDroppedAfterDamage(reference.id);
+        boolean wasDropped = reference.isDropped()
+                && !cluster.logDamage.isDroppedDuringDamage(reference.id)
+                && !cluster.manifestDamage.isDroppedDuringRollback(reference.id);
         DirectAppend append = DirectAppend.newBuilder()
                 .setTableId(reference.id.getTableId())
                 .setProducer(LedgerStates.createRequest(requestId))
