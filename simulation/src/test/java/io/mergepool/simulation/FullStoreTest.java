@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.protocol.PartitionRange;
+import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
+import io.mergepool.store.TransferClass;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -71,6 +74,48 @@ class FullStoreTest {
         assertThat(script.getManifest().getFlushedSequence()).isZero();
         script.cluster.bucket.releaseHeldRequests();
         script.verifyRows();
+    }
+
+    @Test
+    void servesAndDropsShardWithoutVersionRecordAndLeavesReserveUnused() {
+        String key = stopOwnerAndDeleteVersionRecord();
+        refuseObjectsOutsideReserve();
+
+        script.acquireOnNewNode("second");
+        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
+        script.simulator.waitForResult(script.owner.host.dropShard(SHARD));
+
+        assertThat(script.getManifest().getIsDropped()).isTrue();
+        assertThat(script.cluster.bucket.readObject(key)).isEmpty();
+    }
+
+    @Test
+    void createsVersionRecordOnceStoreHasSpace() {
+        String key = stopOwnerAndDeleteVersionRecord();
+        refuseObjectsOutsideReserve();
+        script.acquireOnNewNode("second");
+        assertThat(script.cluster.bucket.readObject(key)).isEmpty();
+
+        script.cluster.bucket.releaseHeldRequests();
+        script.upsertRows(1, 2);
+        script.requestCompaction(false);
+
+        assertThat(script.cluster.bucket.readObject(key)).isPresent();
+        script.verifyRows();
+    }
+
+    /** Leaves the shard as format version 2 stored it, and returns the record's key. */
+    private String stopOwnerAndDeleteVersionRecord() {
+        String key = BucketLayout.getManifestVersionKey(SHARD);
+        script.upsertRows(1, 1);
+        script.simulator.waitForResult(script.owner.host.stop());
+        script.cluster.bucket.getContents().delete(List.of(key)).join();
+        return key;
+    }
+
+    private void refuseObjectsOutsideReserve() {
+        script.cluster.bucket.setFaultScript(
+                request -> request.newObjectBytes() > TransferClass.MAX_CONTROL_BYTES ? Fault.REFUSE : Fault.NONE);
     }
 
     private void refuseDeltaFiles() {

@@ -4,6 +4,7 @@ import static io.mergepool.simulation.LogDamage.RECORD_KEY;
 import static io.mergepool.simulation.LogDamage.SLOT_PREFIX;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.common.ErrorCode;
@@ -23,6 +24,7 @@ import io.mergepool.store.StoredMessages;
 import io.mergepool.testsupport.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -168,6 +170,22 @@ class LogDamageTest {
         script.acquireOnNewNode("second");
 
         assertThat(script.queryRows()).isEqualTo(script.expectedRows);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storesMissingObjectOfAdoptedSlot(boolean isCopyMissing) {
+        String slotKey = crashWithUnflushedRows(Duration.ZERO).getLast();
+        List<String> keys = List.of(slotKey, LogDamage.getCopyKey(slotKey));
+        deleteObjects(List.of(isCopyMissing ? keys.getLast() : keys.getFirst()));
+        script.acquireOnNewNode("second");
+        script.owner.process.kill();
+        assertThat(script.getLiveNames()).isEmpty();
+
+        deleteObjects(List.of(isCopyMissing ? keys.getFirst() : keys.getLast()));
+        script.acquireOnNewNode("third");
+
+        script.verifyRows();
     }
 
     @Test
@@ -408,6 +426,35 @@ class LogDamageTest {
         script.owner.process.kill();
 
         assertFailsUntilRestored(MANIFEST_KEY, () -> script.putObject(MANIFEST_KEY, earlierManifest));
+    }
+
+    @Test
+    @ExpectedFailure("A claim repeats the read of the version record without a limit")
+    void claimsShardWhoseVersionRecordReadsKeepFailing() {
+        String key = BucketLayout.getManifestVersionKey(SHARD);
+        byte[] damagedBody = bucket.readObject(key).orElseThrow();
+        script.owner.process.kill();
+        bucket.setFaultScript(request -> request.operation() == Operation.GET
+                        && request.key().equals(key)
+                        && Arrays.equals(bucket.readObject(key).orElse(null), damagedBody)
+                ? Fault.FAIL
+                : Fault.NONE);
+
+        assertThatCode(() -> script.acquireOnNewNode("second")).doesNotThrowAnyException();
+    }
+
+    @Test
+    void checksManifestOfSilentShardOnceAtATime() {
+        script.createShard(SHARD.toBuilder().setShardIndex(1).build(), "tenant");
+        simulator.waitForResult(script.owner.host.releaseShard(SHARD));
+        String key = BucketLayout.getManifestVersionKey(SHARD);
+        bucket.setFaultScript(request -> request.key().equals(key) ? Fault.HOLD : Fault.NONE);
+        simulator.advanceTime(Duration.ofSeconds(30));
+        int heldRequestCount = bucket.getHeldRequestCount();
+
+        simulator.advanceTime(Duration.ofSeconds(30));
+
+        assertThat(bucket.getHeldRequestCount()).isPositive().isEqualTo(heldRequestCount);
     }
 
     @Test

@@ -126,6 +126,24 @@ public final class RetryingStore implements AutoCloseable {
                 .sendRequest();
     }
 
+    /**
+     * Like {@link #writeConditionally} for a {@code key} that must not exist, but the result is empty once the store refuses
+     * an attempt because it is full or denies access. An earlier attempt may then still land.
+     */
+    public CompletableFuture<Optional<WriteResult>> createUnlessRefused(String key, byte[] body) {
+        return retries.createRequest(() -> writeOnce(key, body, null)
+                        .thenApply(Optional::of)
+                        .exceptionallyCompose(RetryingStore::ignoreRefusal))
+                .setHedging(writeHedging, body.length)
+                .sendRequest();
+    }
+
+    private static CompletableFuture<Optional<WriteResult>> ignoreRefusal(Throwable error) {
+        return FailureKind.classifyError(GrpcErrors.toMergepoolException(error)).isRefusal()
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : CompletableFuture.failedFuture(error);
+    }
+
     /** Like {@link #writeConditionally}, but takes precedence on the event loop, and while the store throttles. */
     CompletableFuture<LeaseWrite> writeLease(String key, byte[] body, @Nullable String expectedEtag) {
         SendTime firstSendTime = SendTime.readClocks(loop);

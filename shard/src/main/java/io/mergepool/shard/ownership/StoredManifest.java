@@ -59,7 +59,7 @@ public record StoredManifest(Manifest manifest, String etag, StoredManifestVersi
                                 object -> new StoredManifest(decodeManifest(key, object), object.etag(), version)));
     }
 
-    /** Returns the manifest if it is dropped, or once the version record names it. Its writer may have crashed before that. */
+    /** Returns the manifest if it is dropped, or once {@link StoredManifestVersion#raiseVersion} has ended for it. Its writer may have crashed before that. */
     public static CompletableFuture<Optional<Manifest>> readRecordedManifest(RetryingStore store, ShardId shard) {
         return readWithVersion(store, shard)
                 .thenCompose(
@@ -143,7 +143,7 @@ public record StoredManifest(Manifest manifest, String etag, StoredManifestVersi
     private CompletableFuture<Optional<StoredManifest>> recordVersion(RetryingStore store) {
         return version.raiseVersion(store, manifest)
                 .thenApply(recorded -> Optional.of(new StoredManifest(manifest, etag, recorded))
-                        .filter(_ -> recorded.matchesManifest(manifest)));
+                        .filter(_ -> !recorded.supersedesManifest(manifest)));
     }
 
     /** Returns {@code manifest} with a delta file that continues its sequences. */

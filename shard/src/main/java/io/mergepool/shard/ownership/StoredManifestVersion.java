@@ -1,5 +1,6 @@
 package io.mergepool.shard.ownership;
 
+import com.google.protobuf.ByteString;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ManifestVersion;
@@ -7,7 +8,9 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.store.ObjectStore.StoredObject;
 import io.mergepool.store.RetryingStore;
+import io.mergepool.store.RetryingStore.WriteResult;
 import io.mergepool.store.StoredMessages;
+import io.mergepool.store.TransferClass;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,9 @@ record StoredManifestVersion(
         String key, ManifestVersion content, @Nullable String etag) {
     private static final Logger LOGGER = LoggerFactory.getLogger(StoredManifestVersion.class);
 
+    /** Keeps new records out of a full blob service's reserve, which fences, log slots and drop markers need. */
+    private static final ByteString PADDING = ByteString.copyFrom(new byte[TransferClass.MAX_CONTROL_BYTES]);
+
     static CompletableFuture<StoredManifestVersion> readVersion(RetryingStore store, ShardId shard) {
         String key = BucketLayout.getManifestVersionKey(shard);
         return store.get(key).thenApply(object -> decodeVersion(key, object));
@@ -31,7 +37,9 @@ record StoredManifestVersion(
         ManifestVersion content = ManifestVersion.getDefaultInstance();
         try {
             if (object.isPresent()) {
-                content = StoredMessages.decodeMessage(key, object.get().body(), ManifestVersion.parser());
+                content = StoredMessages.decodeMessage(key, object.get().body(), ManifestVersion.parser()).toBuilder()
+                        .clearPadding()
+                        .build();
             }
         } catch (MergepoolException error) {
             LOGGER.warn("The next manifest swap replaces a damaged version record: {}", error.getMessage());
@@ -57,12 +65,27 @@ record StoredManifestVersion(
         return content.getVersion() >= manifest.getVersion() && !matchesManifest(manifest);
     }
 
-    /** Returns the record once it has at least the version of {@code manifest}, which must be durable. */
+    /**
+     * Returns the record once it has at least the version of {@code manifest}, which must be durable. An absent record stays
+     * absent if the store refuses to create it.
+     */
     CompletableFuture<StoredManifestVersion> raiseVersion(RetryingStore store, Manifest manifest) {
-        return content.getVersion() >= manifest.getVersion()
-                ? CompletableFuture.completedFuture(this)
-                : store.writeConditionally(key, StoredMessages.encodeMessage(createContent(manifest)), etag)
-                        .thenCompose(
-                                result -> decodeVersion(key, result.current()).raiseVersion(store, manifest));
+        if (content.getVersion() >= manifest.getVersion()) {
+            return CompletableFuture.completedFuture(this);
+        }
+        return writeContent(store, createContent(manifest))
+                .thenCompose(outcome -> outcome.map(
+                                result -> decodeVersion(key, result.current()).raiseVersion(store, manifest))
+                        .orElseGet(() -> CompletableFuture.completedFuture(this)));
+    }
+
+    private CompletableFuture<Optional<WriteResult>> writeContent(RetryingStore store, ManifestVersion next) {
+        return etag == null
+                ? store.createUnlessRefused(
+                        key,
+                        StoredMessages.encodeMessage(
+                                next.toBuilder().setPadding(PADDING).build()))
+                : store.writeConditionally(key, StoredMessages.encodeMessage(next), etag)
+                        .thenApply(Optional::of);
     }
 }

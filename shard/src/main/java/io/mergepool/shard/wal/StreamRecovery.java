@@ -17,11 +17,13 @@ import io.mergepool.store.StoredMessages;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -41,6 +43,9 @@ final class StreamRecovery {
     /** The slots of the log that have at least one object. */
     private final NavigableMap<Long, Long> sizesBySlot = new TreeMap<>();
 
+    /** The keys of those slots' objects, without fences. */
+    private final Set<String> listedKeys = new HashSet<>();
+
     /** The slots that end the log, in order. */
     private final Deque<LogSlot> lastSlots = new ArrayDeque<>();
 
@@ -53,6 +58,7 @@ final class StreamRecovery {
     CompletableFuture<Result> recoverStream() {
         return findEndSlot()
                 .thenCompose(endSlot -> readToCheckpoint(endSlot)
+                        .thenCompose(_ -> completeAdoptedSlots(endSlot))
                         .thenCompose(_ -> term.editRecord(record -> record.addSegments(
                                 LogSegment.newBuilder().setTerm(term.number).setFirstSlot(endSlot))))
                         .thenApply(_ -> new Result(replaySlots(), endSlot)));
@@ -67,8 +73,10 @@ final class StreamRecovery {
             }
             objects.stream()
                     .filter(object -> object.sizeBytes() > FENCE.length && stream.containsObjectKey(object.key()))
-                    .forEach(object ->
-                            sizesBySlot.merge(BucketLayout.parseSlot(object.key()), object.sizeBytes(), Math::max));
+                    .forEach(object -> {
+                        listedKeys.add(object.key());
+                        sizesBySlot.merge(BucketLayout.parseSlot(object.key()), object.sizeBytes(), Math::max);
+                    });
             long emptySlot = findEmptySlot(Longs.max(
                     record.getStartSlot(),
                     record.getSegmentsList().getLast().getFirstSlot(),
@@ -146,6 +154,27 @@ final class StreamRecovery {
             }
             return readToCheckpoint(endSlot - reads.size());
         });
+    }
+
+    /** The previous leader may have stored only one object of each slot that it had in flight. */
+    private CompletableFuture<Void> completeAdoptedSlots(long endSlot) {
+        long firstSlot = Longs.max(
+                stream.record().getStartSlot(),
+                stream.record().getCommittedEndSlot(),
+                endSlot - term.configuration.maxInFlightSlotCount());
+        return HostContext.combineFutures(LongStream.range(firstSlot, endSlot)
+                .boxed()
+                .flatMap(slot -> stream.getObjectKeys(slot).stream()
+                        .filter(key -> !listedKeys.contains(key))
+                        .map(key -> createMissingObject(key, slot)))
+                .toList());
+    }
+
+    /** Does not replace a fence. An unreadable slot is reported to the shards that replay it. */
+    private CompletableFuture<Void> createMissingObject(String key, long slot) {
+        return term.readSlot(slot)
+                .thenCompose(content -> term.store.createUnlessRefused(key, StoredMessages.encodeMessage(content)))
+                .handle((_, _) -> null);
     }
 
     private Map<ShardId, StreamShard> replaySlots() {

@@ -39,6 +39,7 @@ final class StreamShard {
     long lastCreditNanos;
     long lastFetchNanos;
     long lastFetchAttachment;
+    boolean isManifestCheckInFlight;
     private @Nullable SlotError slotError;
 
     StreamShard(StreamShardState state) {

@@ -63,18 +63,21 @@ final class StreamTrimmer {
     }
 
     private void checkSilentShard(StreamShard shard) {
-        if (term.hasElapsed(shard.lastFetchNanos, MANIFEST_CHECK_INTERVAL)) {
-            term.handleResult(
-                    admission.readManifest(shard.id),
-                    result -> result.ifPresent(manifest -> {
-                        if (manifest.getIsDropped() || manifest.getLog().getGeneration() > shard.generation) {
-                            admission.removeShard(shard);
-                        } else {
-                            shard.neededSlot =
-                                    Math.max(shard.neededSlot, manifest.getLog().getNextSlot());
-                        }
-                    }));
+        if (shard.isManifestCheckInFlight || !term.hasElapsed(shard.lastFetchNanos, MANIFEST_CHECK_INTERVAL)) {
+            return;
         }
+        shard.isManifestCheckInFlight = true;
+        term.handleResult(admission.readManifest(shard.id), result -> {
+            shard.isManifestCheckInFlight = false;
+            result.ifPresent(manifest -> {
+                if (manifest.getIsDropped() || manifest.getLog().getGeneration() > shard.generation) {
+                    admission.removeShard(shard);
+                } else {
+                    shard.neededSlot =
+                            Math.max(shard.neededSlot, manifest.getLog().getNextSlot());
+                }
+            });
+        });
     }
 
     private CompletableFuture<Void> trimSlots() {
