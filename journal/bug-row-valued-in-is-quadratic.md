@@ -13,3 +13,4 @@ because it exceeded the memory and depth limits for queries that 0.2.0 answers.
 **Cost:** The time still grows with the rows that have a NULL on one side times all rows of the other, up to the timeout.
 
 **Test:** `SelectTest.rowValuedInOfNullableColumnsNeedsNoNestedLoop`, which fails without the fix.
+`SelectTest.fortyRowValuedNotInPredicatesFitPlanDepthLimit` covers the depth limit; it was not run against the first fix.

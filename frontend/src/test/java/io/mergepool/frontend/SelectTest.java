@@ -209,6 +209,18 @@ class SelectTest {
     }
 
     @Test
+    void fortyRowValuedNotInPredicatesFitPlanDepthLimit() throws Exception {
+        server.executeUpdate("CREATE TABLE triples (id INT PRIMARY KEY, a INT, b INT, c INT)");
+        server.executeUpdate("INSERT INTO triples VALUES (1, 1, 5, 5), (2, 30, 5, 5), (3, NULL, 5, 5), (4, 31, 5, 5)");
+        String condition = IntStream.range(0, 40)
+                .mapToObj("(a + %d, b, c) NOT IN (SELECT a, b, c FROM triples WHERE id = 2)"::formatted)
+                .collect(Collectors.joining(" AND "));
+
+        assertThat(server.queryText("SELECT id FROM triples WHERE " + condition))
+                .isEqualTo("4");
+    }
+
+    @Test
     void castOfLargeQuotientKeepsItsIntegerDigits() throws Exception {
         String quotient = "sum(CAST(id * 1000000000000000000000.0 AS DECIMAL(38, 2))) / (count(*) + 4)";
         assertThat(server.queryText("SELECT CAST(%s AS DECIMAL(38, 2)), CAST(%1$s AS DECIMAL(30, 0)) FROM customers"
