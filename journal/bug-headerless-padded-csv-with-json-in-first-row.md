@@ -6,7 +6,9 @@
 
 **Cause:** The padded layout was tried only after an earlier row had shown padding.
 
-**Fix:** It is also tried if no row fits otherwise, and is selected if all sampled rows then fit and every unquoted field is padded.
+**Fix:** It is also tried if no row fits otherwise, and is selected if the first row has a space before a quote, all sampled rows then fit, and every unquoted field is padded.
+
+**Failed attempt:** Without the first condition, a space after a closing quote selected the padded layout too, and values lost their leading space. A tester found that.
 
 **Cost:** One more read of the first 100 rows for each delimiter that does not fit.
 

@@ -6,7 +6,7 @@
 
 **Cause:** The log leader accepts batches for a silent owner. A status call fetched from the leader first, but could miss those rows in two ways, both of which the test forces. After 1 s without an answer it reported what it had. And if the node was a deposed leader, it answered its own fetch at once, because a status did not ask for the lease. Which of the two occurred in the run is not known.
 
-**Fix:** A fetch for a status needs the leader's lease. A node that is cut off cannot know the number, so its status then has `is_backlog_stale`, which `node list` shows, and the audit of `bench run` skips that sample as it skips an unreachable node. The bound is not affected, because the leader accepts only the room that the owner had reported.
+**Fix:** A fetch for a status needs the leader's lease. A node that is cut off cannot know the number, so its status then has `is_backlog_stale`, which `node list` shows. The audit of `bench run` still fails such a sample: skipping it was tried, and a review found that less strict. The bound is not affected, because the leader accepts only the room that the owner had reported.
 
 **Not built:** Failing the call would hide a partitioned node from `node list`. Adding the whole room would show a full backlog at every change of leader.
 

@@ -39,8 +39,7 @@ final class BacklogAudit {
 
     /**
      * Under load, requires the reported backlog to be at least the operations acknowledged before the report less those
-     * covered after it. Does nothing if a node is unreachable or reports its backlog as stale, or if a shard changes
-     * its owner meanwhile.
+     * covered after it. Does nothing if a node is unreachable, or if a shard changes its owner meanwhile.
      */
     void auditUnderLoad(long acknowledgedCount, double seconds) {
         try {
@@ -53,7 +52,7 @@ final class BacklogAudit {
             List<ManifestSummary> manifests = fetchManifests(client);
             boolean isOwnershipStable = listOwners(earlierManifests).equals(listOwners(manifests))
                     && nodes.stream().mapToInt(NodeStatus::getOwnedShardCount).sum() == manifests.size();
-            if (!isOwnershipStable || nodes.stream().anyMatch(NodeStatus::getIsBacklogStale)) {
+            if (!isOwnershipStable) {
                 return;
             }
             auditCount.incrementAndGet();

@@ -7,6 +7,7 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.FieldModifier;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
@@ -89,7 +90,10 @@ final class CsvSource implements RowSource {
                 try (CsvSource trial =
                         new CsvSource(path, options, matcher, new Layout(delimiter, 0, 0, true), noteSink)) {
                     Layout padded = trial.scoreHeaderlessRows();
-                    if (layout.isPadded() || (padded.isPadded() && padded.score() == 2)) {
+                    if (layout.isPadded()
+                            || (padded.isPadded()
+                                    && padded.score() == 2
+                                    && startsWithPaddedQuote(path, options, delimiter))) {
                         layout = new Layout(delimiter, 0, padded.score(), true);
                     }
                 }
@@ -110,6 +114,17 @@ final class CsvSource implements RowSource {
                             .formatted(String.join(" and ", bestDelimiters), matcher.getColumnCount()));
         }
         return new CsvSource(path, options, matcher, bestLayout, noteSink);
+    }
+
+    /** Returns whether the first line that is not blank has a space between {@code delimiter} and a quote. */
+    private static boolean startsWithPaddedQuote(Path path, InputOptions options, char delimiter) throws IOException {
+        try (BufferedReader reader =
+                new BufferedReader(TextFile.open(path, options.encoding).reader())) {
+            return reader.lines()
+                    .dropWhile(String::isBlank)
+                    .limit(1)
+                    .anyMatch(line -> line.contains(delimiter + " \""));
+        }
     }
 
     /** The score is 2 if the first rows all have the table's column count, and 1 if only some of them do. */

@@ -285,7 +285,7 @@ class FileStagerTest {
                 .containsExactly(List.of("a1", "Ann"), List.of("a2", "[1,\"b\"]"));
         assertThat(stageText(TEXT_SCHEMA, "a1, \"[1,\"\"b\"\"]\"\na2, Bob\n", "--no-header"))
                 .containsExactly(List.of("a1", "[1,\"b\"]"), List.of("a2", "Bob"));
-        assertThatThrownBy(() -> stageText(TEXT_SCHEMA, "a1,\"Ann\" \na2,Bob\na3, Cy\n", "--no-header"))
+        assertThatThrownBy(() -> stageText(TEXT_SCHEMA, "a1,\"Ann\" \na2,\"Bob\"\na3, Cy\n", "--no-header"))
                 .hasMessageContaining("line 1");
         assertThat(stageText(TEXT_SCHEMA, "a2, \"Smith, Bob\"\n", "--no-header"))
                 .containsExactly(List.of("a2", "Smith, Bob"));
