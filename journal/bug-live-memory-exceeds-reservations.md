@@ -6,24 +6,29 @@
 
 | Unreserved | Size | Now |
 |---|---|---|
-| Free space in the chunks of gRPC's buffer pool, which has two arenas for each CPU | A heap dump had about 120 MB of chunks; a constant of 32 MiB stood for them | Reported as `network_cache`. Admission already counted it, through the JVM's counter |
+| Free space in the chunks of gRPC's buffer pool, which has two arenas for each CPU | A heap dump had about 120 MB of chunks; a constant of 32 MiB stood for them | The pool has four arenas, whose idle chunks fit in that constant |
 | [Keys in the change log](bug-takeover-of-long-keys-exhausts-heap.md) | 95 MB in that dump | Freed |
 | A ledger's producers and unflushed requests | Samples during `many_producers` had up to 240 MB more live than reserved | Reserved as `metadata` |
 | A batch's decoded rows, keys and hashes while it is applied | About 470 MB for 7.8M rows, by their arrays' sizes | Reserved as `log` |
 
-**The check:** Its limit and sampling are unchanged. `network_cache` is measured, which moves the ratio toward 1, so the heap alone
-must now be within 20% too. A buffer in use without a reservation still shows as a difference.
+**Failed attempt:** The first fix reported the measured idle chunks as reserved (`network_cache`), which freed nothing. It also shuffled
+new scenarios into the seed's sequence and counted their pauses as takeovers. An independent model tester judged that check weaker than
+0.2.0's; without the gauge, its three passing runs have medians of 0.77 to 0.79. The gauge is gone.
+
+**The check:** Its first phase is that of 0.2.0, with the same scenarios, sizes and kills for a seed, and its ratio is judged alone. The new
+scenarios follow, and the two with a pause run last and alone. The whole run and the heap alone must be within 20% too.
+
+**Cost:** More threads share an arena's lock, for buffers that their own caches do not hold. The effect on throughput was not measured.
 
 **Left:** Single samples still range from 0.14 to 2.9. A sample may use a collection that the node started itself, whose live size
 includes garbage. The lowest was of a node that had just been resumed after losing its lease, and was not examined. Up to about 13 MiB of cached syntax trees are not reported.
 
-**Test:** `RequestLedgerTest.reservesMemoryForRecentProducers`, which failed without the fix. Only `bench extremes` covers the pool and the
-batch that is being applied.
+**Test:** `RequestLedgerTest.reservesMemoryForRecentProducers`, which failed without the fix; `NetworkBuffersTest`; `ScenarioSequenceTest`.
 
 ## Runs
 
 All runs of 30 minutes, with default flags and collection logs, on 32 shared cores at a load average of up to 250. None had an exit,
-a wrong answer, or a failed attempt of the other tenant outside the takeovers. The last three ran each of the 49 scenarios.
+a wrong answer, or a failed attempt of the other tenant outside the takeovers. The last three had the weaker check.
 
 | Commit | Seed | Result | The other tenant's requests outside takeovers; its longest | Median ratio; for the heap | Samples within 20% |
 |---|---|---|---|---|---|

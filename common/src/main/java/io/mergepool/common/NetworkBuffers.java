@@ -2,26 +2,30 @@ package io.mergepool.common;
 
 import io.netty.buffer.PooledByteBufAllocator;
 
-/** The buffer pool of all gRPC connections. It has the settings of gRPC's own pool, whose size cannot be read. */
-public final class NetworkBuffers {
-    /** Chunks of 2 MiB. */
+/** The buffer pool of all gRPC connections. */
+final class NetworkBuffers {
+    /** Chunks of 2 MiB, as in gRPC's own pool. */
     private static final int MAX_ORDER = 8;
 
-    static final PooledByteBufAllocator ALLOCATOR = new PooledByteBufAllocator(
-            PooledByteBufAllocator.defaultPreferDirect(),
-            PooledByteBufAllocator.defaultNumHeapArena(),
-            PooledByteBufAllocator.defaultNumDirectArena(),
-            PooledByteBufAllocator.defaultPageSize(),
-            MAX_ORDER,
-            PooledByteBufAllocator.defaultSmallCacheSize(),
-            PooledByteBufAllocator.defaultNormalCacheSize(),
-            PooledByteBufAllocator.defaultUseCacheForAllThreads());
+    /**
+     * An arena keeps a chunk or two after its buffers are released, which must fit in a storage node's fixed reservation of
+     * direct memory. Netty's default is two arenas for each CPU.
+     */
+    private static final int MAX_DIRECT_ARENA_COUNT = 4;
+
+    static final PooledByteBufAllocator ALLOCATOR = createAllocator(PooledByteBufAllocator.defaultNumDirectArena());
 
     private NetworkBuffers() {}
 
-    /** Returns the direct memory of the pool's chunks beyond its buffers or {@code reservedBytes}, whichever is more. */
-    public static long getIdleBytes(long reservedBytes) {
-        return Math.max(
-                0, ALLOCATOR.metric().usedDirectMemory() - Math.max(reservedBytes, ALLOCATOR.pinnedDirectMemory()));
+    static PooledByteBufAllocator createAllocator(int defaultDirectArenaCount) {
+        return new PooledByteBufAllocator(
+                PooledByteBufAllocator.defaultPreferDirect(),
+                PooledByteBufAllocator.defaultNumHeapArena(),
+                Math.min(defaultDirectArenaCount, MAX_DIRECT_ARENA_COUNT),
+                PooledByteBufAllocator.defaultPageSize(),
+                MAX_ORDER,
+                PooledByteBufAllocator.defaultSmallCacheSize(),
+                PooledByteBufAllocator.defaultNormalCacheSize(),
+                PooledByteBufAllocator.defaultUseCacheForAllThreads());
     }
 }

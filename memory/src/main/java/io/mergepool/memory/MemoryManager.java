@@ -36,7 +36,7 @@ public final class MemoryManager {
     /** The live heap of a node without shards. */
     private static final long PROCESS_HEAP_BYTES = 32L << 20;
 
-    /** The chunks that Netty keeps while no message is in transit. */
+    /** The chunks that the arenas of {@code NetworkBuffers} keep while no message is in transit, and fixed I/O buffers. */
     private static final long PROCESS_DIRECT_BYTES = 32L << 20;
 
     private static final double NEARLY_FULL_FRACTION = 0.92;

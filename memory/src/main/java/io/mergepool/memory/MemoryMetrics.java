@@ -1,6 +1,5 @@
 package io.mergepool.memory;
 
-import io.mergepool.common.NetworkBuffers;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -28,12 +27,6 @@ public final class MemoryMetrics {
                 () -> manager.caches.stream()
                         .mapToLong(cache -> cache.getUsedBytes().getAsLong())
                         .sum());
-        // Admission counts these bytes too, through the JVM's counter of direct memory.
-        registerUse(
-                registry,
-                manager.direct,
-                "network_cache",
-                () -> NetworkBuffers.getIdleBytes(manager.direct.getReservedBytes()));
 
         for (MemoryPool pool : List.of(manager.heap, manager.direct)) {
             Gauge.builder("mergepool.memory.capacity.bytes", () -> pool.capacityBytes)

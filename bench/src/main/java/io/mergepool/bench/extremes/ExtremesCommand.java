@@ -7,6 +7,7 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import io.mergepool.bench.ReportOptions;
+import io.mergepool.bench.extremes.ScenarioSequence.Selection;
 import io.mergepool.bench.load.TaskGroup;
 import io.mergepool.bench.run.BenchCluster;
 import io.mergepool.bench.run.LocalClusterOptions;
@@ -26,13 +27,16 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
@@ -53,6 +57,7 @@ public final class ExtremesCommand implements Callable<Integer> {
     private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(5);
     private static final Duration END_TIMEOUT = Duration.ofMinutes(10);
     private static final double MAX_MEMORY_ERROR = 0.2;
+    private static final int PHASE_COUNT = 3;
 
     @Mixin
     private LocalClusterOptions localOptions;
@@ -66,7 +71,8 @@ public final class ExtremesCommand implements Callable<Integer> {
     @Option(
             names = "--duration-seconds",
             paramLabel = "N",
-            description = "Start random scenarios for this long. Default: 120.")
+            description =
+                    "Start random scenarios for this long, and in each later phase for at most this long. Default: 120.")
     private int durationSeconds = 120;
 
     @Option(names = "--concurrent-scenarios", paramLabel = "N", description = "Random scenarios at a time. Default: 2.")
@@ -91,10 +97,14 @@ public final class ExtremesCommand implements Callable<Integer> {
     private final Map<Scenario, Multiset<String>> outcomes = new ConcurrentSkipListMap<>();
     private final List<MemorySample> memorySamples = new CopyOnWriteArrayList<>();
 
+    /** The number of samples of the first phase, once it has ended. */
+    private volatile int baseSampleCount = Integer.MAX_VALUE;
+
     /** The ratios are those of reserved to measured memory, in the steady samples. */
     record MemoryComparison(
             int sampleCount, double minRatio, double medianRatio, double maxRatio, double accurateSampleFraction) {}
 
+    /** @param memory covers the first phase */
     record Report(
             boolean passed,
             List<String> failures,
@@ -104,6 +114,7 @@ public final class ExtremesCommand implements Callable<Integer> {
             int unplannedExitCount,
             Neighbor.Result neighbor,
             MemoryComparison memory,
+            MemoryComparison wholeRunMemory,
             MemoryComparison heap,
             Map<String, Map<String, Integer>> outcomes,
             List<MemorySample> memorySamples) {}
@@ -137,24 +148,22 @@ public final class ExtremesCommand implements Callable<Integer> {
     private Report runTenants(LocalCluster cluster, NodeKiller killer, Neighbor neighbor)
             throws IOException, InterruptedException {
         SplittableRandom random = new SplittableRandom(seed);
-        int threadCount = fixedScenarios.isEmpty() ? concurrentScenarioCount : 1;
-        AtomicInteger runningCount = new AtomicInteger(threadCount);
-        BooleanSupplier isRunning = () -> runningCount.get() > 0;
+        List<Stream<Selection>> baseSequences =
+                ScenarioSequence.drawBaseScenarios(random, fixedScenarios.isEmpty() ? concurrentScenarioCount : 1);
+        AtomicBoolean isFinished = new AtomicBoolean();
+        BooleanSupplier isRunning = () -> !isFinished.get();
         List<String> failures = new ArrayList<>();
         try (TaskGroup tasks = new TaskGroup()) {
-            ScenarioSequence sequence = new ScenarioSequence(random.split());
-            for (int threadIndex = 0; threadIndex < threadCount; threadIndex++) {
-                tasks.startVirtualThread(() -> {
-                    runScenarios(cluster, killer, sequence);
-                    runningCount.decrementAndGet();
-                });
-            }
+            tasks.startVirtualThread(() -> {
+                runPhases(cluster, killer, baseSequences);
+                isFinished.set(true);
+            });
             tasks.startPlatformThread("neighbor", () -> neighbor.readOutcomes(isRunning));
             tasks.startVirtualThread(() -> sampleMemory(cluster, isRunning));
             tasks.startVirtualThread(() -> killNodes(killer, random, isRunning));
-            if (!tasks.awaitAll(
-                    END_TIMEOUT.plusSeconds(durationSeconds + 3L * scenarioSeconds * fixedScenarios.size()))) {
-                failures.add("The scenarios did not end within " + END_TIMEOUT.toSeconds() + " s of their deadline");
+            // Each phase has a timeout of its own, so this one only ends a takeover or a sample that hangs.
+            if (!tasks.awaitAll(getPhaseTimeout().multipliedBy(PHASE_COUNT))) {
+                failures.add("A takeover or a memory sample did not end");
             }
         } catch (RuntimeException error) {
             failures.add("The run ended early: " + error);
@@ -179,16 +188,65 @@ public final class ExtremesCommand implements Callable<Integer> {
         return errors;
     }
 
-    private void runScenarios(LocalCluster cluster, NodeKiller killer, ScenarioSequence sequence)
-            throws IOException, InterruptedException {
-        for (Scenario scenario : fixedScenarios) {
-            runScenario(cluster, killer, scenario, null);
+    private void runPhases(LocalCluster cluster, NodeKiller killer, List<Stream<Selection>> baseSequences)
+            throws InterruptedException {
+        if (!fixedScenarios.isEmpty()) {
+            runThreads(List.of(() -> {
+                for (Scenario scenario : fixedScenarios) {
+                    runScenario(cluster, killer, scenario, null);
+                }
+            }));
+            return;
         }
-        Stopwatch stopwatch = Stopwatch.createStarted();
-        while (fixedScenarios.isEmpty() && stopwatch.elapsed().toSeconds() < durationSeconds) {
-            ScenarioSequence.Selection selection = sequence.selectScenario();
-            runScenario(cluster, killer, selection.scenario(), selection.random());
+        runPhase(cluster, killer, baseSequences);
+        baseSampleCount = memorySamples.size();
+        SplittableRandom random = new SplittableRandom(seed);
+        runEachOnce(
+                cluster,
+                killer,
+                ScenarioSequence.shuffleScenarios(Scenario.ADDITIONAL, random),
+                concurrentScenarioCount);
+        runEachOnce(cluster, killer, ScenarioSequence.shuffleScenarios(Scenario.PAUSING, random), 1);
+    }
+
+    private void runEachOnce(LocalCluster cluster, NodeKiller killer, List<Selection> selections, int threadCount)
+            throws InterruptedException {
+        Queue<Selection> queue = new ConcurrentLinkedQueue<>(selections);
+        runPhase(
+                cluster,
+                killer,
+                Stream.generate(() -> Stream.generate(queue::poll).takeWhile(Objects::nonNull))
+                        .limit(threadCount)
+                        .toList());
+    }
+
+    /** Runs each sequence on a thread, which starts scenarios for at most {@link #durationSeconds}. */
+    private void runPhase(LocalCluster cluster, NodeKiller killer, List<Stream<Selection>> sequences)
+            throws InterruptedException {
+        runThreads(sequences.stream()
+                .map(Stream::iterator)
+                .<TaskGroup.Task>map(sequence -> () -> {
+                    Stopwatch stopwatch = Stopwatch.createStarted();
+                    while (stopwatch.elapsed().toSeconds() < durationSeconds && sequence.hasNext()) {
+                        Selection selection = sequence.next();
+                        runScenario(cluster, killer, selection.scenario(), selection.random());
+                    }
+                })
+                .toList());
+    }
+
+    private void runThreads(List<TaskGroup.Task> threadTasks) throws InterruptedException {
+        try (TaskGroup tasks = new TaskGroup()) {
+            threadTasks.forEach(tasks::startVirtualThread);
+            if (!tasks.awaitAll(getPhaseTimeout())) {
+                throw new IllegalStateException(
+                        "The scenarios did not end within " + END_TIMEOUT.toSeconds() + " s of their deadline");
+            }
         }
+    }
+
+    private Duration getPhaseTimeout() {
+        return END_TIMEOUT.plusSeconds(durationSeconds + 3L * scenarioSeconds * fixedScenarios.size());
     }
 
     private void runScenario(
@@ -247,15 +305,14 @@ public final class ExtremesCommand implements Callable<Integer> {
                     .filter(outcome -> outcome.startsWith("INTERNAL") || outcome.startsWith("CORRUPT_DATA"))
                     .forEach(outcome -> failures.add(scenario + " failed with " + outcome));
         });
-        MemoryComparison memory = compareMemory(MemorySample::computeTotalRatio);
-        if (Math.abs(memory.medianRatio() - 1) > MAX_MEMORY_ERROR) {
-            failures.add("The median ratio of reserved to measured memory is %.2f".formatted(memory.medianRatio()));
-        }
-        // A node measures its network_cache, which moves the first ratio toward 1. The heap has no such term.
-        MemoryComparison heap = compareMemory(MemorySample::computeHeapRatio);
-        if (Math.abs(heap.medianRatio() - 1) > MAX_MEMORY_ERROR) {
-            failures.add("The median ratio of reserved to live heap is %.2f".formatted(heap.medianRatio()));
-        }
+        List<MemorySample> baseSamples =
+                memorySamples.stream().limit(baseSampleCount).toList();
+        MemoryComparison memory = compareMemory(baseSamples, MemorySample::computeTotalRatio);
+        MemoryComparison wholeRunMemory = compareMemory(memorySamples, MemorySample::computeTotalRatio);
+        MemoryComparison heap = compareMemory(memorySamples, MemorySample::computeHeapRatio);
+        checkMedianRatio(memory, "measured memory", failures);
+        checkMedianRatio(wholeRunMemory, "measured memory in the whole run", failures);
+        checkMedianRatio(heap, "live heap", failures);
         return new Report(
                 failures.isEmpty(),
                 failures,
@@ -265,13 +322,22 @@ public final class ExtremesCommand implements Callable<Integer> {
                 killer.unplannedExits.size(),
                 neighbor,
                 memory,
+                wholeRunMemory,
                 heap,
                 counts,
                 memorySamples);
     }
 
-    private MemoryComparison compareMemory(ToDoubleFunction<MemorySample> computeRatio) {
-        double[] ratios = memorySamples.stream()
+    private static void checkMedianRatio(MemoryComparison comparison, String denominatorName, List<String> failures) {
+        if (Math.abs(comparison.medianRatio() - 1) > MAX_MEMORY_ERROR) {
+            failures.add(
+                    "The median ratio of reserved to %s is %.2f".formatted(denominatorName, comparison.medianRatio()));
+        }
+    }
+
+    private static MemoryComparison compareMemory(
+            List<MemorySample> samples, ToDoubleFunction<MemorySample> computeRatio) {
+        double[] ratios = samples.stream()
                 .filter(MemorySample::isSteady)
                 .mapToDouble(computeRatio)
                 .sorted()

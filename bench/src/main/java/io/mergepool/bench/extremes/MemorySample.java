@@ -136,8 +136,6 @@ record MemorySample(
     }
 
     double computeHeapRatio() {
-        long directReservedBytes =
-                reservedBytes.getOrDefault("network", 0L) + reservedBytes.getOrDefault("network_cache", 0L);
-        return (double) (sumReservedBytes() - directReservedBytes) / liveHeapBytes;
+        return (double) (sumReservedBytes() - reservedBytes.getOrDefault("network", 0L)) / liveHeapBytes;
     }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Splitter;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.mergepool.common.ErrorCode;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.time.Duration;
@@ -17,11 +18,16 @@ import java.util.function.BooleanSupplier;
 final class Neighbor implements AutoCloseable {
     private static final Duration MIN_LOGGED_LATENCY = Duration.ofSeconds(2);
 
-    /** @param failedAttempts the attempts that were refused or failed outside the takeovers, by error */
+    /**
+     * @param failedAttempts the attempts that were refused or failed outside the takeovers, by error
+     * @param unavailableAttemptsDuringPauses not part of {@code failedAttempts}, because no request can complete without the
+     *     paused process
+     */
     record Result(
             long requestCount,
             long requestCountOutsideTakeovers,
             Map<String, Integer> failedAttempts,
+            Map<String, Integer> unavailableAttemptsDuringPauses,
             long wrongAnswerCount,
             double maxLatencySecondsOutsideTakeovers) {}
 
@@ -29,6 +35,7 @@ final class Neighbor implements AutoCloseable {
     private final BufferedReader output;
     private final NodeKiller killer;
     private final Multiset<String> failedAttempts = HashMultiset.create();
+    private final Multiset<String> unavailableAttemptsDuringPauses = HashMultiset.create();
     private long requestCount;
     private long requestCountOutsideTakeovers;
     private long wrongAnswerCount;
@@ -64,9 +71,17 @@ final class Neighbor implements AutoCloseable {
         if (killer.overlapsTakeover(start, end)) {
             return;
         }
+        boolean overlapsPause = killer.overlapsPause(start, end);
+        if (overlapsPause && outcome.startsWith(ErrorCode.UNAVAILABLE + ":")) {
+            unavailableAttemptsDuringPauses.add(outcome);
+            return;
+        }
         if (!isAnswer) {
             System.err.println(end + " The neighbor's request failed: " + outcome);
             failedAttempts.add(outcome);
+            return;
+        }
+        if (overlapsPause) {
             return;
         }
         Duration latency = Duration.between(start, end);
@@ -82,6 +97,7 @@ final class Neighbor implements AutoCloseable {
                 requestCount,
                 requestCountOutsideTakeovers,
                 ExtremesCommand.toCounts(failedAttempts),
+                ExtremesCommand.toCounts(unavailableAttemptsDuringPauses),
                 wrongAnswerCount,
                 maxLatencyMillis / 1e3);
     }

@@ -33,20 +33,30 @@ final class NodeKiller {
     /** The end of a running takeover is {@link Instant#MAX}. */
     private final NavigableMap<Instant, Instant> takeoverEndsByStart = new ConcurrentSkipListMap<>();
 
-    private int killCount;
+    /** The end of a running pause is {@link Instant#MAX}. */
+    private final NavigableMap<Instant, Instant> pauseEndsByStart = new ConcurrentSkipListMap<>();
 
     NodeKiller(LocalCluster cluster) {
         this.cluster = cluster;
     }
 
-    /** A takeover lasts from a kill or pause until the nodes have their shards again. Thread-safe. */
+    /** A takeover lasts from a kill until the restarted nodes have their shards again. Thread-safe. */
     boolean overlapsTakeover(Instant start, Instant end) {
-        Map.Entry<Instant, Instant> takeover = takeoverEndsByStart.floorEntry(end);
-        return takeover != null && !takeover.getValue().isBefore(start);
+        return overlapsInterval(takeoverEndsByStart, start, end);
     }
 
-    synchronized int getKillCount() {
-        return killCount;
+    /** A pause lasts until all nodes are ready again. Thread-safe. */
+    boolean overlapsPause(Instant start, Instant end) {
+        return overlapsInterval(pauseEndsByStart, start, end);
+    }
+
+    private static boolean overlapsInterval(NavigableMap<Instant, Instant> endsByStart, Instant start, Instant end) {
+        Map.Entry<Instant, Instant> interval = endsByStart.floorEntry(end);
+        return interval != null && !interval.getValue().isBefore(start);
+    }
+
+    int getKillCount() {
+        return takeoverEndsByStart.size();
     }
 
     double getTakeoverSeconds() {
@@ -63,7 +73,7 @@ final class NodeKiller {
                 .map(ProcessStatus::name)
                 .toList());
         Collections.shuffle(names, random);
-        List<String> killedNames = names.subList(0, List.of(2, 1, 3, 1).get(killCount++ % 4));
+        List<String> killedNames = names.subList(0, List.of(2, 1, 3, 1).get(getKillCount() % 4));
         System.err.println(LocalTime.now(ZoneOffset.UTC) + " Killing " + killedNames);
         Instant start = Instant.now().truncatedTo(ChronoUnit.MILLIS);
         takeoverEndsByStart.put(start, Instant.MAX);
@@ -78,7 +88,7 @@ final class NodeKiller {
     synchronized void pauseProcess(String name, Duration pause) throws IOException, InterruptedException {
         System.err.println(LocalTime.now(ZoneOffset.UTC) + " Pausing " + name + " for " + pause.toSeconds() + " s");
         Instant start = Instant.now().truncatedTo(ChronoUnit.MILLIS);
-        takeoverEndsByStart.put(start, Instant.MAX);
+        pauseEndsByStart.put(start, Instant.MAX);
         cluster.signalProcess(name, Signal.STOP);
         try {
             Thread.sleep(pause);
@@ -90,7 +100,7 @@ final class NodeKiller {
         for (ProcessStatus node : cluster.listProcesses(Role.STORAGE_NODE)) {
             cluster.awaitReady(node.name());
         }
-        takeoverEndsByStart.put(start, Instant.now());
+        pauseEndsByStart.put(start, Instant.now());
     }
 
     synchronized void restartExitedNodes() throws IOException, InterruptedException {

@@ -2,6 +2,8 @@ package io.mergepool.bench.extremes;
 
 import io.mergepool.cluster.Role;
 import java.io.IOException;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
 
 /** The kinds of legal but extreme use by one tenant. Its requests may be refused, but must not harm a node. */
@@ -52,10 +54,18 @@ enum Scenario {
     FULL_BACKLOG_COLUMNS(CatalogScenarios::addColumnsToFullBacklog),
     NARROW_BATCHES(WriteScenarios::writeNarrowBatches),
     NARROW_REWRITES(WriteScenarios::rewriteNarrowRows),
-    STORE_OUTAGE(context -> WriteScenarios.ingestDuringPause(context, Role.BLOB_SERVER)),
-    PAUSED_NODE(context -> WriteScenarios.ingestDuringPause(context, Role.STORAGE_NODE)),
     COMPRESSED_MESSAGES(UnauthenticatedScenarios::sendCompressedMessages),
-    PIPELINED_STORE_REQUESTS(UnauthenticatedScenarios::pipelineStoreRequests);
+    PIPELINED_STORE_REQUESTS(UnauthenticatedScenarios::pipelineStoreRequests),
+    STORE_OUTAGE(context -> WriteScenarios.ingestDuringPause(context, Role.BLOB_SERVER)),
+    PAUSED_NODE(context -> WriteScenarios.ingestDuringPause(context, Role.STORAGE_NODE));
+
+    /** Those of release 0.2.0. A change of this list changes what every seed selects. */
+    static final List<Scenario> BASE = List.copyOf(EnumSet.range(WIDE_TABLE, VERSIONED_WRITES));
+
+    static final List<Scenario> ADDITIONAL = List.copyOf(EnumSet.range(COMPOSITE_KEYS, PIPELINED_STORE_REQUESTS));
+
+    /** These run alone, because a pause makes the neighbor's requests fail, which would hide another scenario's effect. */
+    static final List<Scenario> PAUSING = List.of(STORE_OUTAGE, PAUSED_NODE);
 
     interface Action {
         void runScenario(ScenarioContext context) throws IOException, InterruptedException;

@@ -4,24 +4,29 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
-/** A random order of scenarios, in which all are selected before one is repeated. Thread-safe. */
+/** Selects the scenarios of a run, and the seeds of their sizes. */
 final class ScenarioSequence {
     /** @param random draws the scenario's sizes */
     record Selection(Scenario scenario, SplittableRandom random) {}
 
-    private final SplittableRandom random;
-    private final List<Scenario> remainingScenarios = new ArrayList<>();
+    private ScenarioSequence() {}
 
-    ScenarioSequence(SplittableRandom random) {
-        this.random = random;
+    /** Returns an endless sequence for each thread. A seed gives the same sequences as in release 0.2.0. */
+    static List<Stream<Selection>> drawBaseScenarios(SplittableRandom random, int threadCount) {
+        return random.splits(threadCount)
+                .map(split -> new SplittableRandom(split.nextLong()))
+                .map(threadRandom -> Stream.generate(() -> new Selection(
+                        Scenario.BASE.get(threadRandom.nextInt(Scenario.BASE.size())), threadRandom.split())))
+                .toList();
     }
 
-    synchronized Selection selectScenario() {
-        if (remainingScenarios.isEmpty()) {
-            Collections.addAll(remainingScenarios, Scenario.values());
-            Collections.shuffle(remainingScenarios, random);
-        }
-        return new Selection(remainingScenarios.removeLast(), random.split());
+    static List<Selection> shuffleScenarios(List<Scenario> scenarios, SplittableRandom random) {
+        List<Scenario> shuffledScenarios = new ArrayList<>(scenarios);
+        Collections.shuffle(shuffledScenarios, random);
+        return shuffledScenarios.stream()
+                .map(scenario -> new Selection(scenario, random.split()))
+                .toList();
     }
 }
