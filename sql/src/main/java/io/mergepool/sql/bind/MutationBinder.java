@@ -14,9 +14,11 @@ import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.ColumnReference;
 import io.mergepool.query.expression.Expression.Constant;
 import io.mergepool.query.expression.Expressions;
+import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.plan.RowChange;
 import io.mergepool.query.value.ColumnNames;
+import io.mergepool.query.value.SqlValues;
 import io.mergepool.sql.optimize.Simplifier;
 import io.mergepool.sql.parse.StatementSyntax;
 import io.mergepool.sql.plan.StatementPlan;
@@ -24,12 +26,16 @@ import io.mergepool.sql.relation.Calls;
 import io.mergepool.sql.relation.Relation;
 import io.mergepool.sql.relation.Relations;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Plans an UPDATE or DELETE as a function of one row, into which the results of uncorrelated subqueries go as constants. */
@@ -214,11 +220,32 @@ final class MutationBinder {
                                             match.comparison(),
                                             toOperand(Lists.transform(
                                                     match.operands(), operand -> replaceResults(operand, results))),
-                                            candidates);
+                                            match.comparison() != ScalarFunction.EQUAL && columns.size() == 1
+                                                    ? retainExtremes(candidates)
+                                                    : candidates);
                     });
             firstIndex += columns.size();
         }
         return simplifyChange(change, results);
+    }
+
+    /** Returns the least and the greatest of {@code constants}, and any NULL, which decide an inequality with ANY. */
+    private List<Operand> retainExtremes(List<Operand> constants) {
+        Function<Operand, @Nullable Object> getValue =
+                constant -> Calls.evaluateConstant(context.coercions.resolveOperand(constant));
+        Comparator<Operand> order = Comparator.comparing(getValue, SqlValues::compareValues);
+        List<Operand> values = constants.stream()
+                .filter(constant -> getValue.apply(constant) != null)
+                .toList();
+        return Stream.of(
+                        values.stream().min(order),
+                        values.stream().max(order),
+                        constants.stream()
+                                .filter(constant -> getValue.apply(constant) == null)
+                                .findFirst())
+                .flatMap(Optional::stream)
+                .distinct()
+                .toList();
     }
 
     private static Operand toOperand(List<Expression> values) {

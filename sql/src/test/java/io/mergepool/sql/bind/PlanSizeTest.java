@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements within the limits whose plans could be far larger than their text. */
 class PlanSizeTest {
@@ -71,6 +72,19 @@ class PlanSizeTest {
 
     private static StatementPlan planStatement(String sql) {
         return planStatement(sql, Collections.singletonList(new Object[0]));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"> ALL", "= ALL", "<= ANY", "<> ANY"})
+    void quantifiedComparisonOfDeleteKeepsOnlyExtremeValues(String comparison) {
+        StatementPlan.SubqueryMutation mutation = (StatementPlan.SubqueryMutation)
+                planStatement("DELETE FROM notes WHERE id %s (SELECT x FROM links)".formatted(comparison));
+        List<Object[]> rows = LongStream.range(0, 20_000)
+                .mapToObj(value -> new Object[] {0L, value})
+                .toList();
+
+        assertThat(Expressions.countNodes(mutation.changeFactory().apply(rows).condition()))
+                .isLessThan(20);
     }
 
     private static PlanNode planQuery(String sql) {
