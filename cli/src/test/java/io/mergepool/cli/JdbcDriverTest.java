@@ -89,6 +89,26 @@ class JdbcDriverTest {
     }
 
     @Test
+    void floatIsItsShortestDecimalBesideExactNumberAndKeepsItsValueBesideDouble() throws SQLException {
+        statement.execute("CREATE TABLE f (k BIGINT PRIMARY KEY, price DECIMAL(20, 10), weight DOUBLE)");
+        PreparedStatement insert = connection.prepareStatement("INSERT INTO f VALUES (?, ?, ?)");
+        insert.setFloat(1, 0x1p40f);
+        insert.setFloat(2, 19.99f);
+        insert.setFloat(3, 0.1f);
+        insert.executeUpdate();
+        PreparedStatement query = connection.prepareStatement("SELECT * FROM f WHERE price = ? AND weight = ?");
+        query.setObject(1, 19.99f, Types.REAL);
+        query.setObject(2, 0.1f);
+
+        try (ResultSet result = query.executeQuery()) {
+            assertThat(result.next()).isTrue();
+            assertThat(result.getLong("k")).isEqualTo(1L << 40);
+            assertThat(result.getBigDecimal("price")).isEqualByComparingTo("19.99");
+            assertThat(result.getDouble("weight")).isEqualTo((double) 0.1f);
+        }
+    }
+
+    @Test
     void appliesBatchOfUpdatesInOrderAcrossShards() throws SQLException {
         statement.execute("INSERT INTO t (k, n, s) VALUES (0, 0, ''), (1, 0, ''), (2, 0, ''), (3, 0, ''), (4, 0, '')");
         try (PreparedStatement update =

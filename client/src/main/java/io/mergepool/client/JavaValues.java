@@ -94,7 +94,7 @@ public final class JavaValues {
             case BigDecimal decimal -> builder.setDecimalValue(decimal.toPlainString());
             case Number number when isInteger(number) -> builder.setIntegerValue(number.longValue());
             case Double number -> builder.setDoubleValue(number);
-            case Float number -> builder.setDoubleValue(number);
+            case Float number -> builder.setDoubleValue(number).setIsSinglePrecision(true);
             case String text -> builder.setTextValue(requireUnicode(text, "a parameter"));
             case LocalDate date -> builder.setDateValue(Math.toIntExact(date.toEpochDay()));
             case Instant instant -> builder.setTimestampValue(toEpochMicros(instant));

@@ -11,6 +11,8 @@ import org.apache.arrow.flight.SessionOptionValueFactory;
 import org.apache.arrow.flight.sql.FlightSqlClient;
 import org.apache.arrow.vector.DecimalVector;
 import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.Float4Vector;
+import org.apache.arrow.vector.Float8Vector;
 import org.apache.arrow.vector.UInt8Vector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.junit.jupiter.api.AutoClose;
@@ -64,6 +66,30 @@ class FlightSqlProtocolTest {
                     .containsExactly(List.of(3));
         } finally {
             statement.close(HEADERS);
+        }
+    }
+
+    /** Version 0.2.0 hashed a float32 as a float64, so the last request is a repeat. */
+    @Test
+    void floatBesideDecimalIsItsShortestDecimalAndHasFingerprintOfDouble() throws Exception {
+        server.executeUpdate("CREATE TABLE t (k INT PRIMARY KEY, price DECIMAL(12, 2), n INT)");
+        server.executeUpdate("INSERT INTO t VALUES (1, 19.99, 0)");
+        CallOption headers = SqlServerFixture.createHeaders("acme", "producer_id", "p", "batch_number", "1");
+        try (Float4Vector floats = new Float4Vector("value", server.allocator);
+                Float8Vector doubles = new Float8Vector("value", server.allocator)) {
+            floats.setSafe(0, 19.99f);
+            doubles.setSafe(0, 19.99f);
+            for (FieldVector vector : List.<FieldVector>of(floats, doubles)) {
+                vector.setValueCount(1);
+                FlightSqlClient.PreparedStatement statement =
+                        server.sqlClient.prepare("UPDATE t SET n = n + 1 WHERE price = ?", HEADERS);
+                statement.setParameters(VectorSchemaRoot.of(vector));
+                long rowCount = statement.executeUpdate(headers);
+                statement.close(HEADERS);
+
+                assertThat(rowCount).isOne();
+                assertThat(server.queryText("SELECT n FROM t")).isEqualTo("1");
+            }
         }
     }
 

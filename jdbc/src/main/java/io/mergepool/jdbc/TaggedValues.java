@@ -87,7 +87,8 @@ final class TaggedValues {
         return switch (type) {
             case BIT, BOOLEAN -> Boolean.class;
             case TINYINT, SMALLINT, INTEGER, BIGINT -> Long.class;
-            case REAL, FLOAT, DOUBLE -> Double.class;
+            case REAL, FLOAT -> value instanceof Float ? Float.class : Double.class;
+            case DOUBLE -> Double.class;
             case NUMERIC, DECIMAL -> BigDecimal.class;
             case CHAR, VARCHAR, LONGVARCHAR, NCHAR, NVARCHAR, LONGNVARCHAR -> String.class;
             case DATE -> LocalDate.class;
@@ -106,7 +107,8 @@ final class TaggedValues {
             case Short number -> "I" + number;
             case Byte number -> "I" + number;
             case Double number -> "F" + number;
-            case Float number -> "F" + number.doubleValue();
+            // A node of release 0.2.0 ignores the suffix, as Double.parseDouble does.
+            case Float number -> "F" + number.doubleValue() + (Float.isFinite(number) ? "f" : "");
             case BigDecimal number -> "D" + number;
             case BigInteger number -> "D" + number;
             case LocalDate date -> "d" + date.toEpochDay();

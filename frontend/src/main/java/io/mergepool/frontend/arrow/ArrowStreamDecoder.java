@@ -35,6 +35,7 @@ import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.MessageHeader;
 import org.apache.arrow.flatbuf.RecordBatch;
 import org.apache.arrow.flight.impl.Flight;
+import org.apache.arrow.vector.types.FloatingPointPrecision;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +57,10 @@ public final class ArrowStreamDecoder {
 
     /** A record batch. Each column has our type that holds every value of its Arrow type. */
     public record DecodedBatch(List<String> names, List<ColumnType> types, List<ArrowType> arrowTypes, RowBatch rows) {
-        /** Returns a row whose values act as literals: a uint64 is an integer, and a DECIMAL only where BIGINT ends. */
+        /**
+         * Returns a row whose values act as literals: a uint64 is an integer, and a DECIMAL only where BIGINT ends. A float32
+         * is a Float.
+         */
         public @Nullable Object[] readParameters(int rowIndex) {
             @Nullable Object[] row = Batches.readRow(rows, types, rowIndex);
             for (int index = 0; index < row.length; index++) {
@@ -64,6 +68,10 @@ public final class ArrowStreamDecoder {
                         && row[index] instanceof BigDecimal number
                         && number.unscaledValue().bitLength() < Long.SIZE) {
                     row[index] = number.longValue();
+                } else if (arrowTypes.get(index) instanceof ArrowType.FloatingPoint type
+                        && type.getPrecision() == FloatingPointPrecision.SINGLE
+                        && row[index] instanceof Double number) {
+                    row[index] = number.floatValue();
                 }
             }
             return row;

@@ -36,7 +36,7 @@ final class TaggedParameters {
                 case 'N' -> {}
                 case 'B' -> value.setBooleanValue(Integer.parseInt(body) != 0);
                 case 'I' -> value.setIntegerValue(Long.parseLong(body));
-                case 'F' -> value.setDoubleValue(Double.parseDouble(body));
+                case 'F' -> value.setDoubleValue(Double.parseDouble(body)).setIsSinglePrecision(body.endsWith("f"));
                 case 'D' -> value.setDecimalValue(body);
                 case 'S' -> value.setTextValue(body);
                 case 'd' -> value.setDateValue(Integer.parseInt(body));

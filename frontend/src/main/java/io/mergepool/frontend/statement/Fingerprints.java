@@ -37,6 +37,8 @@ public final class Fingerprints {
             for (int index = 0; index < row.length; index++) {
                 if (uint64Indexes.get(index) && row[index] instanceof Long number) {
                     hashedRow[index] = BigDecimal.valueOf(number);
+                } else if (row[index] instanceof Float number) {
+                    hashedRow[index] = number.doubleValue();
                 }
             }
             byte[] encodedRow = SqlValues.toMessage(hashedRow).toByteArray();

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The values of SQL expressions: Boolean, Long (INT and BIGINT), Double, BigDecimal, String, LocalDate and Instant.
  * Strings order by their UTF-8 bytes. For DOUBLE, -0.0 equals 0.0, and NaN equals itself and is the largest value.
+ * A parameter may also be a Float, until it is bound.
  */
 public final class SqlValues {
     private static final int MAX_DECIMAL_TEXT_LENGTH = 400;
@@ -118,7 +119,8 @@ public final class SqlValues {
         return switch (message.getValueCase()) {
             case BOOLEAN_VALUE -> message.getBooleanValue();
             case INTEGER_VALUE -> message.getIntegerValue();
-            case DOUBLE_VALUE -> message.getDoubleValue();
+            case DOUBLE_VALUE ->
+                message.getIsSinglePrecision() ? (Object) (float) message.getDoubleValue() : message.getDoubleValue();
             case DECIMAL_VALUE -> parseDecimal(message.getDecimalValue());
             case TEXT_VALUE -> message.getTextValue();
             case DATE_VALUE -> Values.fromLong(ColumnType.DATE, message.getDateValue());
@@ -150,6 +152,7 @@ public final class SqlValues {
             case Boolean flag -> builder.setBooleanValue(flag);
             case Long number -> builder.setIntegerValue(number);
             case Double number -> builder.setDoubleValue(number);
+            case Float number -> builder.setDoubleValue(number).setIsSinglePrecision(true);
             case BigDecimal decimal -> builder.setDecimalValue(decimal.toString());
             case String text -> builder.setTextValue(text);
             case LocalDate date -> builder.setDateValue((int) Values.toLong(ColumnType.DATE, date));

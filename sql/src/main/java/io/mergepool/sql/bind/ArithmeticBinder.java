@@ -138,7 +138,7 @@ final class ArithmeticBinder {
     private Operand bindTimeArithmetic(ScalarFunction operation, Expression time, Operand operand) {
         boolean isSubtraction = operation == ScalarFunction.SUBTRACT;
         Operand other = operand instanceof Operand.Untyped untyped
-                ? resolveBesideTime(untyped, time.type(), isSubtraction && !context.subtractsOffsets())
+                ? resolveBesideTime(untyped, time.type(), isSubtraction && !context.isOffset(untyped))
                 : operand;
         if (other instanceof Operand.Interval interval) {
             return Operand.of(Calls.createCast(shiftTime(time, interval, isSubtraction), ColumnType.TIMESTAMP));

@@ -51,6 +51,7 @@ final class BindContext {
     private final boolean hasBoundParameters;
     private @Nullable Object[] parameters = {};
     private boolean subtractsOffsets;
+    private boolean hasSelectedNullTyping;
     private boolean defersParameterTypes;
     private boolean hasReadParameter;
     private boolean hasSubquery;
@@ -75,6 +76,7 @@ final class BindContext {
                     .formatted(statement.parameterCount(), values.length));
         }
         parameters = values;
+        hasSelectedNullTyping = false;
         nodeCount = 0;
         textLength = 0;
         queryCount = 0;
@@ -97,7 +99,11 @@ final class BindContext {
         hasReadParameter = true;
         Object value = parameters[index];
         countText(value);
-        return value == null || value instanceof String || value instanceof Double || TypeRules.isOversized(value)
+        return value == null
+                        || value instanceof String
+                        || value instanceof Double
+                        || value instanceof Float
+                        || TypeRules.isOversized(value)
                 ? new Operand.Untyped(value, index)
                 : Operand.of(TypeRules.createLiteral(value));
     }
@@ -178,13 +184,31 @@ final class BindContext {
         return scannedTableIds.contains(table.tableId());
     }
 
-    /** Makes an untyped NULL that is subtracted from a time stand for days or an interval, and not for another time. */
+    /** Makes a NULL parameter that is subtracted from a time stand for days or an interval, and not for another time. */
     void subtractOffsets() {
         subtractsOffsets = true;
     }
 
-    boolean subtractsOffsets() {
+    /**
+     * Returns whether {@code subtrahend} is a NULL that stands for days or an interval. A bound NULL does so if the statement
+     * is valid only that way.
+     */
+    boolean isOffset(Operand.Untyped subtrahend) {
+        if (subtrahend.value() != null || subtrahend.parameterIndex() == Operand.NO_PARAMETER) {
+            return false;
+        }
+        if (hasBoundParameters && !hasSelectedNullTyping) {
+            hasSelectedNullTyping = true;
+            subtractsOffsets = !canBindStatement(false) && canBindStatement(true);
+        }
         return subtractsOffsets;
+    }
+
+    private boolean canBindStatement(boolean areNullsOffsets) {
+        BindContext trial = new BindContext(statement, catalog, startTime, false);
+        trial.tablesByName.putAll(tablesByName);
+        trial.subtractsOffsets = areNullsOffsets;
+        return StatementPlanner.canBindStatement(trial, parameters);
     }
 
     /** Makes arithmetic on unbound parameters and integer constants leave the parameters' type to its own use. */

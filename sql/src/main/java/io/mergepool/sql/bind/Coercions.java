@@ -102,6 +102,11 @@ final class Coercions {
         if (value == null) {
             return new Constant(null, type);
         }
+        if (value instanceof Float number) {
+            // The shortest decimal form of a float above 2^24 is another integer than the float.
+            boolean isDecimal = Casts.isExactNumeric(type) && Math.ulp(number) <= 1;
+            return readValue(isDecimal ? Double.parseDouble(number.toString()) : number.doubleValue(), type, usage);
+        }
         if (value instanceof Double number) {
             return Casts.isExactNumeric(type) && Double.isFinite(number)
                     ? readDouble(number, type, usage)
@@ -162,7 +167,7 @@ final class Coercions {
         ColumnType type = defaultType;
         for (Operand operand : operands) {
             if (operand instanceof Operand.Untyped untyped) {
-                type = untyped.value() instanceof Double ? ColumnType.DOUBLE : type;
+                type = untyped.value() instanceof Double || untyped.value() instanceof Float ? ColumnType.DOUBLE : type;
             } else {
                 expressions.add(resolveOperand(operand));
             }

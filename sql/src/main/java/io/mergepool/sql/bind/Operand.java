@@ -15,7 +15,7 @@ sealed interface Operand {
     /**
      * A value whose type follows from its use.
      *
-     * @param value null, a String, the Double of a parameter, or a BigDecimal that no DECIMAL type holds
+     * @param value null, a String, the Double or Float of a parameter, or a BigDecimal that no DECIMAL type holds
      */
     record Untyped(@Nullable Object value, int parameterIndex) implements Operand {}
 

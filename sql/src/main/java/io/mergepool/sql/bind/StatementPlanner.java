@@ -78,6 +78,18 @@ public final class StatementPlanner {
         throw requireNonNull(firstError);
     }
 
+    static boolean canBindStatement(BindContext context, @Nullable Object[] values) {
+        try {
+            describeStatement(context, values);
+            return true;
+        } catch (MergepoolException error) {
+            if (error.getCode() != ErrorCode.INVALID_ARGUMENT) {
+                throw error;
+            }
+            return false;
+        }
+    }
+
     private static Description describeStatement(BindContext context, @Nullable Object[] values) {
         ParsedStatement statement = context.statement;
         context.setParameters(values);
