@@ -71,6 +71,11 @@ class SelectTest {
             CASE WHEN (SELECT divisor FROM customers WHERE id = c.id) <> 0 THEN (SELECT sum(amount / c.divisor) FROM orders) END => null;55;null
             CASE WHEN id > 1 THEN (SELECT 100 / amount FROM orders WHERE customer_id = c.id) END => null;3;2
             CASE WHEN id > 1 THEN 5 IN (SELECT 100 / amount FROM orders) END => null;true;true
+            CASE WHEN id > 3 THEN (SELECT sum(amount / 0) FROM orders) ELSE id END => 1;2;3
+            CASE WHEN id > 3 THEN (SELECT sum(amount / 0.0) FROM orders WHERE customer_id = c.id) END => null;null;null
+            CASE WHEN id > 3 THEN id % 0 IN (SELECT amount FROM orders) END => null;null;null
+            CASE WHEN id > 3 THEN (SELECT max(substring(name, 1, -1)) FROM customers) END => null;null;null
+            CASE WHEN id > 3 THEN (SELECT max(split_part(name, 'n', 0)) FROM customers) END => null;null;null
             CASE WHEN divisor <> 0 THEN (SELECT sum(amount / c.divisor) FROM orders) IN (SELECT 55) END => null;true;null
             (SELECT max(o.id + CASE WHEN c.divisor <> 0 THEN (SELECT min(p.id) FROM (SELECT * FROM orders WHERE id >= c.id ORDER BY id LIMIT 3) p WHERE p.amount = 100 / c.divisor) END) FROM orders o) => null;8;null
             (SELECT max(CASE WHEN c.divisor <> 0 THEN o.id IN (SELECT amount / 5 / c.divisor FROM orders ORDER BY 1 LIMIT 2) END) FROM orders o) => null;true;null
@@ -218,6 +223,18 @@ class SelectTest {
 
         assertThat(server.queryText("SELECT id FROM triples WHERE " + condition))
                 .isEqualTo("4");
+    }
+
+    @Test
+    void rowValuedNotInKeepsNoDistinctCopiesOfItsSubquery() throws Exception {
+        String plan = server.queryText("""
+                EXPLAIN SELECT id FROM customers
+                WHERE (divisor, length(name)) NOT IN (SELECT customer_id, amount FROM orders)""");
+
+        assertThat(plan).doesNotContain("Aggregate");
+        assertThat(plan.split(";"))
+                .filteredOn(line -> line.contains("Scan orders"))
+                .hasSize(2);
     }
 
     @Test
@@ -405,6 +422,53 @@ class SelectTest {
             try (ResultSet rows = statement.executeQuery()) {
                 assertThat(rows.next()).isTrue();
                 assertThat(rows.getInt(1)).isEqualTo(3);
+            }
+        }
+    }
+
+    @Test
+    void nullParameterAfterTimeHasTypeThatStatementNeeds() throws Exception {
+        server.executeUpdate("CREATE TABLE loans (id INT PRIMARY KEY, due_on DATE)");
+        server.executeUpdate("INSERT INTO loans VALUES (1, '2020-01-10'), (2, '2020-01-10'), (3, '2020-01-10')");
+
+        for (String sql : List.of(
+                "SELECT id FROM loans WHERE due_on > due_on - ?",
+                "SELECT id FROM loans WHERE due_on - ? > 7",
+                "SELECT id FROM customers WHERE joined_at < now() - ?")) {
+            assertThat(server.queryText(sql, new Object[] {null})).as(sql).isEmpty();
+        }
+        assertThat(server.queryText(
+                        "SELECT count(*) FROM loans WHERE due_on - ? > ? OR due_on > due_on - ?", null, 5L, 7L))
+                .isEqualTo("3");
+        try (PreparedStatement update =
+                server.connection.prepareStatement("UPDATE loans SET due_on = due_on - ? WHERE id = ?")) {
+            for (int id = 1; id <= 3; id++) {
+                update.setObject(1, id == 2 ? null : id);
+                update.setInt(2, id);
+                update.addBatch();
+            }
+            update.executeBatch();
+        }
+        assertThat(server.queryText("SELECT due_on FROM loans ORDER BY id")).isEqualTo("2020-01-09;null;2020-01-07");
+    }
+
+    /** A query joins the subquery, whereas an UPDATE compares with its values as constants. */
+    @ParameterizedTest
+    @ValueSource(strings = {"=", "<>", "<", "<=", ">", ">="})
+    void quantifiedComparisonOfUpdateEqualsThatOfQuery(String operator) throws Exception {
+        server.executeUpdate("CREATE TABLE IF NOT EXISTS levels (id INT PRIMARY KEY, value DOUBLE, result BOOLEAN)");
+        server.executeUpdate(
+                "INSERT INTO levels (id, value) VALUES (1, 2), (2, 3), (3, 1), (4, 0), (5, 'NaN'), (6, NULL)");
+
+        for (String quantifier : List.of("ANY", "ALL")) {
+            for (String ids : List.of("0", "1", "6", "1, 6", "1, 2, 3", "1, 2, 3, 6", "1, 2, 3, 4, 5")) {
+                String comparison =
+                        "value %s %s (SELECT value FROM levels WHERE id IN (%s))".formatted(operator, quantifier, ids);
+                server.executeUpdate("UPDATE levels SET result = " + comparison);
+
+                assertThat(server.queryText("SELECT result FROM levels ORDER BY id"))
+                        .as(comparison)
+                        .isEqualTo(server.queryText("SELECT " + comparison + " FROM levels ORDER BY id"));
             }
         }
     }

@@ -9,6 +9,8 @@ import io.mergepool.query.expression.Expression.Call;
 import io.mergepool.query.expression.Expression.Constant;
 import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.expression.ScalarFunctions;
+import io.mergepool.query.value.Casts;
+import io.mergepool.query.value.SqlValues;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -123,7 +125,8 @@ public final class Calls {
         }
         Expression last = call.arguments().getLast();
         boolean isPartial = switch (call.function()) {
-            case DIVIDE, CHECKED_DIVIDE, REMAINDER, SUBSTRING, SPLIT_PART -> !(last instanceof Constant);
+            case DIVIDE, CHECKED_DIVIDE, REMAINDER, SPLIT_PART -> mayHaveSign(last, 0);
+            case SUBSTRING -> mayHaveSign(last, -1);
             case CAST ->
                 last.type().kind() == TypeKind.VARCHAR
                         || last.type().kind() == TypeKind.DOUBLE
@@ -132,5 +135,13 @@ public final class Calls {
             default -> false;
         };
         return isPartial || call.arguments().stream().anyMatch(Calls::isPartial);
+    }
+
+    /** Returns whether {@code number} is not a constant, or is an exact one whose signum is {@code sign}. */
+    private static boolean mayHaveSign(Expression number, int sign) {
+        return !(number instanceof Constant constant)
+                || (constant.value() != null
+                        && Casts.isExactNumeric(constant.type())
+                        && SqlValues.toDecimal(constant.value()).signum() == sign);
     }
 }
