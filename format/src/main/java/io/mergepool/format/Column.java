@@ -11,6 +11,10 @@ public record Column(String name, ColumnType type, boolean isNullable) {
     }
 
     public boolean isVisible() {
+        return isVisibleName(name);
+    }
+
+    public static boolean isVisibleName(String name) {
         return !name.startsWith(HIDDEN_NAME_PREFIX);
     }
 }

@@ -2,7 +2,6 @@ package io.mergepool.node;
 
 import static io.mergepool.node.TestGroup.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.client.MergepoolClient;
@@ -26,7 +25,6 @@ import io.mergepool.protocol.RequestId;
 import io.mergepool.query.value.Batches;
 import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.wal.GroupLog;
-import io.mergepool.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -147,19 +145,104 @@ class NameChangeTest {
     }
 
     @Test
-    @ExpectedFailure("A statement checks the names of all columns, also of those that it does not use")
     void statementCompletesAfterUnusedColumnIsReplaced() {
         first.execute("CREATE TABLE t (k INT PRIMARY KEY, n INT, note VARCHAR)");
+        first.execute("CREATE TABLE s (k INT PRIMARY KEY, note INT)");
         first.execute("INSERT INTO t (k, n) VALUES (1, 0)");
+        first.execute("INSERT INTO s VALUES (1, 10)");
+        for (String sql : List.of(
+                "UPDATE t SET n = n + 1",
+                "UPDATE t SET n = n + (SELECT max(n) FROM t)",
+                "UPDATE t SET n = n + (SELECT note FROM s WHERE s.k = t.k)",
+                "UPDATE t SET n = n + s.note FROM s WHERE s.k = t.k",
+                "INSERT INTO t (k, n) VALUES (2, 0)",
+                "DELETE FROM t WHERE n = 0",
+                "INSERT INTO t (k, n) SELECT k + 2, n FROM t")) {
+            group.runBeforeNextStatementRecord(() -> {
+                second.execute("ALTER TABLE t DROP COLUMN note");
+                second.execute("ALTER TABLE t ADD COLUMN note VARCHAR");
+                second.execute("UPDATE t SET note = 'kept'");
+            });
+
+            assertThat(first.executeWithId("p", 1, sql)).as(sql).isEqualTo(1);
+
+            assertThat(first.queryRows("SELECT note FROM t WHERE k = 1")).containsExactly(List.of("kept"));
+        }
+
+        assertThat(first.queryRows("SELECT k, n FROM t ORDER BY k")).containsExactly(List.of(1, 22), List.of(3, 22));
+    }
+
+    @Test
+    void statementStopsAfterUsedColumnIsReplaced() {
+        first.execute("CREATE TABLE t (k INT PRIMARY KEY, n INT, c INT NOT NULL)");
+        first.execute("CREATE TABLE s (k INT PRIMARY KEY)");
+        first.execute("INSERT INTO t VALUES (1, 0, 0)");
+        first.execute("INSERT INTO s VALUES (1)");
+        for (String sql : List.of(
+                // The planner folds this condition, because the column is NOT NULL.
+                "DELETE FROM t WHERE c IS NOT NULL",
+                "UPDATE t SET c = 1",
+                "UPDATE t SET n = coalesce(c, 1)",
+                "UPDATE t SET n = (SELECT count(*) FROM s WHERE c IS NULL)",
+                "UPDATE t SET n = 1 FROM s WHERE c IS NULL",
+                "UPDATE t SET n = (SELECT count(*) FROM t u WHERE u.c IS NULL)",
+                "DELETE FROM t WHERE EXISTS (SELECT 1 FROM (SELECT * FROM t) u WHERE u.k = t.k AND u.c IS NULL)",
+                "INSERT INTO t VALUES (2, 2, 2)",
+                "INSERT INTO t (k, c) VALUES (2, 2)",
+                "INSERT INTO t (k, n) SELECT k + 1, c FROM t")) {
+            group.runBeforeNextStatementRecord(() -> {
+                second.execute("ALTER TABLE t DROP COLUMN c");
+                second.execute("ALTER TABLE t ADD COLUMN c INT");
+            });
+
+            assertThatThrownBy(() -> first.executeWithId("p", 1, sql), "%s", sql)
+                    .matches(error -> MergepoolException.hasCode(error, ErrorCode.PARTLY_APPLIED));
+
+            assertThat(first.queryRows("SELECT k, n FROM t")).containsExactly(List.of(1, 0));
+        }
+    }
+
+    @Test
+    void partitionDropUsesOnlyItsPartitionColumn() {
+        first.execute("CREATE TABLE t" + COLUMNS);
+        first.execute("INSERT INTO t VALUES (DATE '2000-01-01', 1, 'kept')");
         group.runBeforeNextStatementRecord(() -> {
-            second.execute("ALTER TABLE t DROP COLUMN note");
-            second.execute("ALTER TABLE t ADD COLUMN note VARCHAR");
+            second.execute("ALTER TABLE t RENAME COLUMN d TO old_d");
+            second.execute("ALTER TABLE t ADD COLUMN d DATE");
+        });
+        assertFails(
+                ErrorCode.PARTLY_APPLIED,
+                () -> first.executeWithId("p", 1, "ALTER TABLE t DROP PARTITION (d = DATE '2000-01-01')"));
+        assertThat(first.queryRows("SELECT body FROM t")).containsExactly(List.of("kept"));
+        group.runBeforeNextStatementRecord(() -> {
+            second.execute("ALTER TABLE t DROP COLUMN body");
+            second.execute("ALTER TABLE t ADD COLUMN body INT");
         });
 
-        assertThatCode(() -> first.executeWithId("p", 1, "UPDATE t SET n = n + 1"))
-                .doesNotThrowAnyException();
+        first.executeWithId("p", 2, "ALTER TABLE t DROP PARTITION (old_d = DATE '2000-01-01')");
 
-        assertThat(first.queryRows("SELECT n FROM t")).containsExactly(List.of(1));
+        assertThat(first.queryRows("SELECT body FROM t")).isEmpty();
+    }
+
+    @Test
+    void repeatEvaluatesSkippedRowsAfterUnusedColumnIsReplaced() {
+        first.execute("CREATE TABLE t (k INT PRIMARY KEY, n INT, note VARCHAR) WITH (shard_count = 4)");
+        first.execute("CREATE TABLE s (n INT PRIMARY KEY, next_n INT)");
+        first.execute("INSERT INTO t (k, n) VALUES (1, 0), (2, 0), (3, 0), (4, 0), (5, 0), (6, 0)");
+        first.execute("INSERT INTO s VALUES (0, 10), (1, 11)");
+        String sql = "UPDATE t SET n = (SELECT next_n FROM s WHERE s.n = t.n)";
+        group.runAfterNextStatementRecord(() -> {
+            second.execute("UPDATE t SET n = 1 WHERE k = 1");
+            second.execute("ALTER TABLE t DROP COLUMN note");
+            second.execute("ALTER TABLE t ADD COLUMN note VARCHAR");
+            throw new MergepoolException(ErrorCode.UNAVAILABLE, "Injected failure");
+        });
+        assertFails(ErrorCode.UNAVAILABLE, () -> first.executeWithId("p", 1, sql));
+
+        assertThat(second.executeWithId("p", 1, sql)).isEqualTo(6);
+
+        assertThat(first.queryRows("SELECT k FROM t WHERE n <> 10")).containsExactly(List.of(1));
+        assertThat(first.queryRows("SELECT n FROM t WHERE k = 1")).containsExactly(List.of(11));
     }
 
     @Test

@@ -1,9 +1,12 @@
 package io.mergepool.query;
 
+import com.google.common.collect.Lists;
 import io.mergepool.format.Column;
 import io.mergepool.format.TableSchema;
 import io.mergepool.protocol.SchemaMessage;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** A catalog entry. Immutable for a given tableId. */
 public record TableDefinition(String tenantName, String name, long tableId, TableSchema schema, int shardCount) {
@@ -26,9 +29,22 @@ public record TableDefinition(String tenantName, String name, long tableId, Tabl
         return new TableDefinition(tenantName, name, tableId, TableSchema.fromMessage(matched.build()), shardCount);
     }
 
+    /** Returns the name of each column by index, also of the hidden ones. */
+    public List<String> listColumnNames() {
+        return Lists.transform(schema.columns(), Column::name);
+    }
+
+    /** Returns this definition with the columns hidden that are not in {@code columnIndexes}. */
+    public TableDefinition retainNames(BitSet columnIndexes) {
+        List<String> names = listColumnNames();
+        return renameColumns(IntStream.range(0, names.size())
+                .mapToObj(index -> columnIndexes.get(index) ? names.get(index) : Column.createHiddenName(index))
+                .toList());
+    }
+
     /** Returns this definition with {@code columnNames}, which its leading columns once had. Further columns are hidden. */
     public TableDefinition renameColumns(List<String> columnNames) {
-        if (columnNames.equals(schema.columns().stream().map(Column::name).toList())) {
+        if (columnNames.equals(listColumnNames())) {
             return this;
         }
         SchemaMessage.Builder renamed = schema.toMessage().toBuilder();

@@ -45,7 +45,7 @@ record RecordApplier(
     }
 
     private void dropPartitions(StatementRecord record) {
-        TableDefinition table = getTable(record);
+        TableDefinition table = getTableWithRecordedNames(record);
         try {
             checkName(table, record);
             session.warehouse()
@@ -68,10 +68,7 @@ record RecordApplier(
     }
 
     private long changeRows(StatementRecord record) {
-        // The warehouse refuses a change if one of these names now belongs to another column.
-        TableDefinition table = record.getColumnNamesCount() == 0
-                ? getTable(record)
-                : getTable(record).renameColumns(record.getColumnNamesList());
+        TableDefinition table = getTableWithRecordedNames(record);
         try (PartApplier applier =
                 new PartApplier(session, table, services.producers(), requestId).requireCompletion()) {
             try {
@@ -90,6 +87,13 @@ record RecordApplier(
                     ? error
                     : ShardOutcome.requireRepeat(error);
         }
+    }
+
+    /** The warehouse refuses a change if one of these column names now belongs to another column. */
+    private TableDefinition getTableWithRecordedNames(StatementRecord record) {
+        return record.getColumnNamesCount() == 0
+                ? getTable(record)
+                : getTable(record).renameColumns(record.getColumnNamesList());
     }
 
     /** This node's copy of the catalog may be older than the record, so only the current one proves a drop or a rename. */

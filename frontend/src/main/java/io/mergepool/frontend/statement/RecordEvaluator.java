@@ -6,12 +6,15 @@ import io.mergepool.format.batch.RowBatch;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.MutationMessage;
+import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.StatementRecord;
 import io.mergepool.query.Session;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.value.SqlErrors;
 import java.security.SecureRandom;
+import java.util.BitSet;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -35,6 +38,7 @@ record RecordEvaluator(
             case PlannedUpdate.DropPartitions drop -> {
                 confirmTable(drop.table());
                 yield createRecord(drop.table().name(), drop.table().tableId())
+                        .addAllColumnNames(listUsedNames(drop))
                         .setDroppedPartitions(drop.range())
                         .setFingerprintOffset(StatementDecision.ALWAYS_RECORDED_OFFSET);
             }
@@ -45,6 +49,15 @@ record RecordEvaluator(
                                 .setCatalogVersion(session.warehouse().readCatalogVersion(retention.table())));
             case PlannedUpdate.DropTable drop -> evaluateDrop(drop);
         };
+    }
+
+    /** DROP PARTITION names the partition column. TRUNCATE, whose range is unbounded, names none. */
+    private static List<String> listUsedNames(PlannedUpdate.DropPartitions drop) {
+        BitSet columnIndexes = new BitSet();
+        if (!drop.range().equals(PartitionRange.getDefaultInstance())) {
+            drop.table().schema().partitionColumnIndex().ifPresent(columnIndexes::set);
+        }
+        return drop.table().retainNames(columnIndexes).listColumnNames();
     }
 
     /** A plan may come from an outdated catalog, and can be made again only until it is committed. */
@@ -63,7 +76,7 @@ record RecordEvaluator(
     private StatementRecord.Builder stageChanges(
             TableDefinition table, BiConsumer<StatementRecord.Builder, PartStager> evaluation) {
         StatementRecord.Builder record = createRecord(table.name(), table.tableId());
-        table.schema().columns().forEach(column -> record.addColumnNames(column.name()));
+        record.addAllColumnNames(table.listColumnNames());
         PartStager parts =
                 new PartStager(store, requestId != null, store.getPartPrefix(session.tenantName(), record.build()));
         try {

@@ -2,15 +2,15 @@ package io.mergepool.frontend.statement;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.format.Column;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.StatementRecord;
 import io.mergepool.query.Session;
 import io.mergepool.query.ShardOutcome;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.query.value.ColumnNames;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -259,11 +259,23 @@ public final class UpdateExecution {
         if (update instanceof PlannedUpdate.Mutation mutation
                 && !mutation.readsOwnTable()
                 && mutation.table().tableId() == record.getTableId()
-                && Lists.transform(mutation.table().schema().columns(), Column::name)
-                        .equals(record.getColumnNamesList())) {
+                && (proposedAttemptId.equals(record.getAttemptId()) || hasRecordedNames(mutation.table(), record))) {
             return mutation;
         }
         throw new MergepoolException(ErrorCode.PARTLY_APPLIED, NOT_REPEATABLE_MESSAGE);
+    }
+
+    /**
+     * Returns whether a new plan for {@code table} resolves its names as the plan of {@code record} did. A record may also have names
+     * that its statement does not use.
+     */
+    private boolean hasRecordedNames(TableDefinition table, StatementRecord record) {
+        return ColumnNames.containsNames(record.getColumnNamesList(), table.listColumnNames())
+                && session.warehouse()
+                        .findTable(session.tenantName(), table.name())
+                        .filter(current ->
+                                ColumnNames.containsNames(current.listColumnNames(), record.getColumnNamesList()))
+                        .isPresent();
     }
 
     /** Waits out retriable errors as the application of a part does. */

@@ -48,7 +48,7 @@ public final class CatalogSnapshot {
                 String name = resolvedColumns.get(index).name();
                 boolean hasName = index < columns.size()
                         && Identifiers.isSameName(columns.get(index).name(), name);
-                if (!hasName && ColumnNames.findColumn(columns, name) >= 0) {
+                if (!hasName && resolvedColumns.get(index).isVisible() && ColumnNames.findColumn(columns, name) >= 0) {
                     return Optional.of(
                             StaleNameException.createError("Column %s of table %s was replaced by another of that name"
                                     .formatted(name, resolved.name())));

@@ -8,6 +8,7 @@ import io.mergepool.query.TableDefinition;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Resolves column names without regard to case. */
 public final class ColumnNames {
@@ -23,6 +24,14 @@ public final class ColumnNames {
             }
         }
         return -1;
+    }
+
+    /** Returns whether {@code names} has each visible name of {@code expectedNames} at the same index. */
+    public static boolean containsNames(List<String> names, List<String> expectedNames) {
+        return IntStream.range(0, expectedNames.size())
+                .filter(index -> Column.isVisibleName(expectedNames.get(index)))
+                .allMatch(index ->
+                        index < names.size() && Identifiers.isSameName(names.get(index), expectedNames.get(index)));
     }
 
     /** Returns the index in {@code table} of each name. An unknown or repeated name is an error. */

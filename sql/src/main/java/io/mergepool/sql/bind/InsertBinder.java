@@ -102,7 +102,21 @@ final class InsertBinder {
         };
         boolean isConstant = !context.hasScan() && !isVolatile(firstPlan) && context.getTimeReadCount() == 0;
         return new StatementPlan.Insert(
-                table, isConstant, context.hasScan(), Iterables.concat(List.of(firstPlan), laterPlans));
+                hideUnusedColumns(firstPlan),
+                isConstant,
+                context.hasScan(),
+                Iterables.concat(List.of(firstPlan), laterPlans));
+    }
+
+    /** An omitted nullable column is NULL under any name. One that is NOT NULL keeps its name for the error message. */
+    private TableDefinition hideUnusedColumns(PlanNode plan) {
+        UsedColumns usedColumns = new UsedColumns(table);
+        columnIndexes.forEach(usedColumns::addColumn);
+        IntStream.range(0, types.size())
+                .filter(index -> !table.schema().columns().get(index).isNullable())
+                .forEach(usedColumns::addColumn);
+        usedColumns.addScannedColumns(plan);
+        return usedColumns.hideUnusedColumns();
     }
 
     /** Other operators may return their rows in any order, which decides among equal keys. */

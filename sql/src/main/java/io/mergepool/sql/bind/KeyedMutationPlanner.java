@@ -6,6 +6,7 @@ import io.mergepool.query.expression.Expression.ColumnReference;
 import io.mergepool.query.expression.Expressions;
 import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.plan.JoinKind;
+import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.plan.RowChange;
 import io.mergepool.sql.plan.StatementPlan;
 import io.mergepool.sql.relation.Calls;
@@ -29,16 +30,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyedMutationPlanner {
     private final BindContext context;
-    private final TableDefinition table;
+    private final UsedColumns usedColumns;
     private final Relation scan;
     private final List<ColumnReference> keyColumns;
     private final BitSet nonKeyIds;
     private final Map<Expression, ColumnReference> argumentsByValue = new LinkedHashMap<>();
 
     /** @param scan its columns' identifiers equal their indexes in {@code table} */
-    KeyedMutationPlanner(BindContext context, TableDefinition table, Relation scan) {
+    KeyedMutationPlanner(BindContext context, TableDefinition table, Relation scan, UsedColumns usedColumns) {
         this.context = context;
-        this.table = table;
+        this.usedColumns = usedColumns;
         this.scan = scan;
         keyColumns = table.schema().keyColumnIndexes().stream()
                 .map(scan.getColumns()::get)
@@ -93,11 +94,14 @@ final class KeyedMutationPlanner {
                     Expressions.combineConjuncts(assignmentGuardConditions),
                     Expression.TRUE));
         }
+        PlanNode rowPlan = context.createPlan(
+                builder.getRelation(), Relations.concatenateLists(keyColumns, List.copyOf(argumentsByValue.keySet())));
+        if (readsOwnTable) {
+            usedColumns.addScannedColumns(rowPlan);
+        }
         return new StatementPlan.KeyedMutation(
-                table,
-                context.createPlan(
-                        builder.getRelation(),
-                        Relations.concatenateLists(keyColumns, List.copyOf(argumentsByValue.keySet()))),
+                usedColumns.hideUnusedColumns(),
+                rowPlan,
                 Expressions.combineConjuncts(preconditions),
                 new RowChange(Expressions.combineConjuncts(ownerConjuncts), assignments),
                 readsOwnTable);

@@ -46,7 +46,9 @@ final class MutationBinder {
     private final List<Integer> columnIndexes;
     private final BoundTable scan;
     private final @Nullable Relation joinedTables;
+    private final Scope scope;
     private final ExpressionBinder expressions;
+    private final UsedColumns usedColumns;
 
     MutationBinder(BindContext context, StatementSyntax.Mutation syntax) {
         this.context = context;
@@ -69,17 +71,17 @@ final class MutationBinder {
         joinedTables = syntax.from() == null ? null : from.relation();
         List<Scope.Field> fields = Relations.concatenateLists(
                 scan.createFields(Objects.requireNonNullElse(syntax.alias(), table.name())), from.fields());
-        expressions = new ExpressionBinder(
-                context,
-                new Scope(
-                        null,
-                        namedQueries,
-                        fields,
-                        columnIndexes.isEmpty() ? Scope.Clause.WHERE : Scope.Clause.UPDATE));
+        scope = new Scope(
+                null, namedQueries, fields, columnIndexes.isEmpty() ? Scope.Clause.WHERE : Scope.Clause.UPDATE);
+        expressions = new ExpressionBinder(context, scope);
+        usedColumns = new UsedColumns(table);
     }
 
     StatementPlan planMutation(List<@Nullable Object[]> parameterRows) {
         RowChange first = bindChange(parameterRows.getFirst());
+        // The expressions lack a column whose test was folded, as IS NULL of a NOT NULL column is.
+        scan.columns().stream().filter(scope::isResolved).forEach(column -> usedColumns.addColumn(column.index()));
+        columnIndexes.forEach(usedColumns::addColumn);
         List<ColumnReference> placeholders = first.streamExpressions()
                 .flatMap(expression -> context.subqueries.listPlaceholders(expression).stream())
                 .distinct()
@@ -93,22 +95,26 @@ final class MutationBinder {
                             .anyMatch(placeholder ->
                                     hasScan(getSubquery(placeholder).relation()));
             Supplier<StatementPlan.KeyedMutation> keyedPlanner =
-                    Suppliers.memoize(() -> new KeyedMutationPlanner(context, table, scan.relation())
+                    Suppliers.memoize(() -> new KeyedMutationPlanner(context, table, scan.relation(), usedColumns)
                             .planMutation(simplifyChange(first, Map.of()), joinedTables, readsOwnTable));
-            return joinedTables != null || placeholders.stream().anyMatch(this::isCorrelated)
-                    ? keyedPlanner.get()
-                    : new StatementPlan.SubqueryMutation(
-                            table,
-                            planSubqueries(placeholders),
-                            rows -> substituteResults(first, placeholders, rows),
-                            keyedPlanner,
-                            readsOwnTable);
+            if (joinedTables != null || placeholders.stream().anyMatch(this::isCorrelated)) {
+                return keyedPlanner.get();
+            }
+            PlanNode subqueryPlan = planSubqueries(placeholders);
+            usedColumns.addScannedColumns(subqueryPlan);
+            return new StatementPlan.SubqueryMutation(
+                    usedColumns.hideUnusedColumns(),
+                    subqueryPlan,
+                    rows -> substituteResults(first, placeholders, rows),
+                    keyedPlanner,
+                    readsOwnTable);
         }
         RowChange simplified = simplifyChange(first, Map.of());
 
         List<RowChange> laterChanges =
                 Lists.transform(parameterRows.subList(1, parameterRows.size()), this::bindLaterChange);
-        return new StatementPlan.Mutation(table, Iterables.concat(List.of(simplified), laterChanges));
+        return new StatementPlan.Mutation(
+                usedColumns.hideUnusedColumns(), Iterables.concat(List.of(simplified), laterChanges));
     }
 
     /** The values of the first row may have removed a subquery that this one needs. */

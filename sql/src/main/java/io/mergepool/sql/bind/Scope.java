@@ -22,6 +22,7 @@ final class Scope {
     final Windows windows = new Windows();
 
     private final List<Field> fields;
+    private final BitSet resolvedColumnIds = new BitSet();
     private Clause clause;
     private Map<String, WindowSyntax> windowsByName = Map.of();
     private List<String> outputNames = List.of();
@@ -127,7 +128,16 @@ final class Scope {
 
     @Nullable
     Field findField(List<String> parts) {
-        return findField(fields, parts);
+        Field field = findField(fields, parts);
+        if (field != null) {
+            resolvedColumnIds.set(field.column().index());
+        }
+        return field;
+    }
+
+    /** Returns whether a name in this query or in one of its subqueries has been resolved to {@code column} of this query. */
+    boolean isResolved(ColumnReference column) {
+        return resolvedColumnIds.get(column.index());
     }
 
     static @Nullable Field findField(List<Field> fields, List<String> parts) {

@@ -12,7 +12,10 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A statement that is planned for one execution, with its parameters and the current time as constants. */
+/**
+ * A statement that is planned for one execution, with its parameters and the current time as constants. In the table of an
+ * INSERT, UPDATE or DELETE, the columns that the statement does not use are hidden.
+ */
 public sealed interface StatementPlan {
     record Query(List<Column> columns, PlanNode plan) implements StatementPlan {}
 
