@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.ListenerOptions;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.node.catalog.Catalog;
+import io.mergepool.shard.BucketLayout;
 import io.mergepool.store.ObjectStore;
-import io.mergepool.testsupport.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -21,6 +24,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 class MissingCatalogTest {
+    private static final String VERSION_KEY = BucketLayout.getCatalogVersionKey("default");
+
     @TempDir
     private Path directory;
 
@@ -44,7 +49,6 @@ class MissingCatalogTest {
     }
 
     @Test
-    @ExpectedFailure("A starting node does not compare the catalog with the versions that the leases confirm")
     void refusesToStartWithRolledBackCatalog() throws Exception {
         try (TestGroup group = new TestGroup(directory)) {
             group.startNode("first").close();
@@ -61,11 +65,46 @@ class MissingCatalogTest {
         }
     }
 
+    /** The procedure of "An earlier catalog" in docs/operations.md. */
+    @Test
+    void startsWithEarlierCatalogOnceVersionRecordIsDeleted() throws Exception {
+        try (TestGroup group = new TestGroup(directory)) {
+            StorageNode node = group.startNode("first");
+            String token = group.createTenant("shop");
+            var client = group.connect(node, token);
+            client.execute("CREATE TABLE items (id BIGINT PRIMARY KEY) WITH (shard_count = 1)");
+            String catalogKey = group.listKeys().stream()
+                    .filter(key -> key.contains("/catalog/"))
+                    .findFirst()
+                    .orElseThrow();
+            byte[] earlierCatalog =
+                    group.store.get(catalogKey).join().orElseThrow().body();
+            client.execute("CREATE TABLE later (id BIGINT PRIMARY KEY) WITH (shard_count = 1)");
+            client.execute("INSERT INTO items VALUES (1)");
+            node.stopGracefully(Duration.ZERO);
+            node.close();
+            group.store.put(catalogKey, ByteBuffer.wrap(earlierCatalog)).join();
+            List<String> keys = group.listKeys();
+            StorageNode refusedNode = group.createNode("second", new ListenerOptions(), 1_000_000);
+            assertThatThrownBy(() -> refusedNode.start(false)).hasMessageContainingAll(catalogKey, VERSION_KEY);
+            refusedNode.close();
+            assertThat(group.listKeys()).containsAll(keys);
+            assertThat(group.store.get(catalogKey).join().orElseThrow().body()).isEqualTo(earlierCatalog);
+
+            group.deleteKeys(VERSION_KEY::equals);
+
+            assertThat(group.connect(group.startNode("third"), token)
+                            .withRetryTimeout(Duration.ofMinutes(1))
+                            .queryRows("SELECT id FROM items"))
+                    .containsExactly(List.of(1L));
+        }
+    }
+
     @Test
     void startsIfGroupHasLeaseButNoLog() throws Exception {
         try (TestGroup group = new TestGroup(directory)) {
             group.startNode("a").close();
-            group.deleteKeys(key -> key.contains("/catalog/"));
+            group.deleteKeys(key -> key.contains("/catalog/") || key.equals(VERSION_KEY));
             assertThat(group.listKeys()).isNotEmpty().allMatch(key -> key.contains("/leases/"));
 
             group.startNode("b");

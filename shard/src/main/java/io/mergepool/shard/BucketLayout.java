@@ -39,6 +39,10 @@ public final class BucketLayout {
         return addHash("groups/" + groupName + "/dropped/");
     }
 
+    public static String getCatalogVersionKey(String groupName) {
+        return addHash("groups/" + groupName + "/catalog-version");
+    }
+
     public static String getStatementPrefix(String groupName) {
         return addHash("groups/" + groupName + "/statements/");
     }

@@ -23,7 +23,12 @@ public interface ObjectStore {
      *
      * @param checksum CRC32C of the whole object, as the store verified it on upload, or else computed by reading it
      */
-    record ObjectAttributes(long sizeBytes, int checksum, String etag) {}
+    record ObjectAttributes(long sizeBytes, int checksum, String etag) {
+        /** Compares the size and the checksum. */
+        public boolean matchesBody(byte[] body) {
+            return sizeBytes == body.length && checksum == ObjectChecksums.compute(ByteBuffer.wrap(body));
+        }
+    }
 
     /** Returns the record of failures, which a production store shares among all of its callers. */
     default StoreHealth getHealth() {

@@ -12,7 +12,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,6 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RetryingStore implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RetryingStore.class);
+    private static final int FAILURES_BEFORE_FALLBACK = 3;
 
     /**
      * The outcome of a conditional write.
@@ -68,6 +71,32 @@ public final class RetryingStore implements AutoCloseable {
         return retries.createRequest(() -> store.get(key))
                 .setHedging(readHedging, 0)
                 .sendRequest();
+    }
+
+    /**
+     * Like {@link #get}, but can also end if the store has lost the body and kept the metadata, which it reports as a server error.
+     *
+     * @param fallback after each failed attempt from the third on, may return a body for the object's attributes. Runs on any thread
+     */
+    public CompletableFuture<Optional<StoredObject>> getWithFallback(
+            String key, Function<ObjectAttributes, Optional<byte[]>> fallback) {
+        AtomicInteger failureCount = new AtomicInteger();
+        return retries.createRequest(() -> store.get(key)
+                        .exceptionallyCompose(error -> failureCount.incrementAndGet() < FAILURES_BEFORE_FALLBACK
+                                ? CompletableFuture.failedFuture(error)
+                                : applyFallback(key, fallback, error)))
+                .setHedging(readHedging, 0)
+                .sendRequest();
+    }
+
+    private CompletableFuture<Optional<StoredObject>> applyFallback(
+            String key, Function<ObjectAttributes, Optional<byte[]>> fallback, Throwable readError) {
+        return store.getAttributes(key)
+                .thenApply(result -> result.flatMap(attributes ->
+                        fallback.apply(attributes).map(body -> new StoredObject(body, attributes.etag()))))
+                .thenCompose(object -> object.isPresent()
+                        ? CompletableFuture.completedFuture(object)
+                        : CompletableFuture.failedFuture(readError));
     }
 
     public CompletableFuture<Optional<ObjectAttributes>> getAttributes(String key) {

@@ -40,6 +40,10 @@ public final class Catalog implements AutoCloseable {
     private record Update(
             BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change, CompletableFuture<CatalogSnapshot> result) {}
 
+    /** @param etag null if the object is absent */
+    private record StoredCatalog(
+            GroupCatalog message, @Nullable String etag) {}
+
     private final String groupName;
     private final String key;
     private final EventLoop loop;
@@ -50,6 +54,7 @@ public final class Catalog implements AutoCloseable {
     private final Set<CompletableFuture<Boolean>> changeWaiters = ConcurrentHashMap.newKeySet();
 
     // Confined to the event loop.
+    private final CatalogVersionRecord versionRecord;
     private boolean isReading;
     private @Nullable CompletableFuture<CatalogSnapshot> nextRead;
     private final UpdateQueue<Update> waitingUpdates = new UpdateQueue<>();
@@ -62,6 +67,7 @@ public final class Catalog implements AutoCloseable {
         this.key = "%s/catalog/%s".formatted(prefix.substring(0, 4), groupName);
         this.loop = loop;
         this.store = new RetryingStore(store, loop, RandomGenerator.getDefault());
+        this.versionRecord = new CatalogVersionRecord(this.store, groupName);
     }
 
     /** Returns the latest version that this node has seen. */
@@ -227,19 +233,28 @@ public final class Catalog implements AutoCloseable {
                 .build();
         return store.writeConditionally(key, StoredMessages.encodeMessage(updated), base.getEtag())
                 .thenCompose(result -> {
-                    CatalogSnapshot current = acceptObject(result.current(), base);
-                    if (result.isApplied()
-                            || current.getMessage().getUpdateIdsList().contains(updateId)) {
-                        return CompletableFuture.completedFuture(current);
-                    }
-                    if (current.getMessage().getVersion() - updated.getVersion() >= RETAINED_UPDATE_COUNT) {
-                        throw new MergepoolException(
-                                ErrorCode.UNAVAILABLE,
-                                "The outcome of the catalog update to version %d is unknown"
-                                        .formatted(updated.getVersion()));
-                    }
-                    return attemptUpdate(update);
+                    StoredCatalog stored = decodeCatalog(result.current());
+                    return result.isApplied()
+                            ? acceptCatalog(stored, base)
+                            : checkRecordedVersion(stored)
+                                    .thenCompose(checked -> acceptCatalog(checked, base))
+                                    .thenCompose(current -> resolveConflict(update, updated, current));
                 });
+    }
+
+    private CompletableFuture<CatalogSnapshot> resolveConflict(
+            Update update, GroupCatalog written, CatalogSnapshot current) {
+        if (current.getMessage()
+                .getUpdateIdsList()
+                .contains(written.getUpdateIdsList().getLast())) {
+            return CompletableFuture.completedFuture(current);
+        }
+        if (current.getMessage().getVersion() - written.getVersion() >= RETAINED_UPDATE_COUNT) {
+            throw new MergepoolException(
+                    ErrorCode.UNAVAILABLE,
+                    "The outcome of the catalog update to version %d is unknown".formatted(written.getVersion()));
+        }
+        return attemptUpdate(update);
     }
 
     private void startNextRead() {
@@ -250,15 +265,18 @@ public final class Catalog implements AutoCloseable {
         isReading = true;
         nextRead = null;
         CatalogSnapshot known = snapshot;
-        var _ = readObject().thenApply(object -> acceptObject(object, known)).whenComplete((current, error) -> {
-            isReading = false;
-            if (error == null) {
-                read.complete(current);
-            } else {
-                read.completeExceptionally(error);
-            }
-            startNextRead();
-        });
+        var _ = readObject()
+                .thenCompose(object -> checkRecordedVersion(decodeCatalog(object)))
+                .thenCompose(stored -> acceptCatalog(stored, known))
+                .whenComplete((current, error) -> {
+                    isReading = false;
+                    if (error == null) {
+                        read.complete(current);
+                    } else {
+                        read.completeExceptionally(error);
+                    }
+                    startNextRead();
+                });
     }
 
     /** Returns empty for a new group. Fails with CORRUPT_DATA if the object is absent although the group has a log. */
@@ -292,28 +310,69 @@ public final class Catalog implements AutoCloseable {
         });
     }
 
-    /**
-     * Fails with CORRUPT_DATA if the stored catalog was removed or rolled back.
-     *
-     * @param known the snapshot from before the request that returned {@code object}
-     */
-    private CatalogSnapshot acceptObject(Optional<StoredObject> object, CatalogSnapshot known) {
-        if (object.isPresent() && object.get().etag().equals(snapshot.getEtag())) {
-            return snapshot;
+    private StoredCatalog decodeCatalog(Optional<StoredObject> object) {
+        return object.map(stored -> new StoredCatalog(
+                        stored.etag().equals(snapshot.getEtag())
+                                ? snapshot.getMessage()
+                                : StoredMessages.decodeMessage(key, stored.body(), GroupCatalog.parser()),
+                        stored.etag()))
+                .orElseGet(() -> new StoredCatalog(GroupCatalog.getDefaultInstance(), null));
+    }
+
+    /** Returns {@code stored} or a later catalog. Fails with CORRUPT_DATA if the object is older than its version record. */
+    private CompletableFuture<StoredCatalog> checkRecordedVersion(StoredCatalog stored) {
+        if (stored.etag != null && stored.etag.equals(snapshot.getEtag())) {
+            return CompletableFuture.completedFuture(stored);
         }
-        GroupCatalog message = object.map(
-                        stored -> StoredMessages.decodeMessage(key, stored.body(), GroupCatalog.parser()))
-                .orElse(GroupCatalog.getDefaultInstance());
+        return versionRecord.readVersion(stored.message.getVersion()).thenCompose(recordedVersion -> {
+            if (recordedVersion <= stored.message.getVersion()) {
+                return CompletableFuture.completedFuture(stored);
+            }
+            // The record may reflect an update that followed the first read.
+            return store.get(key).thenApply(object -> {
+                StoredCatalog current = decodeCatalog(object);
+                if (current.message.getVersion() < recordedVersion) {
+                    throw new MergepoolException(
+                            ErrorCode.CORRUPT_DATA,
+                            "Catalog %s is missing or was rolled back. Restore version %d or later of that object, as %s requires: stored_version=%d"
+                                    .formatted(
+                                            key,
+                                            recordedVersion,
+                                            versionRecord.getKey(),
+                                            current.message.getVersion()));
+                }
+                return current;
+            });
+        });
+    }
+
+    /**
+     * Makes a newer catalog visible once its version is recorded, which its writer may have failed to do. Fails with
+     * CORRUPT_DATA if the stored catalog was removed or rolled back.
+     *
+     * @param known the snapshot from before the request that returned {@code stored}
+     */
+    private CompletableFuture<CatalogSnapshot> acceptCatalog(StoredCatalog stored, CatalogSnapshot known) {
+        if (Objects.equals(stored.etag, snapshot.getEtag())) {
+            return CompletableFuture.completedFuture(snapshot);
+        }
+        GroupCatalog message = stored.message;
         if (message.getVersion() <= known.getMessage().getVersion() && !message.equals(known.getMessage())) {
             throw new MergepoolException(
                     ErrorCode.CORRUPT_DATA,
                     "Catalog %s is missing or was rolled back. Restore version %d or later of that object: stored_version=%d"
                             .formatted(key, known.getMessage().getVersion(), message.getVersion()));
         }
-        boolean isNewer = message.getVersion() > snapshot.getMessage().getVersion();
+        return versionRecord.raiseVersion(message.getVersion()).thenApply(_ -> updateSnapshot(stored));
+    }
+
+    private CatalogSnapshot updateSnapshot(StoredCatalog stored) {
+        boolean isNewer = stored.message.getVersion() > snapshot.getMessage().getVersion();
         // A restored object has the same content, but the store may have given it another ETag.
-        if (object.isPresent() && (isNewer || message.equals(snapshot.getMessage()))) {
-            snapshot = new CatalogSnapshot(message, object.get().etag());
+        if (stored.etag != null
+                && !stored.etag.equals(snapshot.getEtag())
+                && (isNewer || stored.message.equals(snapshot.getMessage()))) {
+            snapshot = new CatalogSnapshot(stored.message, stored.etag);
         }
         if (isNewer) {
             changeListeners.forEach(listener -> listener.accept(snapshot));

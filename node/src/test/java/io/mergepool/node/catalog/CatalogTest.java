@@ -3,6 +3,8 @@ package io.mergepool.node.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Suppliers;
+import com.google.common.reflect.Reflection;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.ThreadEventLoop;
@@ -10,6 +12,7 @@ import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.CatalogTenant;
 import io.mergepool.protocol.GroupCatalog;
 import io.mergepool.protocol.TenantPolicy;
+import io.mergepool.shard.BucketLayout;
 import io.mergepool.store.InMemoryObjectStore;
 import io.mergepool.store.ObjectChecksums;
 import io.mergepool.store.ObjectStore;
@@ -24,11 +27,16 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CatalogTest {
+    private static final String VERSION_KEY = BucketLayout.getCatalogVersionKey("g");
+
     private final ObjectStore store = new InMemoryObjectStore();
 
     @AutoClose
@@ -86,7 +94,7 @@ class CatalogTest {
     void pollFindsUpdateWithTheSameObjectChecksum() {
         Catalog reader = new Catalog("g", store, firstLoop);
         addTenant(reader, "first").join();
-        String key = store.list("").join().getFirst().key();
+        String key = findCatalogKey();
         // An object that ends with its own CRC32C has only 65,536 possible checksums.
         Map<Integer, byte[]> bodiesByChecksum = new HashMap<>();
         for (int version = 1 << 20; ; version++) {
@@ -118,7 +126,7 @@ class CatalogTest {
     void refusesRolledBackCatalogAndResumesOnceItIsRestored() {
         Catalog catalog = new Catalog("g", store, firstLoop);
         addTenant(catalog, "first").join();
-        String key = store.list("").join().getFirst().key();
+        String key = findCatalogKey();
         byte[] earlierBody = store.get(key).join().orElseThrow().body();
         addTenant(catalog, "second").join();
         byte[] currentBody = store.get(key).join().orElseThrow().body();
@@ -133,6 +141,113 @@ class CatalogTest {
                 .isNotEqualTo(catalog.getSnapshot().getEtag());
         assertThat(listTenantNames(Futures.awaitResult(addTenant(catalog, "third"), "add a tenant")))
                 .containsExactly("first", "second", "third");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newReaderRefusesRolledBackOrMissingCatalog(boolean isMissing) {
+        Catalog writer = new Catalog("g", store, firstLoop);
+        addTenant(writer, "first").join();
+        String key = findCatalogKey();
+        byte[] earlierBody = readBody(key);
+        addTenant(writer, "second").join();
+        byte[] currentBody = readBody(key);
+        store.put(key, ByteBuffer.wrap(earlierBody)).join();
+        store.delete(isMissing ? List.of(key) : List.of()).join();
+        Catalog reader = new Catalog("g", store, secondLoop);
+
+        assertReportsCorruption(reader.refreshSnapshot(), key);
+        assertReportsCorruption(addTenant(reader, "refused"), key);
+        assertThat(listTenantNames(reader.getSnapshot())).isEmpty();
+
+        store.put(key, ByteBuffer.wrap(currentBody)).join();
+        assertThat(listTenantNames(reader.readSnapshot())).containsExactly("first", "second");
+    }
+
+    @Test
+    void readerRecordsVersionWhoseWriterStoppedBeforeRecordingIt() {
+        addTenant(new Catalog("g", store, firstLoop), "first").join();
+        String key = findCatalogKey();
+        byte[] earlierBody = readBody(key);
+        CompletableFuture<Void> recordWrite = new CompletableFuture<>();
+        Catalog writer = new Catalog(
+                "g",
+                interceptVersionRecord("putIfMatch", () -> {
+                    recordWrite.complete(null);
+                    return new CompletableFuture<>();
+                }),
+                firstLoop);
+        CompletableFuture<CatalogSnapshot> update = addTenant(writer, "second");
+        CompletableFuture.anyOf(recordWrite, update).join();
+        assertThat(update).isNotDone();
+        assertThat(listTenantNames(writer.getSnapshot())).containsExactly("first");
+
+        assertThat(listTenantNames(new Catalog("g", store, secondLoop).readSnapshot()))
+                .containsExactly("first", "second");
+
+        store.put(key, ByteBuffer.wrap(earlierBody)).join();
+        assertReportsCorruption(new Catalog("g", store, secondLoop).refreshSnapshot(), key);
+    }
+
+    @Test
+    void acceptsUpdateBetweenReadsOfCatalogAndVersionRecord() {
+        Catalog writer = new Catalog("g", store, firstLoop);
+        addTenant(writer, "first").join();
+        Supplier<CompletableFuture<CatalogSnapshot>> update = Suppliers.memoize(() -> addTenant(writer, "second"));
+        Catalog reader = new Catalog(
+                "g",
+                interceptVersionRecord("get", () -> update.get().thenCompose(_ -> store.get(VERSION_KEY))),
+                secondLoop);
+
+        assertThat(listTenantNames(reader.readSnapshot())).containsExactly("first", "second");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacesDamagedOrMissingVersionRecord(boolean isMissing) {
+        addTenant(new Catalog("g", store, firstLoop), "first").join();
+        byte[] recordBody = readBody(VERSION_KEY);
+        store.put(VERSION_KEY, ByteBuffer.wrap(new byte[50])).join();
+        store.delete(isMissing ? List.of(VERSION_KEY) : List.of()).join();
+
+        assertThat(listTenantNames(new Catalog("g", store, secondLoop).readSnapshot()))
+                .containsExactly("first");
+        assertThat(readBody(VERSION_KEY)).isEqualTo(recordBody);
+    }
+
+    @Test
+    void updatesCatalogWhoseVersionRecordReadsKeepFailing() {
+        addTenant(new Catalog("g", store, firstLoop), "first").join();
+        try (Catalog catalog = new Catalog(
+                "g",
+                interceptVersionRecord(
+                        "get",
+                        () -> CompletableFuture.failedFuture(
+                                new MergepoolException(ErrorCode.UNAVAILABLE, "No intact replica"))),
+                secondLoop)) {
+            assertThat(listTenantNames(Futures.awaitResult(addTenant(catalog, "second"), "add a tenant")))
+                    .containsExactly("first", "second");
+        }
+    }
+
+    private ObjectStore interceptVersionRecord(String methodName, Supplier<CompletableFuture<?>> response) {
+        return Reflection.newProxy(
+                ObjectStore.class,
+                (_, method, arguments) -> method.getName().equals(methodName) && arguments[0].equals(VERSION_KEY)
+                        ? response.get()
+                        : method.invoke(store, arguments));
+    }
+
+    private String findCatalogKey() {
+        return store.list("").join().stream()
+                .map(ObjectStore.ObjectSummary::key)
+                .filter(key -> key.endsWith("/catalog/g"))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private byte[] readBody(String key) {
+        return store.get(key).join().orElseThrow().body();
     }
 
     private static void assertReportsCorruption(CompletableFuture<CatalogSnapshot> result, String key) {
