@@ -295,6 +295,10 @@ class SelectTest {
             strings = {
                 "%s THEN CASE WHEN divisor <> 0 THEN %s END",
                 "%s AND divisor <> 0 THEN %s",
+                "%s AND abs(divisor) > 0 THEN %s",
+                "CAST(divisor || '' AS INT) > 0 AND %s THEN %s",
+                "divisor = 0 OR NOT %s THEN NULL ELSE %s",
+                "NOT (NOT %s OR divisor = 0) THEN %s",
                 "NOT %s THEN NULL WHEN divisor = 0 THEN NULL ELSE %s"
             })
     void conditionOnOuterRowGuardsAfterConditionOnSubquery(String branchFormat) throws Exception {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /** Builds <em>guards</em>: the conditions, never NULL, under which CASE and COALESCE evaluate an argument. */
 final class Guards {
@@ -94,12 +95,19 @@ final class Guards {
             return Expression.TRUE;
         }
         return switch (call.function()) {
-            case AND, OR ->
-                Calls.createConnective(
-                        call.function(),
-                        call.arguments().stream()
-                                .map(argument -> weakenCondition(argument, excludedIds, false))
-                                .toList());
+            case AND, OR -> {
+                List<Expression> operands = new ArrayList<>();
+                visitOperands(
+                        call.arguments(),
+                        excludedIds,
+                        mayFail,
+                        (operand, mayOperandFail) ->
+                                operands.add(weakenCondition(operand, excludedIds, mayOperandFail)));
+                yield Calls.createConnective(call.function(), operands);
+            }
+            case NOT ->
+                Calls.createPredicate(
+                        ScalarFunction.NOT, retainDisjuncts(call.arguments().getFirst(), excludedIds, mayFail));
             case CASE -> weakenBranches(call.arguments(), excludedIds, mayFail);
             default -> Expression.TRUE;
         };
@@ -116,7 +124,9 @@ final class Guards {
                 continue;
             }
             // The branch is taken only if it may give TRUE. Any other row continues with the next one.
-            if (!result.equals(Expression.FALSE)) {
+            if (result.equals(Expression.FALSE)) {
+                Collections.addAll(retained, retainDisjuncts(condition, excludedIds, mayFail), Expression.FALSE);
+            } else {
                 Collections.addAll(
                         retained,
                         Calls.createPredicate(
@@ -131,6 +141,30 @@ final class Guards {
         return retained.size() == 1
                 ? retained.getFirst()
                 : Calls.createCall(ScalarFunction.CASE, ColumnType.BOOLEAN, retained);
+    }
+
+    /** Returns the OR of the disjuncts that can be retained. It implies {@code condition}, and is FALSE wherever that is. */
+    private static Expression retainDisjuncts(Expression condition, BitSet excludedIds, boolean mayFail) {
+        List<Expression> disjuncts = new ArrayList<>(List.of(Expression.FALSE));
+        visitOperands(Expressions.splitDisjuncts(condition), excludedIds, mayFail, (disjunct, mayDisjunctFail) -> {
+            if (canRetain(disjunct, excludedIds, mayDisjunctFail)) {
+                disjuncts.add(disjunct);
+            }
+        });
+        return Calls.createConnective(ScalarFunction.OR, disjuncts);
+    }
+
+    /**
+     * Passes each operand of an AND or OR with its {@code mayFail}. Operands have no promised order, but one that fails for
+     * ordinary values may rely on an earlier one that is omitted.
+     */
+    private static void visitOperands(
+            List<Expression> operands, BitSet excludedIds, boolean mayFail, BiConsumer<Expression, Boolean> visitor) {
+        boolean followsOmittedOperand = false;
+        for (Expression operand : operands) {
+            visitor.accept(operand, mayFail && !(followsOmittedOperand && Calls.isPartial(operand)));
+            followsOmittedOperand |= Relations.readsAny(operand, excludedIds);
+        }
     }
 
     private static boolean canRetain(Expression condition, BitSet excludedIds, boolean mayFail) {
