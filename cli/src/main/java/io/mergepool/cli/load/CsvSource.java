@@ -7,7 +7,6 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.FieldModifier;
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
@@ -55,6 +54,9 @@ final class CsvSource implements RowSource {
     private int @Nullable [] columnIndexes;
     private long lineNumber = 1;
 
+    /** Whether an unquoted field has started with a space and a quote, also in a record that then failed to parse. */
+    private boolean hasReadPaddedQuote;
+
     private CsvSource(Path path, InputOptions options, ColumnMatcher matcher, Layout layout, Consumer<String> noteSink)
             throws IOException {
         this.file = TextFile.open(path, options.encoding);
@@ -81,19 +83,18 @@ final class CsvSource implements RowSource {
         List<Layout> layouts = new ArrayList<>();
         for (char delimiter : delimiters) {
             Layout layout;
+            boolean hasPaddedQuote;
             try (CsvSource trial =
                     new CsvSource(path, options, matcher, new Layout(delimiter, 0, 0, false), noteSink)) {
                 layout = options.hasNoHeader ? trial.scoreHeaderlessRows() : trial.findHeader();
+                hasPaddedQuote = trial.hasReadPaddedQuote;
             }
             if (options.hasNoHeader && layout.score() < (layout.isPadded() ? 2 : 1)) {
                 // A quoted delimiter counts as one unless the space before the quote is padding.
                 try (CsvSource trial =
                         new CsvSource(path, options, matcher, new Layout(delimiter, 0, 0, true), noteSink)) {
                     Layout padded = trial.scoreHeaderlessRows();
-                    if (layout.isPadded()
-                            || (padded.isPadded()
-                                    && padded.score() == 2
-                                    && startsWithPaddedQuote(path, options, delimiter))) {
+                    if (layout.isPadded() || (padded.isPadded() && padded.score() == 2 && hasPaddedQuote)) {
                         layout = new Layout(delimiter, 0, padded.score(), true);
                     }
                 }
@@ -114,17 +115,6 @@ final class CsvSource implements RowSource {
                             .formatted(String.join(" and ", bestDelimiters), matcher.getColumnCount()));
         }
         return new CsvSource(path, options, matcher, bestLayout, noteSink);
-    }
-
-    /** Returns whether the first line that is not blank has a space between {@code delimiter} and a quote. */
-    private static boolean startsWithPaddedQuote(Path path, InputOptions options, char delimiter) throws IOException {
-        try (BufferedReader reader =
-                new BufferedReader(TextFile.open(path, options.encoding).reader())) {
-            return reader.lines()
-                    .dropWhile(String::isBlank)
-                    .limit(1)
-                    .anyMatch(line -> line.contains(delimiter + " \""));
-        }
     }
 
     /** The score is 2 if the first rows all have the table's column count, and 1 if only some of them do. */
@@ -189,9 +179,12 @@ final class CsvSource implements RowSource {
         return bestLayout;
     }
 
+    /** An empty field, as after a trailing delimiter, is no evidence for or against padding. */
     private boolean isPadded(CsvRecord record) {
-        return record.getFieldCount() > 1
-                && IntStream.range(1, record.getFieldCount()).allMatch(paddedFields::get);
+        return IntStream.range(1, record.getFieldCount()).anyMatch(paddedFields::get)
+                && IntStream.range(1, record.getFieldCount())
+                        .allMatch(index -> paddedFields.get(index)
+                                || record.getField(index).isEmpty());
     }
 
     @Override
@@ -320,6 +313,7 @@ final class CsvSource implements RowSource {
         public String modify(long startingLineNumber, int fieldIndex, boolean isQuoted, String field) {
             quotedFields.set(fieldIndex, isQuoted);
             paddedFields.set(fieldIndex, !isQuoted && fieldIndex > 0 && field.startsWith(" "));
+            hasReadPaddedQuote |= paddedFields.get(fieldIndex) && field.startsWith(" \"");
             return layout.isPadded() && paddedFields.get(fieldIndex) ? field.substring(1) : field;
         }
     }

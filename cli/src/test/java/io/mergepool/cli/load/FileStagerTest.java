@@ -292,6 +292,18 @@ class FileStagerTest {
     }
 
     @Test
+    void removesPaddingIfHeaderEndsWithDelimiter() throws IOException {
+        assertThat(stageText(TEXT_SCHEMA, "k, v,\na1, Ann,\n")).containsExactly(List.of("a1", "Ann"));
+        assertThat(stageText(TEXT_SCHEMA, "k,v,\na1, Ann,\n")).containsExactly(List.of("a1", " Ann"));
+    }
+
+    @Test
+    void spaceBeforeQuoteInsideQuotedValueIsNotPadding() {
+        assertThatThrownBy(() -> stageText(TEXT_SCHEMA, "a1,\"x, \"\"y\"\"\" \na2, Bob\n", "--no-header"))
+                .hasMessageContaining("line 1");
+    }
+
+    @Test
     void keepsEveryDigitOfLargeJsonDecimal() throws IOException {
         Schema schema = new Schema(List.of(Field.notNullable("k", new ArrowType.Decimal(30, 2, 128))));
 
@@ -313,6 +325,9 @@ class FileStagerTest {
             Files.write(file, Arrays.copyOf(members, length));
             assertThatThrownBy(() -> stageFile(TEXT_SCHEMA, file)).hasMessageContaining("gzip data");
         }
+        assertThatThrownBy(() -> stageFile(TEXT_SCHEMA, Files.write(file, Arrays.copyOf(members, 512))))
+                .as("zeros after the last member")
+                .hasMessageContaining("gzip data");
         members[firstMember.length] ^= 1;
         assertThatThrownBy(() -> stageFile(TEXT_SCHEMA, Files.write(file, members)))
                 .hasMessageContaining("gzip data");
@@ -321,6 +336,14 @@ class FileStagerTest {
     @Test
     void readsEmptyJsonArray() throws IOException {
         assertThat(stageText("[]\n")).isEmpty();
+    }
+
+    @Test
+    void asksForUnitOfTimeThatIsWholeDaysInMilliseconds() throws IOException {
+        String row = "{\"order_id\": 1, \"day\": 1728000000}";
+
+        assertThatThrownBy(() -> stageText(row)).hasMessageContaining("--epoch-unit");
+        assertThat(stageText(row, "--epoch-unit=s").getFirst().get(1)).isEqualTo(LocalDate.of(2024, 10, 4));
     }
 
     @Test
