@@ -9,6 +9,8 @@ with `< ANY`. Another tenant's updates took at most 0.13 s meanwhile.
 
 **Fix:** An inequality of one column keeps only the least value, the greatest and a NULL, as a query does.
 
+Both statements now succeed, in 3.9 and 0.9 s.
+
 **Cost:** None. A comparison of rows, such as `(a, b) > ALL (subquery)`, is still quadratic: 2,000 rows against 1M took 14.8 s.
 
 **Test:** `PlanSizeTest.quantifiedComparisonOfDeleteKeepsOnlyExtremeValues`, which fails without the fix.

@@ -7,10 +7,12 @@ import io.mergepool.cluster.ProcessStatus;
 import io.mergepool.cluster.Role;
 import io.mergepool.cluster.Signal;
 import io.mergepool.common.Secrets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class SecretRotationTest {
     private final OrdersModel model = new OrdersModel();
@@ -49,6 +51,26 @@ class SecretRotationTest {
             assertThat(cluster.fetchRows("node", "list")).hasSize(2);
             original.save(secretsFile);
             assertThat(cluster.runCommand("node", "list").requireError()).containsIgnoringCase("token");
+        }
+    }
+
+    /** Follows the procedure of docs/operations.md. */
+    @Test
+    void exportsExecutorSecretsAfterEachStepOnceEarlierFileIsDeleted(@TempDir Path directory) throws Exception {
+        String secretsFile = directory.resolve("secrets.json").toString();
+        Path executorFile = directory.resolve("executor-secrets.json");
+        String[] exportArguments = {"secrets", "export-executor", secretsFile, executorFile.toString()};
+        CommandResult.runCommand("secrets", "generate", secretsFile).requireOutput();
+        CommandResult.runCommand(exportArguments).requireOutput();
+
+        for (String step : List.of("add", "swap", "remove")) {
+            CommandResult.runCommand("secrets", "rotate", secretsFile, step).requireOutput();
+            assertThat(CommandResult.runCommand(exportArguments).requireError()).contains("already exists");
+            Files.delete(executorFile);
+            CommandResult.runCommand(exportArguments).requireOutput();
+
+            assertThat(Secrets.loadForExecutor(executorFile).clusterSecret())
+                    .isEqualTo(Secrets.load(Path.of(secretsFile)).clusterSecret());
         }
     }
 
