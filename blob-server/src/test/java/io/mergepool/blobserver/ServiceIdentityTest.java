@@ -132,6 +132,18 @@ final class ServiceIdentityTest {
     }
 
     @Test
+    void acceptsNewDiskWithLostAndFoundInRaftDirectory() throws IOException {
+        cluster.stopServer(2);
+        cluster.deleteDisk(2);
+        Files.createDirectories(cluster.getDataDirectory(2).resolve("raft/lost+found"));
+
+        cluster.startAll();
+
+        cluster.stopServer(0);
+        assertThat(listKeys(2)).containsExactly("key");
+    }
+
+    @Test
     void refusesToStartWithDamagedIdentity() throws IOException {
         cluster.stopServer(0);
         byte[] bytes = Files.readAllBytes(getIdentityFile(0));

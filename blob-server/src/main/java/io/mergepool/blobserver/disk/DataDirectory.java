@@ -8,14 +8,20 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.UUID;
 
 /** Locks a server's directory and checks that it belongs to this server, format and membership. */
 public final class DataDirectory implements Closeable {
+    /** The id of the Raft group, after which Ratis names its directory under raft/. */
+    public static final UUID RAFT_GROUP_UUID =
+            UUID.nameUUIDFromBytes("mergepool-blob".getBytes(StandardCharsets.UTF_8));
+
     private static final int FORMAT_VERSION = 3;
     /** Differs only in that it has no {@link HeaderKey}. */
     private static final int PREVIOUS_FORMAT_VERSION = 2;

@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.util.Arrays;
-import java.util.stream.Stream;
 
 /** Stores a {@link ServiceIdentity} and its CRC32C. It is in the Raft directory, so that it is deleted with the log. */
 public final class ServiceIdentityFile {
@@ -32,14 +31,14 @@ public final class ServiceIdentityFile {
             }
             return ServiceIdentity.parseFrom(message);
         }
-        try (Stream<Path> entries = Files.list(raftDirectory)) {
-            ServiceIdentity identity = ServiceIdentity.newBuilder()
-                    .addDirectoryIds(new SecureRandom().nextLong())
-                    .setIsCreatedWithIdentity(entries.noneMatch(Files::isDirectory))
-                    .build();
-            store(identity);
-            return identity;
-        }
+        // Other entries, such as the lost+found of a mount point, are not Raft state.
+        Path groupDirectory = raftDirectory.resolve(DataDirectory.RAFT_GROUP_UUID.toString());
+        ServiceIdentity identity = ServiceIdentity.newBuilder()
+                .addDirectoryIds(new SecureRandom().nextLong())
+                .setIsCreatedWithIdentity(!Files.exists(groupDirectory))
+                .build();
+        store(identity);
+        return identity;
     }
 
     /** Replaces the file atomically and durably. */

@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.Futures;
 import com.google.protobuf.ByteString;
 import io.mergepool.blobserver.BlobServerConfig;
 import io.mergepool.blobserver.Threads;
+import io.mergepool.blobserver.disk.DataDirectory;
 import io.mergepool.blobserver.network.Peer;
 import io.mergepool.blobserver.network.Peers;
 import io.mergepool.protocol.blob.CommandBatch;
@@ -13,13 +14,11 @@ import io.mergepool.protocol.blob.PeerRequest;
 import io.mergepool.protocol.blob.RaftStatus;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -62,8 +61,7 @@ public final class RaftMember implements Closeable {
     private static final Duration SNAPSHOT_CHECK_INTERVAL = Duration.ofSeconds(2);
     private static final long COMMIT_TIMEOUT_SECONDS = 10;
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(30);
-    private static final RaftGroupId GROUP_ID =
-            RaftGroupId.valueOf(UUID.nameUUIDFromBytes("mergepool-blob".getBytes(StandardCharsets.UTF_8)));
+    private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(DataDirectory.RAFT_GROUP_UUID);
 
     private final Peers peers;
     private final Duration uploadTimeout;
