@@ -13,7 +13,8 @@ effect without a record, and the next swap tries again. Each shard has at most o
 
 **Rejected.** Accepting the refusal without the padding: the records would still take the space of fences, slots and drop markers.
 
-**Cost.** A record has 4 KiB more until the shard's next swap. A rollback of a manifest without a record is not detected, as in 0.2.0.
+**Cost.** A record has 4 KiB more until the shard's next swap. A rollback of a manifest without a record is not detected, as in 0.2.0,
+so [a flush or truncation](bug-rollback-in-full-store-is-undetected.md) creates it without the padding.
 
 **Test.** `FullStoreTest.servesAndDropsShardWithoutVersionRecordAndLeavesReserveUnused`, `createsVersionRecordOnceStoreHasSpace` and
 `LogDamageTest.checksManifestOfSilentShardOnceAtATime`. They fail without the fix.

@@ -10,7 +10,8 @@ replaced by the version from before the second flush. The next owner returned on
 **Fix.** Each swap is followed by a write of the shard's version record, and takes effect only then. A claim that finds an older
 manifest fails with `CORRUPT_DATA` and writes nothing, so restoring the manifest is enough. An owner that is still running replaces
 a rolled-back or missing manifest with its next swap; before, its node exited. A shard of an earlier release gets its record at its
-first claim. A rollback of both objects is not detected.
+first claim. A rollback of both objects is not detected: it is to them what a
+restored backup is, and a further record would only move the case to the rollback of three.
 
 **Rejected.** A comparison with the flush position in the log misses a truncation and a change of stream, and it would come after
 the claim has overwritten the manifest.

@@ -12,4 +12,4 @@ truncated object.
 **Fix.** On a storage node, a refused read fails with `UNAVAILABLE` and the store's message, still at once. Only a missing object
 and a range outside its object keep their codes. An executor keeps the store's code, by which it decides whether a job has failed.
 
-**Test.** `S3ObjectStoreTest.reportsRefusedReadOfQueryAsUnavailable`. It was not shown on real processes.
+**Test.** `S3ObjectStoreTest.reportsRefusedReadOfQueryAsUnavailable`, which fails without the conversion. It was not shown on real processes.

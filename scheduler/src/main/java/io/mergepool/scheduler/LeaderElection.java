@@ -1,14 +1,15 @@
 package io.mergepool.scheduler;
 
-import io.mergepool.common.ErrorCode;
 import io.mergepool.common.EventLoop;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.store.Lease;
 import io.mergepool.store.LeaseConfiguration;
+import io.mergepool.store.ObjectStore.StoredObject;
 import io.mergepool.store.RetryingStore;
 import io.mergepool.store.StoredMessages;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -39,6 +40,8 @@ final class LeaderElection {
 
     /** Longer than any timeout that a holder stores. */
     private static final Duration UNREADABLE_LEASE_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final Duration READABILITY_CHECK_INTERVAL = Duration.ofSeconds(2);
 
     private final RetryingStore store;
     private final EventLoop loop;
@@ -75,6 +78,7 @@ final class LeaderElection {
     void start() {
         contendForLease();
         checkLease();
+        checkLeaseReadable();
     }
 
     /** Releases the lease, so that the standby takes over without waiting for the timeout. */
@@ -104,30 +108,45 @@ final class LeaderElection {
         var _ = lease.acquire().exceptionally(error -> {
             if (!hasResigned) {
                 LOGGER.error("Cannot acquire the leadership lease: key={}, cause={}", LEASE_KEY, error.getMessage());
-                if (MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA)) {
-                    revokeUnreadableLease();
-                }
             }
             return null;
         });
         var _ = lease.getTermination().thenRun(() -> loop.schedule(CONTENTION_DELAY, this::contendForLease));
     }
 
+    /** A body that the store keeps failing to read counts as empty, and so as damaged. */
+    private void checkLeaseReadable() {
+        if (hasResigned) {
+            return;
+        }
+        CompletableFuture<Optional<StoredObject>> read = lease != null && lease.isValid()
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : store.getWithFallback(LEASE_KEY, _ -> Optional.of(new byte[0]));
+        var _ = read.thenAccept(object -> {
+            object.filter(stored -> !isDecodable(stored)).ifPresent(this::revokeUnreadableLease);
+            loop.schedule(READABILITY_CHECK_INTERVAL, this::checkLeaseReadable);
+        });
+    }
+
+    private static boolean isDecodable(StoredObject object) {
+        try {
+            var _ = StoredMessages.decodeMessage(LEASE_KEY, object.body(), LeaseRecord.parser());
+            return true;
+        } catch (MergepoolException _) {
+            return false;
+        }
+    }
+
     /** A later release may hold a lease that this one cannot read, so only one that has stopped changing is replaced. */
-    private void revokeUnreadableLease() {
-        var _ = store.get(LEASE_KEY)
-                .thenAccept(object -> object.ifPresent(unreadable -> {
-                    if (!unreadable.etag().equals(unreadableEtag)) {
-                        unreadableEtag = unreadable.etag();
-                        unreadableSinceNanos = loop.getNanoTime();
-                    } else if (loop.getNanoTime() - unreadableSinceNanos >= UNREADABLE_LEASE_TIMEOUT.toNanos()) {
-                        LOGGER.warn("Replacing the unreadable leadership lease: key={}", LEASE_KEY);
-                        LeaseRecord revoked =
-                                LeaseRecord.newBuilder().setIsRevoked(true).build();
-                        var _ = store.writeConditionally(
-                                LEASE_KEY, StoredMessages.encodeMessage(revoked), unreadable.etag());
-                    }
-                }));
+    private void revokeUnreadableLease(StoredObject unreadable) {
+        if (!unreadable.etag().equals(unreadableEtag)) {
+            unreadableEtag = unreadable.etag();
+            unreadableSinceNanos = loop.getNanoTime();
+        } else if (loop.getNanoTime() - unreadableSinceNanos >= UNREADABLE_LEASE_TIMEOUT.toNanos()) {
+            LOGGER.warn("Replacing the unreadable leadership lease: key={}", LEASE_KEY);
+            LeaseRecord revoked = LeaseRecord.newBuilder().setIsRevoked(true).build();
+            var _ = store.writeConditionally(LEASE_KEY, StoredMessages.encodeMessage(revoked), unreadable.etag());
+        }
     }
 
     private boolean isIdle() {

@@ -3,7 +3,9 @@ package io.mergepool.scheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import io.mergepool.common.ErrorCode;
 import io.mergepool.common.EventLoop;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.common.VirtualEventLoop;
 import io.mergepool.store.InMemoryObjectStore;
 import io.mergepool.store.ObjectStore;
@@ -25,6 +27,7 @@ class LeaderElectionTest {
     private final ObjectStore store = new InMemoryObjectStore();
     private final Candidate first = new Candidate("first:1");
     private final Candidate second = new Candidate("second:1");
+    private String lostBodyEtag = "";
 
     @BeforeEach
     void electFirst() {
@@ -62,6 +65,19 @@ class LeaderElectionTest {
         loop.advanceTime(Duration.ofSeconds(11));
 
         assertThat(first.isActive).isNotEqualTo(second.isActive);
+    }
+
+    @Test
+    void replacesLeaseWhoseReadsKeepFailing() {
+        first.setPaused(true);
+        lostBodyEtag =
+                store.getAttributes("scheduler/leader").join().orElseThrow().etag();
+
+        loop.advanceTime(Duration.ofSeconds(9));
+        assertThat(second.isActive).isFalse();
+        loop.advanceTime(Duration.ofSeconds(11));
+
+        assertThat(second.isActive).isTrue();
     }
 
     @Test
@@ -150,6 +166,14 @@ class LeaderElectionTest {
 
         private ObjectStore createSlowStore() {
             return Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
+                if (method.getName().equals("get")
+                        && store.getAttributes((String) arguments[0])
+                                .join()
+                                .filter(attributes -> attributes.etag().equals(lostBodyEtag))
+                                .isPresent()) {
+                    return CompletableFuture.failedFuture(
+                            new MergepoolException(ErrorCode.UNAVAILABLE, "No intact replica"));
+                }
                 Object result = method.invoke(store, arguments);
                 return result instanceof CompletableFuture<?> response && storeDelay.isPositive()
                         ? response.thenApplyAsync(value -> value, task -> schedule(storeDelay, task))

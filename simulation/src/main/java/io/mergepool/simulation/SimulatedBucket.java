@@ -27,6 +27,7 @@ final class SimulatedBucket {
     enum Operation {
         PUT,
         GET,
+        HEAD,
         LIST,
         DELETE
     }
@@ -287,7 +288,7 @@ final class SimulatedBucket {
 
         @Override
         public CompletableFuture<Optional<ObjectAttributes>> getAttributes(String key) {
-            return sendRequest(Operation.GET, key, () -> contents.getAttributes(key));
+            return sendRequest(Operation.HEAD, key, () -> contents.getAttributes(key));
         }
 
         @Override

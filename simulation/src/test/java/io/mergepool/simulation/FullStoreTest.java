@@ -2,6 +2,7 @@ package io.mergepool.simulation;
 
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.protocol.PartitionRange;
@@ -14,6 +15,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FullStoreTest {
     private final ScriptedCluster script = new ScriptedCluster(new BacklogBound(1000, 1L << 30, 10_000));
@@ -102,6 +105,30 @@ class FullStoreTest {
 
         assertThat(script.cluster.bucket.readObject(key)).isPresent();
         script.verifyRows();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsRollbackOfFlushOrTruncationInFullStore(boolean isTruncation) {
+        String manifestKey = BucketLayout.getManifestKey(SHARD);
+        stopOwnerAndDeleteVersionRecord();
+        refuseObjectsOutsideReserve();
+        script.acquireOnNewNode("second");
+        byte[] earlierManifest = script.cluster.bucket.readObject(manifestKey).orElseThrow();
+        if (isTruncation) {
+            script.cluster.bucket.removeListener(script.cluster.bucketChecker);
+            assertThat(tryTruncate()).isNull();
+        } else {
+            script.upsertRows(1, 2);
+            script.requestCompaction(false);
+        }
+        script.owner.process.kill();
+        script.putObject(manifestKey, earlierManifest);
+
+        SimulatedNode node = script.startNode("third");
+
+        assertThatThrownBy(() -> script.simulator.waitForResult(node.host.acquireShard(SHARD)))
+                .hasMessageContaining(manifestKey + " has been rolled back");
     }
 
     /** Leaves the shard as format version 2 stored it, and returns the record's key. */

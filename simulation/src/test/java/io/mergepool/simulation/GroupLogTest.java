@@ -233,7 +233,9 @@ class GroupLogTest {
                 // This cluster sweeps every 10 s, and a real one every hour.
                 .filter(request ->
                         !request.key().endsWith("/files/") && !request.key().endsWith("/slots/"))
-                .mapToDouble(request -> request.operation() == Operation.GET ? 0.0004 / 1000 : 0.005 / 1000)
+                .mapToDouble(request -> request.operation() == Operation.GET || request.operation() == Operation.HEAD
+                        ? 0.0004 / 1000
+                        : 0.005 / 1000)
                 .sum();
         assertThat(dollars * Duration.ofDays(30).toMinutes() / nodeCount).isBetween(13.0, 17.5);
     }

@@ -4,7 +4,6 @@ import static io.mergepool.simulation.LogDamage.RECORD_KEY;
 import static io.mergepool.simulation.LogDamage.SLOT_PREFIX;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.common.ErrorCode;
@@ -21,6 +20,7 @@ import io.mergepool.shard.BucketLayout;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
 import io.mergepool.store.StoredMessages;
+import io.mergepool.store.TransferClass;
 import io.mergepool.testsupport.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -428,19 +428,48 @@ class LogDamageTest {
         assertFailsUntilRestored(MANIFEST_KEY, () -> script.putObject(MANIFEST_KEY, earlierManifest));
     }
 
-    @Test
-    @ExpectedFailure("A claim repeats the read of the version record without a limit")
-    void claimsShardWhoseVersionRecordReadsKeepFailing() {
+    /** Fails each GET of the version record until it is replaced, as a store does that has lost the body. */
+    private void failVersionRecordReads() {
         String key = BucketLayout.getManifestVersionKey(SHARD);
         byte[] damagedBody = bucket.readObject(key).orElseThrow();
-        script.owner.process.kill();
         bucket.setFaultScript(request -> request.operation() == Operation.GET
                         && request.key().equals(key)
                         && Arrays.equals(bucket.readObject(key).orElse(null), damagedBody)
                 ? Fault.FAIL
                 : Fault.NONE);
+    }
 
-        assertThatCode(() -> script.acquireOnNewNode("second")).doesNotThrowAnyException();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void claimsShardWhoseVersionRecordReadsKeepFailing(boolean isPadded) {
+        if (isPadded) {
+            script.upsertRows(1, 1);
+        } else {
+            flushTwice();
+        }
+        script.owner.process.kill();
+        assertThat(bucket.readObject(BucketLayout.getManifestVersionKey(SHARD)).orElseThrow().length
+                        > TransferClass.MAX_CONTROL_BYTES)
+                .isEqualTo(isPadded);
+        failVersionRecordReads();
+
+        script.acquireOnNewNode("second");
+
+        script.verifyRows();
+    }
+
+    @Test
+    void claimsNoRolledBackManifestWhileVersionRecordReadsKeepFailing() {
+        byte[] earlierManifest = flushTwice();
+        script.owner.process.kill();
+        script.putObject(MANIFEST_KEY, earlierManifest);
+        failVersionRecordReads();
+
+        script.owner = script.startNode("second");
+        acquireShardRepeatedly();
+
+        assertThat(bucket.readObject(MANIFEST_KEY)).contains(earlierManifest);
+        assertThat(script.owner.host.getOwnedShards()).isEmpty();
     }
 
     @Test

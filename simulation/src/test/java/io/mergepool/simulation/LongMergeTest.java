@@ -72,7 +72,7 @@ class LongMergeTest {
         switch (crashPoint) {
             case NEVER, BEFORE_DELETING_INPUTS -> attempt.installResult();
             case BEFORE_REPORT -> {}
-            case WHILE_CHECKING_OUTPUTS -> reportUntilHeld(attempt, Operation.GET, ".parquet");
+            case WHILE_CHECKING_OUTPUTS -> reportUntilHeld(attempt, Operation.HEAD, ".parquet");
             case WHILE_PREPARING_OUTPUTS ->
                 assertThat(attempt.reportResult().getIsAccepted()).isTrue();
             case SWAP_LANDS_BEFORE_TAKEOVER, SWAP_LANDS_AFTER_TAKEOVER ->

@@ -21,12 +21,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A manifest, the ETag under which it is stored, and the shard's version record as it was last read or written. */
 public record StoredManifest(Manifest manifest, String etag, StoredManifestVersion version) {
+    private record ManifestObject(Manifest manifest, String etag) {}
+
     private static final Logger LOGGER = LoggerFactory.getLogger(StoredManifest.class);
 
     /** The shards of a table share one copy of its schema. */
@@ -34,29 +37,40 @@ public record StoredManifest(Manifest manifest, String etag, StoredManifestVersi
 
     /** Does not detect a manifest that has been rolled back. */
     public static CompletableFuture<Optional<Manifest>> readManifest(RetryingStore store, ShardId shard) {
-        String key = BucketLayout.getManifestKey(shard);
-        return store.get(key).thenApply(result -> result.map(object -> decodeManifest(key, object)));
+        return readObject(store, shard).thenApply(result -> result.map(ManifestObject::manifest));
     }
 
     /** Reads the manifest and the version record. See {@link #isRolledBack}. */
     static CompletableFuture<Optional<StoredManifest>> readWithVersion(RetryingStore store, ShardId shard) {
-        CompletableFuture<StoredManifestVersion> version = StoredManifestVersion.readVersion(store, shard);
+        CompletableFuture<Optional<ManifestObject>> firstRead = readObject(store, shard);
+        CompletableFuture<StoredManifestVersion> version = StoredManifestVersion.readVersion(
+                store,
+                shard,
+                () -> firstRead.state() == Future.State.SUCCESS
+                        ? firstRead.resultNow().map(ManifestObject::manifest)
+                        : Optional.empty());
         // The first read of the manifest may precede a swap that the version record reflects.
-        return readWithVersion(store, shard, version)
+        return combineReads(firstRead, version)
                 .thenCompose(
                         stored -> stored.filter(StoredManifest::isRolledBack).isPresent()
-                                ? readWithVersion(store, shard, version)
+                                ? combineReads(readObject(store, shard), version)
                                 : CompletableFuture.completedFuture(stored));
     }
 
-    private static CompletableFuture<Optional<StoredManifest>> readWithVersion(
-            RetryingStore store, ShardId shard, CompletableFuture<StoredManifestVersion> versionRead) {
+    private static CompletableFuture<Optional<ManifestObject>> readObject(RetryingStore store, ShardId shard) {
         String key = BucketLayout.getManifestKey(shard);
         return store.get(key)
-                .thenCombine(
-                        versionRead,
-                        (result, version) -> result.map(
-                                object -> new StoredManifest(decodeManifest(key, object), object.etag(), version)));
+                .thenApply(
+                        result -> result.map(object -> new ManifestObject(decodeManifest(key, object), object.etag())));
+    }
+
+    private static CompletableFuture<Optional<StoredManifest>> combineReads(
+            CompletableFuture<Optional<ManifestObject>> manifestRead,
+            CompletableFuture<StoredManifestVersion> versionRead) {
+        return manifestRead.thenCombine(
+                versionRead,
+                (result, version) ->
+                        result.map(object -> new StoredManifest(object.manifest(), object.etag(), version)));
     }
 
     /** Returns the manifest if it is dropped, or once {@link StoredManifestVersion#raiseVersion} has ended for it. Its writer may have crashed before that. */
@@ -64,7 +78,7 @@ public record StoredManifest(Manifest manifest, String etag, StoredManifestVersi
         return readWithVersion(store, shard)
                 .thenCompose(
                         result -> result.filter(stored -> !stored.manifest().getIsDropped())
-                                .map(stored -> stored.recordVersion(store))
+                                .map(stored -> stored.recordVersion(store, false))
                                 .orElseGet(() -> CompletableFuture.completedFuture(result)))
                 .thenApply(result -> result.map(StoredManifest::manifest));
     }
@@ -110,7 +124,7 @@ public record StoredManifest(Manifest manifest, String etag, StoredManifestVersi
                 .thenCompose(result -> result.isApplied()
                         ? new StoredManifest(
                                         next, result.current().orElseThrow().etag(), version)
-                                .recordVersion(store)
+                                .recordVersion(store, changesRows(next))
                         : replaceIfRolledBack(store, next, result.current()));
     }
 
@@ -121,13 +135,18 @@ public record StoredManifest(Manifest manifest, String etag, StoredManifestVersi
         if (current.filter(object -> isSuccessor(key, object)).isPresent()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        return StoredManifestVersion.readVersion(store, next.getShard()).thenCompose(recorded -> {
-            if (!recorded.matchesManifest(manifest)) {
-                return CompletableFuture.completedFuture(Optional.empty());
-            }
-            LOGGER.warn("Replacing manifest {}, which is missing or older than version={}", key, manifest.getVersion());
-            return writeManifest(store, next, current.map(StoredObject::etag).orElse(null));
-        });
+        return StoredManifestVersion.readVersion(store, next.getShard(), () -> Optional.of(manifest))
+                .thenCompose(recorded -> {
+                    if (!recorded.matchesManifest(manifest)) {
+                        return CompletableFuture.completedFuture(Optional.empty());
+                    }
+                    LOGGER.warn(
+                            "Replacing manifest {}, which is missing or older than version={}",
+                            key,
+                            manifest.getVersion());
+                    return writeManifest(
+                            store, next, current.map(StoredObject::etag).orElse(null));
+                });
     }
 
     /** An object that cannot be decoded may be a later manifest too. */
@@ -140,8 +159,15 @@ public record StoredManifest(Manifest manifest, String etag, StoredManifestVersi
         }
     }
 
-    private CompletableFuture<Optional<StoredManifest>> recordVersion(RetryingStore store) {
-        return version.raiseVersion(store, manifest)
+    /** A rollback of such a swap would lose or revive rows. One that only changes the owner is worth no space of a full store. */
+    private boolean changesRows(Manifest next) {
+        return !next.getIsDropped()
+                && (next.getFlushedSequence() > manifest.getFlushedSequence()
+                        || next.getFilesCount() < manifest.getFilesCount());
+    }
+
+    private CompletableFuture<Optional<StoredManifest>> recordVersion(RetryingStore store, boolean usesReserve) {
+        return version.raiseVersion(store, manifest, usesReserve)
                 .thenApply(recorded -> Optional.of(new StoredManifest(manifest, etag, recorded))
                         .filter(_ -> !recorded.supersedesManifest(manifest)));
     }

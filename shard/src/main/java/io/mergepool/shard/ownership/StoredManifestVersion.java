@@ -13,6 +13,8 @@ import io.mergepool.store.StoredMessages;
 import io.mergepool.store.TransferClass;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,9 +30,26 @@ record StoredManifestVersion(
     /** Keeps new records out of a full blob service's reserve, which fences, log slots and drop markers need. */
     private static final ByteString PADDING = ByteString.copyFrom(new byte[TransferClass.MAX_CONTROL_BYTES]);
 
-    static CompletableFuture<StoredManifestVersion> readVersion(RetryingStore store, ShardId shard) {
+    /**
+     * @param expectedManifest if the store cannot read the body, a record that names this manifest is recognized by its size
+     *     and checksum. Any other record may prove a rollback, so its read is repeated. Runs on any thread
+     */
+    static CompletableFuture<StoredManifestVersion> readVersion(
+            RetryingStore store, ShardId shard, Supplier<Optional<Manifest>> expectedManifest) {
         String key = BucketLayout.getManifestVersionKey(shard);
-        return store.get(key).thenApply(object -> decodeVersion(key, object));
+        return store.getWithFallback(
+                        key,
+                        attributes -> expectedManifest.get().stream()
+                                .map(StoredManifestVersion::createContent)
+                                .flatMap(content -> Stream.of(content, addPadding(content)))
+                                .map(StoredMessages::encodeMessage)
+                                .filter(attributes::matchesBody)
+                                .findFirst())
+                .thenApply(object -> decodeVersion(key, object));
+    }
+
+    private static ManifestVersion addPadding(ManifestVersion content) {
+        return content.toBuilder().setPadding(PADDING).build();
     }
 
     private static StoredManifestVersion decodeVersion(String key, Optional<StoredObject> object) {
@@ -68,23 +87,23 @@ record StoredManifestVersion(
     /**
      * Returns the record once it has at least the version of {@code manifest}, which must be durable. An absent record stays
      * absent if the store refuses to create it.
+     *
+     * @param usesReserve whether a new record may take space of a full blob service's reserve
      */
-    CompletableFuture<StoredManifestVersion> raiseVersion(RetryingStore store, Manifest manifest) {
+    CompletableFuture<StoredManifestVersion> raiseVersion(RetryingStore store, Manifest manifest, boolean usesReserve) {
         if (content.getVersion() >= manifest.getVersion()) {
             return CompletableFuture.completedFuture(this);
         }
-        return writeContent(store, createContent(manifest))
-                .thenCompose(outcome -> outcome.map(
-                                result -> decodeVersion(key, result.current()).raiseVersion(store, manifest))
+        return writeContent(store, createContent(manifest), usesReserve)
+                .thenCompose(outcome -> outcome.map(result ->
+                                decodeVersion(key, result.current()).raiseVersion(store, manifest, usesReserve))
                         .orElseGet(() -> CompletableFuture.completedFuture(this)));
     }
 
-    private CompletableFuture<Optional<WriteResult>> writeContent(RetryingStore store, ManifestVersion next) {
+    private CompletableFuture<Optional<WriteResult>> writeContent(
+            RetryingStore store, ManifestVersion next, boolean usesReserve) {
         return etag == null
-                ? store.createUnlessRefused(
-                        key,
-                        StoredMessages.encodeMessage(
-                                next.toBuilder().setPadding(PADDING).build()))
+                ? store.createUnlessRefused(key, StoredMessages.encodeMessage(usesReserve ? next : addPadding(next)))
                 : store.writeConditionally(key, StoredMessages.encodeMessage(next), etag)
                         .thenApply(Optional::of);
     }
