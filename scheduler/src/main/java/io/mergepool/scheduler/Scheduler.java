@@ -38,6 +38,7 @@ import io.mergepool.scheduler.share.SlotAssignment;
 import io.mergepool.scheduler.share.Tenant;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -482,6 +483,9 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
         }
         autoscaler.updateRecommendation(
                 jobs.getTenants(), executors.getActiveCount(), provider.getGrowthLimit(), elapsedSeconds, nowNanos);
+        if (executors.getActiveCount() > 0 && !executors.hasWorkingExecutor(nowNanos)) {
+            autoscaler.requestFurtherExecutor(executors.getActiveCount(), nowNanos);
+        }
         if (++tickCount % TICKS_PER_RESIZE == 0) {
             closeSilentSessions();
             resizePool();
@@ -523,7 +527,8 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
         if (executors.getActiveCount() > maxCount) {
             executors.getExecutors().stream()
                     .filter(executor -> !executor.isDraining)
-                    .sorted(ExecutorSession.LOAD_ORDER)
+                    .sorted(Comparator.comparing((ExecutorSession executor) -> !executor.isFailing(nowNanos))
+                            .thenComparing(ExecutorSession.LOAD_ORDER))
                     .limit(executors.getActiveCount() - maxCount)
                     .toList()
                     .forEach(executor -> drainExecutor(executor.name));

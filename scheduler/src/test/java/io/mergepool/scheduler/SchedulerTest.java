@@ -457,6 +457,29 @@ class SchedulerTest {
     }
 
     @Test
+    void addsExecutorWhileAllFailAndDrainsFailingOneFirst() {
+        FakeExecutor faulty = pool.new FakeExecutor("faulty", 8);
+        node.submitJobs(createJob("tenant", "job", 0).toBuilder()
+                .setEstimatedWorkSeconds(0.1)
+                .build());
+        for (int index = 0; index < 3; index++) {
+            pool.advanceSeconds(4.5);
+            assertThat(pool.scheduler.getSummary().getDesiredExecutorCount()).isOne();
+            faulty.endOldestJob(Reason.UNREACHABLE);
+        }
+        pool.advanceSeconds(4.5);
+        assertThat(pool.scheduler.getSummary().getDesiredExecutorCount()).isEqualTo(2);
+
+        // The idle executor is the least loaded.
+        FakeExecutor working = pool.new FakeExecutor("working", 8);
+        pool.scheduler.capPoolSize(1, Duration.ofMinutes(1));
+        pool.advanceSeconds(2);
+        assertThat(faulty.isDrainRequested).isTrue();
+        assertThat(working.isDrainRequested).isFalse();
+        assertThat(pool.scheduler.getSummary().getDesiredExecutorCount()).isOne();
+    }
+
+    @Test
     void growsEmptyPoolForSmallestJobAndShrinksToZero() {
         node.submitJobs(createJob("tenant", "job", 0).toBuilder()
                 .setEstimatedWorkSeconds(0)

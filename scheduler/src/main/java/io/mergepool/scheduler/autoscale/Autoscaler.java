@@ -60,6 +60,11 @@ public final class Autoscaler {
                         : 0;
     }
 
+    /** Call it while all {@code executorCount} executors fail their attempts. Such jobs end at once, and so need no slot. */
+    public void requestFurtherExecutor(int executorCount, long nowNanos) {
+        recommendations.addValue(nowNanos, executorCount + 1);
+    }
+
     public void setCap(int executorCount, long endNanos) {
         capExecutorCount = executorCount;
         capEndNanos = endNanos;

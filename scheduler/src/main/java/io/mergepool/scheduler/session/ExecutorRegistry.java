@@ -44,8 +44,7 @@ public final class ExecutorRegistry {
      * stays while a group's jobs fail only on others: it may be the only one with that group's release, or a route to it.
      */
     public void updateSuspensions(long nowNanos) {
-        boolean hasWorkingExecutor =
-                getExecutors().stream().anyMatch(executor -> !executor.isDraining && !executor.isFailing(nowNanos));
+        boolean hasWorkingExecutor = hasWorkingExecutor(nowNanos);
         Set<String> failingGroupLabels = new HashSet<>();
         for (ExecutorSession executor : getExecutors()) {
             executor.removeExpiredFailures(nowNanos);
@@ -59,6 +58,10 @@ public final class ExecutorRegistry {
                 updateExecutor(executor, () -> executor.isSuspended = isSuspended);
             }
         }
+    }
+
+    public boolean hasWorkingExecutor(long nowNanos) {
+        return getExecutors().stream().anyMatch(executor -> !executor.isDraining && !executor.isFailing(nowNanos));
     }
 
     private void addToIndex(ExecutorSession executor) {

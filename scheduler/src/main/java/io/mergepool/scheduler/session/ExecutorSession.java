@@ -74,7 +74,7 @@ public final class ExecutorSession extends PeerSession<ExecutorDirective> {
     }
 
     /** An executor that fails every attempt at once is always the least loaded, and would receive every job first. */
-    boolean isFailing(long nowNanos) {
+    public boolean isFailing(long nowNanos) {
         return unreachableCount >= MAX_UNREACHABLE_COUNT && nowNanos - lastEndNanos < AVOIDANCE_NANOS;
     }
 
