@@ -1,5 +1,6 @@
 package io.mergepool.memory;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.DoubleSupplier;
@@ -39,12 +40,16 @@ final class HeapHeadroom {
         this.nanoClock = nanoClock;
     }
 
-    void awaitHeadroom(long sizeBytes) {
-        for (int pollCount = 0;
-                sizeBytes >= MIN_DELAYED_BYTES && pollCount < MAX_POLL_COUNT && !tryStartStep(sizeBytes);
-                pollCount++) {
+    /** Returns false if the wait timed out. */
+    @CanIgnoreReturnValue
+    boolean awaitHeadroom(long sizeBytes) {
+        for (int pollCount = 0; pollCount < MAX_POLL_COUNT; pollCount++) {
+            if (sizeBytes < MIN_DELAYED_BYTES || tryStartStep(sizeBytes)) {
+                return true;
+            }
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());
         }
+        return false;
     }
 
     synchronized boolean tryStartStep(long sizeBytes) {

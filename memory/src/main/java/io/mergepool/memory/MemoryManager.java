@@ -178,6 +178,21 @@ public final class MemoryManager {
         headroom.awaitHeadroom(sizeBytes);
     }
 
+    /**
+     * Returns {@link #awaitHeapHeadroom} for the consecutive steps of one request. It stops waiting after its first timeout,
+     * because a heap that stays full would delay every step by that timeout. Not thread-safe.
+     */
+    public LongConsumer createHeadroomWaiter() {
+        return new LongConsumer() {
+            private boolean hasTimedOut;
+
+            @Override
+            public void accept(long sizeBytes) {
+                hasTimedOut = hasTimedOut || !headroom.awaitHeadroom(sizeBytes);
+            }
+        };
+    }
+
     /** Returns whether so little of the heap is free, garbage included, that allocations are about to stall. */
     public boolean isHeapNearlyFull() {
         return measureHeapUsage.getAsDouble() > NEARLY_FULL_FRACTION;

@@ -12,7 +12,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleSupplier;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -179,6 +182,22 @@ class MemoryManagerTest {
         assertThat(heapUsages).hasSize(4);
         process.awaitHeapHeadroom(1 << 26);
         assertThat(heapUsages).hasSize(1);
+    }
+
+    @Test
+    void delaysRequestByOneTimeoutWhileHeapStaysFull() {
+        AtomicInteger pollCount = new AtomicInteger();
+        DoubleSupplier measureHeapUsage = () -> {
+            pollCount.incrementAndGet();
+            return 0.9;
+        };
+        LongConsumer waiter =
+                new MemoryManager(1 << 30, 1 << 30, () -> 0, measureHeapUsage, Runnable::run).createHeadroomWaiter();
+
+        waiter.accept(1 << 26);
+        assertThat(pollCount.getAndSet(0)).isGreaterThan(1);
+        waiter.accept(1 << 26);
+        assertThat(pollCount).hasValue(0);
     }
 
     @Test

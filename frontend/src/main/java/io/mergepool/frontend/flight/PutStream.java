@@ -10,6 +10,7 @@ import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongConsumer;
 import org.apache.arrow.flight.impl.Flight;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
     private final ReentrantLock lock = new ReentrantLock();
     private final ArrowStreamDecoder decoder;
     private final MemoryReservation memory;
+    private final LongConsumer headroomWaiter;
     private final PutCommands commands;
     private final ServerCallStreamObserver<Flight.PutResult> responses;
     private final IdleStreamMonitor idleMonitor;
@@ -32,6 +34,7 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
             PutCommands commands, ServerCallStreamObserver<Flight.PutResult> responses, IdleStreamMonitor idleMonitor) {
         this.commands = commands;
         this.memory = commands.session().createReservation(MemoryUse.INGEST);
+        this.headroomWaiter = commands.session().memory().createHeadroomWaiter();
         this.decoder = new ArrowStreamDecoder(memory);
         this.responses = responses;
         this.idleMonitor = idleMonitor;
@@ -53,7 +56,7 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
                 return;
             }
             if (message.getSerializedSize() > SmallIngestFilter.MAX_MESSAGE_BYTES) {
-                commands.session().memory().awaitHeapHeadroom((long) MESSAGE_COPY_COUNT * message.getSerializedSize());
+                headroomWaiter.accept((long) MESSAGE_COPY_COUNT * message.getSerializedSize());
             }
             ArrowStreamDecoder.DecodedBatch batch = decoder.decodeMessage(message);
             if (batch != null) {
