@@ -2,11 +2,14 @@ package io.mergepool.cli;
 
 import io.mergepool.cluster.ClusterConfiguration;
 import io.mergepool.cluster.Role;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.common.StoreLatency;
 import io.mergepool.common.TlsSettings;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -85,14 +88,28 @@ final class ClusterOptions {
         applyIfPresent(storeLatency, builder::setStoreLatency);
         memoryMibByRole.forEach((roleName, limitMib) ->
                 builder.updateRole(Role.parseName(roleName), settings -> settings.withMemoryMib(limitMib)));
-        if (certificateFile != null || keyFile != null) {
-            builder.setTls(new TlsSettings(
-                    true,
-                    toAbsolutePath(certificateFile),
-                    toAbsolutePath(keyFile),
-                    toAbsolutePath(caFile == null ? certificateFile : caFile)));
+        return builder.setTls(applyTlsFlags(configuration.tls())).build();
+    }
+
+    private TlsSettings applyTlsFlags(TlsSettings stored) {
+        if (certificateFile == null && keyFile == null) {
+            if (caFile == null) {
+                return stored;
+            }
+            if (!stored.isEnabled()) {
+                throw new MergepoolException(
+                        ErrorCode.INVALID_ARGUMENT, "--tls-ca needs --tls-certificate and --tls-key");
+            }
+            return new TlsSettings(true, stored.certificateFile(), stored.keyFile(), toAbsolutePath(caFile));
         }
-        return builder.build();
+        // A stored --tls-ca that was only the default follows the certificate.
+        Path defaultCaFile =
+                Objects.equals(stored.caFile(), stored.certificateFile()) ? certificateFile : stored.caFile();
+        return new TlsSettings(
+                true,
+                toAbsolutePath(certificateFile),
+                toAbsolutePath(keyFile),
+                toAbsolutePath(caFile == null ? defaultCaFile : caFile));
     }
 
     private static <T> void applyIfPresent(@Nullable T value, Consumer<T> setter) {

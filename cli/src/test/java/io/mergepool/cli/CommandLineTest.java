@@ -3,7 +3,9 @@ package io.mergepool.cli;
 import static io.mergepool.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergepool.cluster.ClusterConfiguration;
 import io.mergepool.common.Secrets;
+import io.mergepool.common.TlsSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -56,6 +58,7 @@ class CommandLineTest {
             cluster                                                 | Missing required subcommand
             cluster start                                           | --data-directory
             cluster start --data-directory=D --storage-nodes=0      | storageNodeCount=0
+            cluster start --data-directory=D --tls-ca=D/ca.pem      | --tls-ca needs --tls-certificate
             cluster status --data-directory=D                       | No local cluster in
             sql --tenant=a                                          | Expected either --data-directory
             sql --address=no-port --token-file=D/token              | does not exist
@@ -65,6 +68,26 @@ class CommandLineTest {
         assertThat(runCommand(arguments.replace("=D", "=" + directory).split(" ", -1))
                         .requireError())
                 .contains(expectedMessage);
+    }
+
+    @Test
+    void keepsStoredTlsFlagsThatAreNotGiven() {
+        ClusterConfiguration configuration = applyFlags(
+                ClusterConfiguration.createBuilder().build(), "--tls-certificate=/1.pem", "--tls-key=/1.key");
+        configuration = applyFlags(configuration, "--tls-certificate=/2.pem", "--tls-key=/2.key");
+        assertThat(configuration.tls().caFile()).isEqualTo(Path.of("/2.pem"));
+
+        configuration = applyFlags(configuration, "--tls-ca=/ca.pem");
+        assertThat(configuration.tls())
+                .isEqualTo(new TlsSettings(true, Path.of("/2.pem"), Path.of("/2.key"), Path.of("/ca.pem")));
+
+        configuration = applyFlags(configuration, "--tls-certificate=/3.pem", "--tls-key=/3.key");
+        assertThat(configuration.tls())
+                .isEqualTo(new TlsSettings(true, Path.of("/3.pem"), Path.of("/3.key"), Path.of("/ca.pem")));
+    }
+
+    private static ClusterConfiguration applyFlags(ClusterConfiguration configuration, String... flags) {
+        return CommandLine.populateCommand(new ClusterOptions(), flags).applyTo(configuration);
     }
 
     @Test

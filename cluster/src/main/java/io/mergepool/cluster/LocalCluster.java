@@ -9,6 +9,7 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.common.PidFile;
 import io.mergepool.common.PrivateFiles;
 import io.mergepool.common.Secrets;
+import io.mergepool.common.TlsSettings;
 import io.mergepool.protocol.TenantUpdate;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -18,9 +19,11 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 
 /**
@@ -60,15 +63,19 @@ public final class LocalCluster {
      * each process at its next start. Starts nothing.
      */
     public static LocalCluster configure(Path dataDirectory, ClusterConfiguration configuration) throws IOException {
+        configuration.tls().checkFiles();
         if (!Files.isDirectory(dataDirectory)) {
             Files.createDirectories(dataDirectory);
             Files.setPosixFilePermissions(dataDirectory, PosixFilePermissions.fromString("rwx------"));
         }
         ClusterDirectory directory = new ClusterDirectory(dataDirectory.toRealPath());
         try (FileChannel _ = lockDirectory(directory)) {
-            List<Server> existingServers = exists(dataDirectory)
-                    ? ClusterLayout.load(directory.getLayoutFile()).servers()
-                    : List.of();
+            List<Server> existingServers = List.of();
+            if (exists(dataDirectory)) {
+                LocalCluster existingCluster = open(dataDirectory);
+                existingCluster.checkTlsChange(configuration.tls());
+                existingServers = existingCluster.layout.servers();
+            }
             ClusterLayout layout = ClusterLayout.allocate(configuration, existingServers);
             if (existingServers.isEmpty() && !Files.exists(directory.getSecretsFile())) {
                 Secrets.generate().save(directory.getSecretsFile());
@@ -76,6 +83,16 @@ public final class LocalCluster {
             Secrets.load(directory.getSecretsFile()).omitAdminToken().save(directory.getExecutorSecretsFile());
             layout.save(directory.getLayoutFile());
             return new LocalCluster(directory, layout);
+        }
+    }
+
+    /** Commands and new processes would use {@code tls} to connect to processes that still have the old settings. */
+    private void checkTlsChange(TlsSettings tls) {
+        if (!tls.equals(getConfiguration().tls()) && listProcesses().stream().anyMatch(ProcessStatus::isRunning)) {
+            throw new MergepoolException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "Cannot change --tls-certificate, --tls-key or --tls-ca while the cluster is running;"
+                            + " run 'mergepool cluster stop' first");
         }
     }
 
@@ -125,10 +142,15 @@ public final class LocalCluster {
                 .flatMap(role -> layout.listServers(role).stream())
                 .map(Server::name)
                 .toList();
+        Set<String> earlierNames = new HashSet<>();
         for (String name : names) {
+            if (getProcess(name).isRunning()) {
+                earlierNames.add(name);
+            }
             startProcess(name);
         }
-        new Readiness(this).awaitServers(names);
+        // A process that was signalled before this call counts as running until it has released its memory and ports.
+        new Readiness(this).awaitServers(names, earlierNames);
     }
 
     /** Starts the named process unless it is running, without waiting for it. Does nothing for an executor. */
@@ -164,7 +186,7 @@ public final class LocalCluster {
 
     /** Waits until the named server's /health passes. Throws if it exits first. */
     public void awaitReady(String name) throws InterruptedException {
-        new Readiness(this).awaitServers(List.of(name));
+        new Readiness(this).awaitServers(List.of(name), Set.of());
     }
 
     /** Stops every process gracefully: storage nodes first, so that they can flush, and blob servers last. */

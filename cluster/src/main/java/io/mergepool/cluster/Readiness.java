@@ -8,15 +8,18 @@ import io.mergepool.common.TlsSettings;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.PoolAdminServiceGrpc;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLSocketFactory;
@@ -38,13 +41,23 @@ final class Readiness {
         this.socketFactory = tls.isEnabled() ? tls.createJdkClientContext().getSocketFactory() : null;
     }
 
-    void awaitServers(List<String> names) throws InterruptedException {
+    /** @param restartableNames the servers that are started once more if they exit */
+    void awaitServers(List<String> names, Set<String> restartableNames) throws InterruptedException {
+        Set<String> restartedNames = new HashSet<>();
         List<String> pendingNames = new ArrayList<>(names);
         while (!pendingNames.isEmpty()) {
             for (String name : pendingNames) {
                 ProcessStatus process = cluster.getProcess(name);
-                if (!process.isRunning()) {
+                if (process.isRunning()) {
+                    continue;
+                }
+                if (!restartableNames.contains(name) || !restartedNames.add(name)) {
                     throw createError(process, "exited");
+                }
+                try {
+                    cluster.startProcess(name);
+                } catch (IOException error) {
+                    throw new UncheckedIOException("Cannot start " + name, error);
                 }
             }
             ProcessStatus process = cluster.getProcess(pendingNames.getFirst());

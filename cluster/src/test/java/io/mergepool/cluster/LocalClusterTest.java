@@ -55,6 +55,57 @@ class LocalClusterTest {
     }
 
     @Test
+    void changesTlsOnlyWhileStoppedAlsoWithoutTheOldFiles() throws Exception {
+        ClusterConfiguration oldConfiguration = createTlsConfiguration("old.pem");
+        ClusterConfiguration newConfiguration = createTlsConfiguration("new.pem");
+        LocalCluster cluster = LocalCluster.configure(directory, oldConfiguration);
+        cluster.setCommandRewriter((_, _) -> List.of("sleep", "120"));
+        try {
+            cluster.startProcess("node-1");
+            assertThatThrownBy(() -> LocalCluster.configure(directory, newConfiguration))
+                    .hasMessageContaining("run 'mergepool cluster stop' first");
+
+            Files.delete(directory.resolve("old.pem"));
+            LocalCluster.open(directory).stop();
+        } finally {
+            cluster.kill();
+        }
+
+        assertThatThrownBy(() -> LocalCluster.configure(directory, oldConfiguration))
+                .hasMessageStartingWith("Cannot read --tls-certificate");
+        assertThat(LocalCluster.configure(directory, newConfiguration).getConfiguration())
+                .isEqualTo(newConfiguration);
+    }
+
+    private ClusterConfiguration createTlsConfiguration(String fileName) throws IOException {
+        Path pemFile = Files.createFile(directory.resolve(fileName));
+        return DEFAULTS.toBuilder()
+                .setTls(new TlsSettings(true, pemFile, pemFile, pemFile))
+                .build();
+    }
+
+    @Test
+    void replacesEarlierProcessThatExitsDuringStart() throws Exception {
+        LocalCluster cluster = LocalCluster.configure(directory, DEFAULTS);
+        cluster.setCommandRewriter((_, _) -> List.of("sleep", "120"));
+        try {
+            cluster.startProcess("blob-1");
+            long earlierPid = cluster.getProcess("blob-1").pid();
+            cluster.setCommandRewriter((name, _) -> {
+                // The start has already seen that blob-1 is running.
+                ProcessHandle.of(earlierPid).ifPresent(ProcessHandle::destroyForcibly);
+                return name.equals("blob-1")
+                        ? List.of("sh", "-c", "echo Second process; exit 1")
+                        : List.of("sleep", "120");
+            });
+
+            assertThatThrownBy(cluster::start).hasMessageContaining("blob-1 exited: Second process");
+        } finally {
+            cluster.kill();
+        }
+    }
+
+    @Test
     void refusesToChangeBlobServerCount() throws IOException {
         LocalCluster.configure(directory, DEFAULTS);
 

@@ -38,6 +38,6 @@ public final class SecurityOptions {
     }
 
     public TlsSettings getTlsSettings() {
-        return new TlsSettings(certificateFile != null, certificateFile, keyFile, caFile);
+        return new TlsSettings(certificateFile != null, certificateFile, keyFile, caFile).checkFiles();
     }
 }

@@ -1,5 +1,6 @@
 package io.mergepool.common;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -30,13 +31,19 @@ public record TlsSettings(
                     ErrorCode.INVALID_ARGUMENT,
                     "Expected both or neither: --tls-certificate=%s, --tls-key=%s".formatted(certificateFile, keyFile));
         }
+    }
+
+    /** Not part of the constructor, so that stored settings still load after their files were removed. */
+    @CanIgnoreReturnValue
+    public TlsSettings checkFiles() {
         checkReadable("--tls-certificate", certificateFile);
         checkReadable("--tls-key", keyFile);
         checkReadable("--tls-ca", caFile);
+        return this;
     }
 
     public static TlsSettings createForClient(@Nullable Path caFile) {
-        return new TlsSettings(true, null, null, caFile);
+        return new TlsSettings(true, null, null, caFile).checkFiles();
     }
 
     /** Returns a builder for a Netty listener. Requires {@code certificateFile}. */
@@ -54,6 +61,7 @@ public record TlsSettings(
 
     /** Returns a builder for outgoing Netty connections, which verify the peer's host name. */
     public SslContextBuilder createClientContextBuilder() {
+        checkReadable("--tls-ca", caFile);
         SslContextBuilder builder = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
         return caFile == null ? builder : builder.trustManager(caFile.toFile());
     }
