@@ -237,6 +237,21 @@ class SelectTest {
                 .hasSize(2);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            id AS p, id AS q, count(*) => ROLLUP (p, q) => 4|4|1;4|null|1;null|null|1
+            id AS p, id AS q, count(DISTINCT amount) => CUBE (1, 2) => 4|4|1;4|null|1;null|4|1;null|null|1
+            id + 1 AS p, id + 1 AS q, id + 1 AS r => ROLLUP (r, q, p) => 5|5|5;null|5|5;null|null|5;null|null|null
+            7 AS p, 7 AS q, sum(id) => GROUPING SETS (p, q) => 7|null|4;null|7|4
+            id AS p, id AS q, sum(id) => ROLLUP (q, 2) => 4|4|4;4|4|4;null|null|4
+            """)
+    void equalOutputColumnsAreSeparateGroupingKeys(String outputs, String grouping, String expectedRows)
+            throws Exception {
+        assertThat(server.queryText(
+                        "SELECT %s FROM orders WHERE id = 4 GROUP BY %s ORDER BY 1, 2, 3".formatted(outputs, grouping)))
+                .isEqualTo(expectedRows);
+    }
+
     @Test
     void castOfLargeQuotientKeepsItsIntegerDigits() throws Exception {
         String quotient = "sum(CAST(id * 1000000000000000000000.0 AS DECIMAL(38, 2))) / (count(*) + 4)";

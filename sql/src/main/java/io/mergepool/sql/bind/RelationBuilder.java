@@ -115,6 +115,14 @@ final class RelationBuilder {
         return columnsByExpression.computeIfAbsent(value, this::addColumn);
     }
 
+    /** Adds a column with the value of {@code expression}, even if the relation has one. */
+    ColumnReference copyColumn(Expression expression) {
+        ColumnReference source = toColumn(expression);
+        // addColumn cannot read a pending column.
+        extendRelation(getRelation());
+        return addColumn(source);
+    }
+
     List<ColumnReference> toColumns(List<? extends Expression> expressions) {
         return expressions.stream().map(this::toColumn).toList();
     }

@@ -15,9 +15,11 @@ import io.mergepool.sql.relation.Relations;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,7 @@ final class SelectBinder {
         scope.setClause(Scope.Clause.GROUP_BY);
         if (select.groupingSets().size() > 1) {
             select.groupingSets().stream().flatMap(List::stream).forEach(this::materializeConstantKey);
+            separateEqualKeys(select.groupingSets());
         }
         List<List<Expression>> groupingSets = select.groupingSets().stream()
                 .map(set -> set.stream().map(this::bindGroupKey).toList())
@@ -134,6 +137,25 @@ final class SelectBinder {
                 && context.coercions.resolveOperand(outputs.get(outputIndex)) instanceof Constant constant) {
             outputs.set(outputIndex, Operand.of(builder.toColumn(constant)));
             scope.setOutputs(names, List.copyOf(outputs));
+        }
+    }
+
+    /** Two outputs with one expression need separate columns if both are grouping keys, because a set may omit only one. */
+    private void separateEqualKeys(List<List<ExpressionSyntax>> groupingSets) {
+        Set<Operand> keys = new HashSet<>();
+        int[] outputIndexes = groupingSets.stream()
+                .flatMap(List::stream)
+                .mapToInt(this::findGroupOutput)
+                .filter(index -> index >= 0)
+                .sorted()
+                .distinct()
+                .toArray();
+        for (int outputIndex : outputIndexes) {
+            Operand output = outputs.get(outputIndex);
+            if (!keys.add(output)) {
+                outputs.set(outputIndex, Operand.of(builder.copyColumn(context.coercions.resolveOperand(output))));
+                scope.setOutputs(names, List.copyOf(outputs));
+            }
         }
     }
 

@@ -1,0 +1,15 @@
+# ROLLUP over two output columns with one expression returned a duplicate row
+
+**Found by:** an independent model tester of queries.
+
+**How it showed:** `SELECT id AS p, id AS q, count(*) FROM items GROUP BY ROLLUP (p, q)` returned the row (7, 7) twice, where PostgreSQL and DuckDB
+return (7, 7) and (7, NULL). Release 0.2.0 has it too.
+
+**Cause:** A grouping key was identified by its expression, so `p` and `q` were one key.
+
+**Fix:** With several grouping sets, an output column that is a key by name or position gets its own copy of the value if an earlier such column
+has the same expression.
+
+**Cost:** One more column in such a query.
+
+**Test:** `SelectTest.equalOutputColumnsAreSeparateGroupingKeys`. Four of its cases, whose expected rows are DuckDB's, fail without the fix.
