@@ -117,6 +117,7 @@ class Connection:
         descriptor = create_descriptor("CommandStatementQuery", encode_field(1, sql.encode()))
         with convert_late_cancellation(timeout_seconds):
             ticket = self.client.get_flight_info(descriptor, options).endpoints[0].ticket
+        with convert_late_cancellation(timeout_seconds):
             for chunk in self.client.do_get(ticket, options):
                 yield chunk.data
 

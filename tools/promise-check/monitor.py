@@ -5,6 +5,7 @@ import json
 import subprocess
 import threading
 import time
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
@@ -101,9 +102,20 @@ class Monitor:
             "CREATE TABLE IF NOT EXISTS heartbeats (id BIGINT, PRIMARY KEY (id))"
             f" WITH (shard_count = {HEARTBEAT_SHARD_COUNT})"
         )
-        actions = [(self.probe_merge, COMMAND_INTERVAL_SECONDS), (self.sample_files, COMMAND_INTERVAL_SECONDS)]
-        for probe, connection in itertools.product((self.probe_write, self.probe_query), self.recorder.connections):
-            actions.append((partial(probe, connection), HEARTBEAT_INTERVAL_SECONDS))
+
+        def repeat_probe(request_class: str, probe: Callable[[], None], interval_seconds: float) -> None:
+            repeat_action(probe, interval_seconds, is_stopped)
+            self.recorder.record_event({"kind": "probe_end", "request_class": request_class, "time": time.time()})
+
+        tasks = [
+            partial(repeat_probe, "merge", self.probe_merge, COMMAND_INTERVAL_SECONDS),
+            partial(repeat_action, self.sample_files, COMMAND_INTERVAL_SECONDS, is_stopped),
+        ]
+        for request_class, probe in (("write", self.probe_write), ("query", self.probe_query)):
+            for connection in self.recorder.connections:
+                tasks.append(
+                    partial(repeat_probe, request_class, partial(probe, connection), HEARTBEAT_INTERVAL_SECONDS)
+                )
         self.recorder.record_event({"kind": "start", "time": time.time()})
-        self.recorder.run_tasks([partial(repeat_action, *action, is_stopped) for action in actions])
+        self.recorder.run_tasks(tasks)
         self.recorder.record_event({"kind": "end", "time": time.time()})

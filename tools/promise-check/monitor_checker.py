@@ -86,10 +86,13 @@ class MonitorChecker:
 
     def check_events(self, events: Iterable[Event]) -> dict[str, Any]:
         times: dict[str, list[float]] = defaultdict(list)
+        probe_end_times: dict[str, list[float]] = defaultdict(list)
         for event in events:
             if event["kind"] == "response":
                 times[event["request_class"]].append(event["time"])
                 self.counts[f"{event['request_class']}_probes"] += 1
+            elif event["kind"] == "probe_end":
+                probe_end_times[event["request_class"]].append(event["time"])
             elif event["kind"] in ("start", "end"):
                 times[event["kind"]].append(event["time"])
             elif event["kind"] == "files":
@@ -99,7 +102,9 @@ class MonitorChecker:
             elif event["kind"] == "probe" and event["actual"] != event["expected"]:
                 self.add_violation(event["name"], 0, event["actual"])
         for request_class in REQUEST_CLASSES:
-            for start, end in itertools.pairwise(sorted(times["start"] + times[request_class] + times["end"])):
+            # The record ends with the slowest command. A class whose probes have all ended has no request until then.
+            end_times = sorted(probe_end_times[request_class])[-1:] or times["end"]
+            for start, end in itertools.pairwise(sorted(times["start"] + times[request_class] + end_times)):
                 self.check_gap(request_class, start, end)
         if not times["end"] or not self.counts["read_base_files"]:
             self.violation_counts["incomplete_record"] += 1

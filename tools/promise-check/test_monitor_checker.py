@@ -21,7 +21,10 @@ def create_fault(scope: str, start: int, end: int) -> Event:
 
 
 def find_violations(
-    *samples: list[Event], gaps: dict[str, range] | None = None, faults: list[Event] | None = None
+    *samples: list[Event],
+    gaps: dict[str, range] | None = None,
+    faults: list[Event] | None = None,
+    query_end_seconds: tuple[int, ...] = (),
 ) -> set[str]:
     """Each request class has one response a second, except in its range in gaps."""
     events: list[Event] = [{"kind": "start", "time": 0}]
@@ -30,6 +33,7 @@ def find_violations(
         events += [{"kind": "response", "request_class": request_class, "time": second} for second in seconds]
     for files in ([create_base_file("a", [1, 3]), create_delta_file(4, 6)], *samples):
         events.append({"kind": "files", "time": 0, "files": files})
+    events += [{"kind": "probe_end", "request_class": "query", "time": second} for second in query_end_seconds]
     events.append({"kind": "end", "time": END_SECOND})
     return set(MonitorChecker(faults or []).check_events(events)["violation_counts"])
 
@@ -71,6 +75,11 @@ class MonitorCheckerTest(unittest.TestCase):
         for expected, gaps, faults in cases:
             with self.subTest(gaps=gaps, faults=faults):
                 self.assertEqual(expected, find_violations(gaps=gaps, faults=faults))
+
+    def test_measures_the_last_gap_until_the_last_probe_of_its_class_ends(self) -> None:
+        gaps = {"query": range(190, END_SECOND)}
+        self.assertEqual(set(), find_violations(gaps=gaps, query_end_seconds=(189, 190)))
+        self.assertEqual({"query_gap"}, find_violations(gaps=gaps, query_end_seconds=(189, 190, 191, 192)))
 
     def test_rejects_an_empty_record(self) -> None:
         self.assertIn("incomplete_record", MonitorChecker([]).check_events([])["violation_counts"])
