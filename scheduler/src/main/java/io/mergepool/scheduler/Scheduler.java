@@ -38,7 +38,6 @@ import io.mergepool.scheduler.share.SlotAssignment;
 import io.mergepool.scheduler.share.Tenant;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -483,9 +482,7 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
         }
         autoscaler.updateRecommendation(
                 jobs.getTenants(), executors.getActiveCount(), provider.getGrowthLimit(), elapsedSeconds, nowNanos);
-        if (executors.getActiveCount() > 0 && !executors.hasWorkingExecutor(nowNanos)) {
-            autoscaler.requestFurtherExecutor(executors.getActiveCount(), nowNanos);
-        }
+        autoscaler.updateFailures(executors.getExecutors(), provider.isExternal(), nowNanos);
         if (++tickCount % TICKS_PER_RESIZE == 0) {
             closeSilentSessions();
             resizePool();
@@ -524,12 +521,16 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
         long nowNanos = loop.getNanoTime();
         int desiredCount = autoscaler.getDesiredExecutorCount(nowNanos);
         int maxCount = provider.isExternal() ? autoscaler.getCap(nowNanos) : desiredCount;
-        if (executors.getActiveCount() > maxCount) {
+        int drainCount = executors.getActiveCount() - maxCount;
+        if (drainCount == 0 && !provider.isExternal() && autoscaler.tryStartReplacement(nowNanos)) {
+            LOGGER.warn("Replacing one executor because all fail their attempts: cause={}", jobs.getFailureCause());
+            drainCount = 1;
+        }
+        if (drainCount > 0) {
             executors.getExecutors().stream()
                     .filter(executor -> !executor.isDraining)
-                    .sorted(Comparator.comparing((ExecutorSession executor) -> !executor.isFailing(nowNanos))
-                            .thenComparing(ExecutorSession.LOAD_ORDER))
-                    .limit(executors.getActiveCount() - maxCount)
+                    .sorted(ExecutorSession.DRAIN_ORDER)
+                    .limit(drainCount)
                     .toList()
                     .forEach(executor -> drainExecutor(executor.name));
         }

@@ -23,13 +23,18 @@ import java.util.stream.IntStream;
 /** A scheduler in virtual time, with scripted nodes and executors that speak the wire protocol. */
 public final class SchedulerFixture {
     final VirtualEventLoop loop = new VirtualEventLoop();
-    final Scheduler scheduler =
-            new Scheduler(loop, SchedulerConfig.createDefault(0, 100, 2), ExecutorProvider.EXTERNAL);
+    final Scheduler scheduler;
 
     /** Accepts the peers that are created next. */
-    PeerConnector connector = scheduler;
+    PeerConnector connector;
 
     public SchedulerFixture() {
+        this(SchedulerConfig.createDefault(0, 100, 2), ExecutorProvider.EXTERNAL);
+    }
+
+    SchedulerFixture(SchedulerConfig config, ExecutorProvider provider) {
+        scheduler = new Scheduler(loop, config, provider);
+        connector = scheduler;
         scheduler.start();
     }
 

@@ -1,6 +1,7 @@
 package io.mergepool.scheduler.autoscale;
 
 import io.mergepool.scheduler.SchedulerConfig;
+import io.mergepool.scheduler.session.ExecutorSession;
 import io.mergepool.scheduler.share.Tenant;
 import java.time.Duration;
 import java.util.Collection;
@@ -23,6 +24,7 @@ public final class Autoscaler {
     private final long startedAtNanos;
 
     private final SlidingMaximum recommendations;
+    private final FailureRecovery failureRecovery;
 
     private int initialExecutorCount;
     private double smoothedSlotCount;
@@ -34,6 +36,7 @@ public final class Autoscaler {
         this.startedAtNanos = nowNanos;
         this.capEndNanos = nowNanos;
         this.recommendations = new SlidingMaximum(config.scaleDownDelay(), nowNanos, 0);
+        this.failureRecovery = new FailureRecovery(nowNanos);
     }
 
     /**
@@ -60,9 +63,19 @@ public final class Autoscaler {
                         : 0;
     }
 
-    /** Call it while all {@code executorCount} executors fail their attempts. Such jobs end at once, and so need no slot. */
-    public void requestFurtherExecutor(int executorCount, long nowNanos) {
-        recommendations.addValue(nowNanos, executorCount + 1);
+    /**
+     * Recomputes the number of spare executors.
+     *
+     * @param isExternal as {@link ExecutorProvider#isExternal}. Such a controller may stop a working executor and keep a
+     *     failed one, so the spare remains as long as the failed executor does.
+     */
+    public void updateFailures(Collection<ExecutorSession> executors, boolean isExternal, long nowNanos) {
+        failureRecovery.updateFailures(executors, isExternal && getBaseCount() > 0, nowNanos);
+    }
+
+    /** Returns whether the caller must now drain one executor, so that the provider replaces it. */
+    public boolean tryStartReplacement(long nowNanos) {
+        return failureRecovery.tryStartReplacement(nowNanos);
     }
 
     public void setCap(int executorCount, long endNanos) {
@@ -76,9 +89,17 @@ public final class Autoscaler {
     }
 
     public int getDesiredExecutorCount(long nowNanos) {
-        int recommendedCount = Math.max(initialExecutorCount, (int) recommendations.getMaximum());
+        int spareCount = failureRecovery.getSpareCount();
+        // Jobs that wait for a retry are not demand, so the base count can be 0 while they fail.
+        long neededCount = spareCount > 0 ? (long) Math.max(1, getBaseCount()) + spareCount : getBaseCount();
         return Math.min(
-                getCap(nowNanos), Math.clamp(recommendedCount, config.minExecutorCount(), config.maxExecutorCount()));
+                getCap(nowNanos),
+                Math.clamp(Math.max(neededCount, initialExecutorCount), 0, config.maxExecutorCount()));
+    }
+
+    /** Returns the pool size that the load and the configured minimum require. */
+    private int getBaseCount() {
+        return Math.max(config.minExecutorCount(), (int) recommendations.getMaximum());
     }
 
     /** A tenant adds no more slots than its limit, nor more than it has jobs to fill at the target utilization. */

@@ -44,7 +44,8 @@ public final class ExecutorRegistry {
      * stays while a group's jobs fail only on others: it may be the only one with that group's release, or a route to it.
      */
     public void updateSuspensions(long nowNanos) {
-        boolean hasWorkingExecutor = hasWorkingExecutor(nowNanos);
+        boolean hasWorkingExecutor =
+                getExecutors().stream().anyMatch(executor -> !executor.isDraining && !executor.isFailing(nowNanos));
         Set<String> failingGroupLabels = new HashSet<>();
         for (ExecutorSession executor : getExecutors()) {
             executor.removeExpiredFailures(nowNanos);
@@ -58,10 +59,6 @@ public final class ExecutorRegistry {
                 updateExecutor(executor, () -> executor.isSuspended = isSuspended);
             }
         }
-    }
-
-    public boolean hasWorkingExecutor(long nowNanos) {
-        return getExecutors().stream().anyMatch(executor -> !executor.isDraining && !executor.isFailing(nowNanos));
     }
 
     private void addToIndex(ExecutorSession executor) {

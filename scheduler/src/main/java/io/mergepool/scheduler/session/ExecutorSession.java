@@ -23,6 +23,11 @@ public final class ExecutorSession extends PeerSession<ExecutorDirective> {
         return order != 0 ? order : left.name.compareTo(right.name);
     };
 
+    /** Most consecutive failures first, however old: a pool shrinks when it is idle, and so has no recent attempts. */
+    public static final Comparator<ExecutorSession> DRAIN_ORDER = Comparator.comparingInt(
+                    (ExecutorSession executor) -> -executor.unreachableCount)
+            .thenComparing(LOAD_ORDER);
+
     private static final int MAX_UNREACHABLE_COUNT = 3;
     private static final long AVOIDANCE_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -73,9 +78,14 @@ public final class ExecutorSession extends PeerSession<ExecutorDirective> {
         failureNanosByGroup.values().removeIf(failureNanos -> nowNanos - failureNanos >= AVOIDANCE_NANOS);
     }
 
+    /** Unlike {@link #isFailing}, this does not expire. */
+    public boolean hasFailedRepeatedly() {
+        return unreachableCount >= MAX_UNREACHABLE_COUNT;
+    }
+
     /** An executor that fails every attempt at once is always the least loaded, and would receive every job first. */
     public boolean isFailing(long nowNanos) {
-        return unreachableCount >= MAX_UNREACHABLE_COUNT && nowNanos - lastEndNanos < AVOIDANCE_NANOS;
+        return hasFailedRepeatedly() && nowNanos - lastEndNanos < AVOIDANCE_NANOS;
     }
 
     boolean isFaulty(long nowNanos) {
