@@ -8,9 +8,15 @@ the producer again in between lost its record, or its number for `GetLastBatchNu
 **Fix.** The sweep first replaces the expired record conditionally by a marker. For five minutes a writer that finds the
 marker answers `UNAVAILABLE`, and its repeat finds the key free.
 
-A second transmission of the DELETE that lands after the key is written again still removes it. Only a conditional DELETE in
-every supported store could prevent that. The ledgers then still drop a repeat.
+That first fix left three ways to a DELETE after the key was written again: a retry by the store's client, a second sweep, and a sweep
+that was paused beyond the deadline. A marker now gets one DELETE, without retries, and only in the first half of its time. Other sweeps
+skip it until its deadline.
 
-**Cost.** One more PUT for each expired record.
+Only a conditional DELETE in every supported store could stop one that takes more than 2.5 minutes to arrive. The ledgers then still
+drop a repeat.
 
-**Test.** `StatementStoreTest.sweepDeletesNothingThatWasAcknowledgedAfterItsRead`. It fails without the fix.
+**Cost.** One more PUT for each expired record. After a failed DELETE, the marker, which has no content of the statement, stays until the
+next sweep of its partition.
+
+**Test.** In `StatementStoreTest`: `sweepDeletesNothingThatWasAcknowledgedAfterItsRead`, `sweepSendsOneDeleteForEachMarker` and
+`sweepThatIsPausedBeyondDeadlineKeepsNewRecord`. Each fails without its part of the fix.

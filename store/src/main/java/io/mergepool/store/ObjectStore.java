@@ -35,6 +35,11 @@ public interface ObjectStore {
         return new StoreHealth();
     }
 
+    /** Returns a view that sends each request once, for a caller that repeats requests itself or must not repeat them. */
+    default ObjectStore withoutRetries() {
+        return this;
+    }
+
     /** Writes an object whose key is never written with another body. */
     CompletableFuture<Void> put(String key, ByteBuffer body);
 

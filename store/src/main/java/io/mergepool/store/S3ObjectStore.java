@@ -92,8 +92,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         }
     }
 
-    /** Returns a view that sends each request once, for a caller that repeats requests itself. */
-    ObjectStore withoutRetries() {
+    @Override
+    public ObjectStore withoutRetries() {
         return bucket;
     }
 

@@ -59,6 +59,7 @@ public final class ProducerNumbers {
                 .setDeletionDeadlineMillis(deletionDeadlineMillis)
                 .build()));
         return read.thenCompose(version -> version.etag() != null
+                        && version.record().getDeletionDeadlineMillis() <= clock.millis()
                         && version.record().getEntriesMap().values().stream()
                                 .allMatch(entry -> entry.getExpiryMillis() <= nowMillis)
                 ? store.putIfMatch(key, marker, version.etag()).thenApply(Optional::isPresent)

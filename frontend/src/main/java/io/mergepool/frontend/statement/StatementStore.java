@@ -1,5 +1,7 @@
 package io.mergepool.frontend.statement;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
@@ -32,6 +34,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -249,36 +252,63 @@ public final class StatementStore {
         String partitionPrefix = getPartitionPrefix(nowMillis / SWEEP_INTERVAL.toMillis());
         for (List<ObjectStore.ObjectSummary> objects :
                 Lists.partition(awaitResponse(store.list(partitionPrefix)), SWEEP_CONCURRENCY)) {
-            Map<String, CompletableFuture<Boolean>> marksByKey = new LinkedHashMap<>();
-            objects.forEach(object -> marksByKey.put(object.key(), markIfExpired(object.key(), nowMillis)));
-            marksByKey.values().removeIf(isMarked -> !awaitResponse(isMarked));
-            if (!marksByKey.isEmpty()) {
-                awaitResponse(store.delete(List.copyOf(marksByKey.keySet())));
-            }
+            Map<Boolean, List<String>> keysByIsPart = objects.stream()
+                    .map(ObjectStore.ObjectSummary::key)
+                    .collect(Collectors.partitioningBy(key -> isInDirectory(key, PARTS_DIRECTORY)));
+            deleteExpiredParts(requireNonNull(keysByIsPart.get(true)), nowMillis);
+            deleteExpiredRecords(requireNonNull(keysByIsPart.get(false)), nowMillis);
+        }
+    }
+
+    private static boolean isInDirectory(String key, String directory) {
+        return key.substring(0, key.lastIndexOf('/') + 1).endsWith("/" + directory);
+    }
+
+    private void deleteExpiredParts(List<String> keys, long nowMillis) {
+        List<String> expiredKeys = keys.stream()
+                .filter(key -> {
+                    int nameStart = key.lastIndexOf('/') + 1;
+                    return Long.parseLong(key.substring(nameStart, key.indexOf('-', nameStart))) <= nowMillis;
+                })
+                .toList();
+        if (!expiredKeys.isEmpty()) {
+            awaitResponse(store.delete(expiredKeys));
         }
     }
 
     /**
-     * Returns whether the object may be deleted. The store has no conditional DELETE, so a record whose key can be written again
-     * is first replaced conditionally by a marker, which no writer replaces before its deadline.
+     * The store has no conditional DELETE, and a record's key can be written again. So the record is first replaced conditionally by
+     * a marker, which no writer or sweep replaces before its deadline. The marker gets one DELETE, well before that deadline.
      */
-    private CompletableFuture<Boolean> markIfExpired(String key, long nowMillis) {
-        int nameStart = key.lastIndexOf('/') + 1;
-        String directory = key.substring(0, nameStart);
+    private void deleteExpiredRecords(List<String> keys, long nowMillis) {
         long deadlineMillis = clock.millis() + DELETION_TIMEOUT.toMillis();
-        if (directory.endsWith("/" + PRODUCERS_DIRECTORY)) {
-            return new ProducerNumbers(store, key, clock).markIfExpired(nowMillis, deadlineMillis);
+        Map<String, CompletableFuture<Boolean>> marksByKey = new LinkedHashMap<>();
+        keys.forEach(key -> marksByKey.put(key, markIfExpired(key, nowMillis, deadlineMillis)));
+        marksByKey.values().removeIf(isMarked -> !awaitResponse(isMarked));
+        if (!marksByKey.isEmpty() && deadlineMillis - clock.millis() > DELETION_TIMEOUT.toMillis() / 2) {
+            awaitResponse(store.withoutRetries()
+                    .delete(List.copyOf(marksByKey.keySet()))
+                    .exceptionally(error -> {
+                        LOGGER.warn(
+                                "The markers of expired statement records stay until a later sweep: {}",
+                                error.toString());
+                        return null;
+                    }));
         }
-        if (directory.endsWith("/" + PARTS_DIRECTORY)) {
-            return CompletableFuture.completedFuture(
-                    Long.parseLong(key.substring(nameStart, key.indexOf('-', nameStart))) <= nowMillis);
+    }
+
+    /** Returns whether it has replaced the record by a marker with {@code deadlineMillis}. */
+    private CompletableFuture<Boolean> markIfExpired(String key, long nowMillis, long deadlineMillis) {
+        if (isInDirectory(key, PRODUCERS_DIRECTORY)) {
+            return new ProducerNumbers(store, key, clock).markIfExpired(nowMillis, deadlineMillis);
         }
         ByteBuffer marker = ByteBuffer.wrap(StoredMessages.encodeMessage(StatementRecord.newBuilder()
                 .setDeletionDeadlineMillis(deadlineMillis)
                 .build()));
         return startRead(key)
                 .thenCompose(response -> response.filter(
-                                stored -> stored.record().getExpiryMillis() <= nowMillis)
+                                stored -> stored.record().getExpiryMillis() <= nowMillis
+                                        && stored.record().getDeletionDeadlineMillis() <= clock.millis())
                         .map(stored ->
                                 store.putIfMatch(key, marker, stored.etag()).thenApply(Optional::isPresent))
                         .orElseGet(() -> CompletableFuture.completedFuture(false)));

@@ -11,14 +11,21 @@ import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.StatementRecord;
 import io.mergepool.store.InMemoryObjectStore;
 import io.mergepool.store.ObjectStore;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StatementStoreTest {
     private final InMemoryObjectStore bucket = new InMemoryObjectStore();
-    private final StatementStore store = new StatementStore(bucket, "statements/");
+    private Duration clockOffset = Duration.ZERO;
+    private final InstantSource clock = () -> Instant.now().plus(clockOffset);
+    private final StatementStore store = new StatementStore(bucket, "statements/", clock);
 
     @Test
     void deletesRecordsAndPartsOnlyAfterTheyExpire() {
@@ -47,7 +54,10 @@ class StatementStoreTest {
                         .raiseBatchNumber("t", 2, record.getExpiryMillis())
                         .join());
         StatementStore sweeper = new StatementStore(
-                Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
+                Reflection.newProxy(ObjectStore.class, (proxy, method, arguments) -> {
+                    if (method.getName().equals("withoutRetries")) {
+                        return proxy;
+                    }
                     if (method.getName().equals("delete")) {
                         for (Object deletedKey : (List<?>) arguments[0]) {
                             assertThatThrownBy(writes.get(deletedKey.equals(key) ? 0 : 1)::run)
@@ -58,14 +68,83 @@ class StatementStoreTest {
                 }),
                 "statements/");
 
-        LongStream.range(1, 257)
-                .forEach(index -> sweeper.deleteExpiredObjects(index * StatementStore.SWEEP_INTERVAL.toMillis()));
+        sweepAllPartitions(sweeper);
 
         assertThat(bucket.list("statements/").join()).isEmpty();
         writes.forEach(Runnable::run);
         assertThat(store.readRecord(key).record()).isEqualTo(record);
         assertThat(store.readProducerNumbers("shop", "p").findLastBatchNumber("t"))
                 .hasValue(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sweepSendsOneDeleteForEachMarker(boolean isProducerRecord) {
+        writeRecord(isProducerRecord, 1);
+        AtomicInteger deleteCount = new AtomicInteger();
+        ObjectStore singleAttempts = interceptStore(bucket, "delete", () -> {
+            deleteCount.incrementAndGet();
+            sweepAllPartitions(store);
+            assertThat(bucket.list("statements/").join())
+                    .as("the marker after a concurrent sweep")
+                    .hasSize(1);
+        });
+        ObjectStore retryingStore = Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
+            assertThat(method.getName()).as("a request that may be sent twice").isNotEqualTo("delete");
+            return method.getName().equals("withoutRetries") ? singleAttempts : method.invoke(bucket, arguments);
+        });
+
+        sweepAllPartitions(new StatementStore(retryingStore, "statements/", clock));
+
+        assertThat(deleteCount).hasValue(1);
+        assertThat(bucket.list("statements/").join()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sweepThatIsPausedBeyondDeadlineKeepsNewRecord(boolean isProducerRecord) {
+        writeRecord(isProducerRecord, 1);
+        ObjectStore pausingStore = Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
+            Object response = method.invoke(bucket, arguments);
+            if (method.getName().equals("putIfMatch")) {
+                clockOffset = Duration.ofMinutes(6);
+                writeRecord(isProducerRecord, Long.MAX_VALUE);
+            }
+            return response;
+        });
+
+        sweepAllPartitions(new StatementStore(pausingStore, "statements/", clock));
+
+        assertThat(clockOffset).isPositive();
+        assertThat(bucket.list("statements/").join()).hasSize(1);
+    }
+
+    private void writeRecord(boolean isProducerRecord, long expiryMillis) {
+        if (isProducerRecord) {
+            store.readProducerNumbers("shop", "p")
+                    .raiseBatchNumber("t", 1, expiryMillis)
+                    .join();
+        } else {
+            String key = store.getRecordKey("shop", RequestId.getDefaultInstance());
+            store.replaceRecord(
+                    key,
+                    store.readRecord(key),
+                    store.createRecord().setExpiryMillis(expiryMillis).build());
+        }
+    }
+
+    private static ObjectStore interceptStore(ObjectStore target, String methodName, Runnable action) {
+        return Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
+            if (method.getName().equals(methodName)) {
+                action.run();
+            }
+            return method.invoke(target, arguments);
+        });
+    }
+
+    private static void sweepAllPartitions(StatementStore sweeper) {
+        LongStream.range(1, 257)
+                .forEach(index -> sweeper.deleteExpiredObjects(index * StatementStore.SWEEP_INTERVAL.toMillis()));
     }
 
     @Test
