@@ -12,4 +12,4 @@
 
 **Cost:** None.
 
-**Test:** `TenantLifecycleTest.unreadResultOfDeletedTenantEndsAndIsNotListedForSuccessor`, which does not force the order and fails only now and then without the fix.
+**Test:** `TenantLifecycleTest.queryReportsInvalidTokenIfAnotherNodeSeesDeletionFirst`, which holds the coordinator's reads of the catalog. It fails without the fix.

@@ -3,6 +3,7 @@ package io.mergepool.node;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 
 /**
  * Delays a {@link TestGroup}'s store requests of one method whose key contains {@code keyPart}.
@@ -11,17 +12,26 @@ import java.util.concurrent.atomic.AtomicInteger;
  * @param release lets the requests proceed, or fails them
  */
 record StoreGate(
+        Predicate<String> isSelectedNode,
         String methodName,
         String keyPart,
         CompletableFuture<Void> arrival,
         CompletableFuture<Void> release,
         AtomicInteger requestCount) {
-    StoreGate(String methodName, String keyPart) {
-        this(methodName, keyPart, new CompletableFuture<>(), new CompletableFuture<>(), new AtomicInteger());
+    StoreGate(Predicate<String> isSelectedNode, String methodName, String keyPart) {
+        this(
+                isSelectedNode,
+                methodName,
+                keyPart,
+                new CompletableFuture<>(),
+                new CompletableFuture<>(),
+                new AtomicInteger());
     }
 
-    boolean isHolding(String requestMethodName, Object key) {
-        return methodName.equals(requestMethodName) && key.toString().contains(keyPart);
+    boolean isHolding(String nodeName, String requestMethodName, Object key) {
+        return isSelectedNode.test(nodeName)
+                && methodName.equals(requestMethodName)
+                && key.toString().contains(keyPart);
     }
 
     CompletableFuture<?> delayRequest(Callable<CompletableFuture<?>> request) {

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class TenantLifecycleTest {
     private static final String CREATE_SQL = "CREATE TABLE t (k INT PRIMARY KEY, body VARCHAR)";
+    private static final String LARGE_RESULT_SQL = "SELECT a.body, b.k FROM t a CROSS JOIN t b";
 
     @AutoClose
     private TestGroup group;
@@ -83,25 +84,52 @@ class TenantLifecycleTest {
 
     @Test
     void unreadResultOfDeletedTenantEndsAndIsNotListedForSuccessor() throws InterruptedException {
+        insertLargeRows();
+        try (QueryResult result = client.query(LARGE_RESULT_SQL)) {
+            assertThat(result.loadNextBatch()).isTrue();
+            deleteTenant();
+
+            awaitEndOfQueries(createSuccessor());
+            assertFails(ErrorCode.UNAUTHENTICATED, () -> {
+                while (result.loadNextBatch()) {}
+            });
+        }
+    }
+
+    @Test
+    void queryReportsInvalidTokenIfAnotherNodeSeesDeletionFirst() throws InterruptedException {
+        insertLargeRows();
+        try (QueryResult result = client.query(LARGE_RESULT_SQL)) {
+            assertThat(result.loadNextBatch()).isTrue();
+            StoreGate coordinatorReads = group.holdRequests("b"::equals, "get", "/catalog");
+            CompletableFuture<Void> deletion =
+                    CompletableFuture.runAsync(this::deleteTenant, Thread::startVirtualThread);
+            try {
+                awaitEndOfQueries(group.getAdmin());
+
+                assertFails(ErrorCode.UNAUTHENTICATED, () -> {
+                    while (result.loadNextBatch()) {}
+                });
+            } finally {
+                coordinatorReads.release().complete(null);
+            }
+            deletion.join();
+        }
+    }
+
+    private void insertLargeRows() {
         client.execute("INSERT INTO t VALUES "
                 + IntStream.range(0, 200)
                         .mapToObj(key -> "(" + key + ", '" + "x".repeat(5000) + "')")
                         .collect(Collectors.joining(", ")));
-        try (QueryResult result = client.query("SELECT a.body, b.k FROM t a CROSS JOIN t b")) {
-            assertThat(result.loadNextBatch()).isTrue();
-            deleteTenant();
+    }
 
-            MergepoolClient successor = createSuccessor();
-            // A cancelled query leaves the list when its tasks have ended.
-            while (successor
-                            .callAdmin(AdminServiceGrpc.getSelectQueriesMethod(), QuerySelection.getDefaultInstance())
-                            .getQueriesCount()
-                    > 0) {
-                Thread.sleep(10);
-            }
-            assertFails(ErrorCode.UNAUTHENTICATED, () -> {
-                while (result.loadNextBatch()) {}
-            });
+    /** A cancelled query leaves the list when its tasks have ended. */
+    private static void awaitEndOfQueries(MergepoolClient caller) throws InterruptedException {
+        while (caller.callAdmin(AdminServiceGrpc.getSelectQueriesMethod(), QuerySelection.getDefaultInstance())
+                        .getQueriesCount()
+                > 0) {
+            Thread.sleep(10);
         }
     }
 

@@ -55,7 +55,7 @@ final class TestGroup implements AutoCloseable {
 
     private final AtomicReference<Runnable> statementRecordAction = new AtomicReference<>();
     private final AtomicReference<Runnable> storedRecordAction = new AtomicReference<>();
-    private volatile StoreGate gate = new StoreGate("", "");
+    private volatile StoreGate gate = new StoreGate(_ -> false, "", "");
     private Path directory;
     private MergepoolClient admin;
 
@@ -159,7 +159,11 @@ final class TestGroup implements AutoCloseable {
 
     /** Replaces the previous gate. */
     StoreGate holdRequests(String methodName, String keyPart) {
-        gate = new StoreGate(methodName, keyPart);
+        return holdRequests(_ -> true, methodName, keyPart);
+    }
+
+    StoreGate holdRequests(Predicate<String> isSelectedNode, String methodName, String keyPart) {
+        gate = new StoreGate(isSelectedNode, methodName, keyPart);
         return gate;
     }
 
@@ -188,7 +192,7 @@ final class TestGroup implements AutoCloseable {
                 }
             }
             StoreGate currentGate = gate;
-            if (arguments != null && currentGate.isHolding(method.getName(), arguments[0])) {
+            if (arguments != null && currentGate.isHolding(nodeName, method.getName(), arguments[0])) {
                 return currentGate.delayRequest(() -> (CompletableFuture<?>) method.invoke(store, arguments));
             }
             return method.invoke(store, arguments);
