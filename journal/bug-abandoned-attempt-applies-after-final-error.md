@@ -13,12 +13,13 @@ the Java client sends its clock. (2) Without that header, an attempt that would 
 HTTP/2 PING, whose acknowledgement follows any earlier cancellation. An ingest has no record, but only a change of the
 catalog ends the cause of its final errors, so an ingest with a request id needs one such PING for each connection and
 version of the catalog. (3) Before a refusal by the catalog is reported, or ignored for `IF [NOT] EXISTS`, the definition's
-id is fenced in the catalog. A tenant keeps its last 64.
+id is fenced in the catalog. A tenant keeps [its last 64](bug-evicted-fence-admits-definition.md).
 
 **Open.** An attempt whose call is still open, or whose cancellation is held by a proxy that answers PINGs itself, is exactly
 a request that is sent again. The node would have to refuse both for a day. 0.2.0 evaluates such a request anew, and its
 programs rely on that when they create a missing table and send the same batch again. A client that keeps the call open also
-receives its result.
+receives its result. Ordering attempts by their arrival does not help, since a paused node or a proxy delivers the first one last. Only
+the client knows the order, and `attempt_number` states it.
 
 **Cost.** One round trip to the client in the cases of (2), and one update of the catalog in those of (3). A request that is
 sent again from a machine with an earlier clock gets the old error until that clock has passed the other.

@@ -11,7 +11,8 @@ progress.
 a statement half applied that can complete.
 
 **Cost.** As in 0.2.0, nothing limits the work on rows that are written after the check. A rename of the table stays pending
-until that evaluation ends, also if its client has cancelled it.
+until that evaluation ends, also if its client has cancelled it. Cancelling it for the rename was rejected for the same reason: the
+statement could never complete under the new name.
 
 **Test.** `MutationConflictTest.timeoutEndsCheckButNotApplication`. It uses the new method, and was not run without the fix;
 the finder's script fails there.

@@ -13,10 +13,8 @@ or a replaced column has stopped waits for the rename to end, and asks for each 
 row count. Otherwise its `PARTLY_APPLIED` states the number of changed rows. Applying the record under the new name was
 rejected, because an incomplete statement would then follow a rename.
 
-A tester found that this first fix read the ledgers too early after a column's name was reused: it stored a row count of 0, and the
-first attempt then changed every row. The lookup now waits for every node's changes under outdated names, and an owner does not
-answer it while it runs the statement (`MutationConflictTest.reportsNoOutcomeWhileStatementIsEvaluated`). By reading, the count can
-still be too low if the old name returns while another attempt is between two calls.
+This first fix read the ledgers too early [after a column's name was reused](bug-repeat-after-column-reuse-reports-no-rows.md), and its count
+was not final [if the old name returned](bug-attempt-continues-after-name-returns.md).
 
 **Cost.** Such an attempt reads the catalog and its staged parts again, and makes one round of confirmations and one call to the owners for each part.
 

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import org.apache.arrow.flight.CallOption;
 import org.apache.arrow.flight.FlightCallHeaders;
 import org.apache.arrow.flight.FlightClient;
@@ -141,5 +142,27 @@ class LateAttemptTest {
         assertThat(client.queryRows("SHOW TABLES")).containsExactly(List.of("t"));
         assertFails(ErrorCode.INVALID_ARGUMENT, () -> client.queryRows("SELECT c FROM t"));
         assertThat(client.executeWithId("p", 1, sql)).isZero();
+    }
+
+    @Test
+    void refusedDefinitionIsNotAppliedAfterItsFenceIsEvicted() {
+        client.execute("CREATE TABLE t (k INT PRIMARY KEY)");
+        CompletableFuture<Void> eviction = new CompletableFuture<>();
+        group.runAfterNextStatementRecord(() -> {
+            client.execute("ALTER TABLE t RENAME TO u");
+            assertFails(ErrorCode.NOT_FOUND, () -> client.executeWithId("p", 1, "DROP TABLE t"));
+            client.execute("ALTER TABLE u RENAME TO t");
+            LongStream.range(0, 64)
+                    .forEach(number -> assertFails(
+                            ErrorCode.ALREADY_EXISTS,
+                            () -> client.executeWithId("q", number, "ALTER TABLE t ADD k INT")));
+            eviction.complete(null);
+        });
+
+        assertFails(ErrorCode.UNAVAILABLE, () -> client.executeWithId("p", 1, "DROP TABLE t"));
+
+        assertThat(eviction).isCompleted();
+        assertThat(client.queryRows("SHOW TABLES")).containsExactly(List.of("t"));
+        assertThat(client.executeWithId("p", 2, "DROP TABLE t")).isZero();
     }
 }

@@ -4,6 +4,7 @@ import static io.mergepool.node.TestGroup.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcChannels;
@@ -32,6 +33,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +42,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A change checks its table's name, its columns' names and its setting where it commits. */
 @Timeout(120)
@@ -245,6 +249,63 @@ class NameChangeTest {
         assertThat(first.queryRows("SELECT n FROM t WHERE k = 1")).containsExactly(List.of(11));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"UPDATE t SET n = n + 1", "INSERT INTO t SELECT k, n + 1 FROM t", "TRUNCATE t"})
+    void runningAttemptChangesNothingAfterFailureWhenNameReturns(String sql) {
+        first.execute("CREATE TABLE t (k INT PRIMARY KEY, n INT)");
+        first.execute("INSERT INTO t VALUES (1, 0)");
+        CompletableFuture<Void> finalError = new CompletableFuture<>();
+        group.runAfterNextStatementRecord(() -> {
+            second.execute("ALTER TABLE t RENAME TO u");
+            assertFails(ErrorCode.PARTLY_APPLIED, () -> second.executeWithId("p", 1, sql));
+            second.execute("ALTER TABLE u RENAME TO t");
+            finalError.complete(null);
+        });
+
+        assertFails(ErrorCode.PARTLY_APPLIED, () -> first.executeWithId("p", 1, sql));
+
+        assertThat(finalError).isCompleted();
+        assertThat(first.queryRows("SELECT n FROM t")).containsExactly(List.of(0));
+    }
+
+    @Test
+    void statementCompletesAfterNamesReturn() {
+        first.execute("CREATE TABLE t (k INT PRIMARY KEY, n INT)");
+        first.execute("INSERT INTO t VALUES (1, 0)");
+        group.runAfterNextStatementRecord(() -> List.of(
+                        "t RENAME n TO m",
+                        "t ADD n INT",
+                        "t RENAME TO u",
+                        "u DROP n",
+                        "u RENAME m TO n",
+                        "u RENAME TO t")
+                .forEach(change -> second.execute("ALTER TABLE " + change)));
+
+        assertThat(first.executeWithId("p", 1, "UPDATE t SET n = n + 1")).isOne();
+
+        assertThat(first.queryRows("SELECT n FROM t")).containsExactly(List.of(1));
+    }
+
+    @Test
+    void columnGetsNameOnlyAfterChangesThatUseItForAnotherColumn() throws Exception {
+        first.execute("CREATE TABLE t" + COLUMNS + " WITH (shard_count = 1)");
+        // Opens the shard. Without rows to flush, only the drop writes its manifest afterwards.
+        first.queryRows("SELECT * FROM t");
+        StoreGate gate = group.holdRequests("putIfMatch", "manifest");
+        CompletableFuture<Void> drop = startStatement(first, "ALTER TABLE t DROP PARTITION (d = DATE '2000-01-01')");
+        gate.arrival().join();
+        second.execute("ALTER TABLE t RENAME d TO old_d");
+
+        CompletableFuture<Void> rename = startStatement(second, "ALTER TABLE t RENAME body TO d");
+        assertPending(rename);
+        List<Object> pendingNames = Lists.transform(second.queryRows("DESCRIBE t"), List::getFirst);
+        gate.release().complete(null);
+        CompletableFuture.allOf(drop, rename).join();
+
+        assertThat(pendingNames).containsExactly("old_d", "k", "body");
+        assertThat(first.queryRows("SELECT old_d, d FROM t")).isEmpty();
+    }
+
     @Test
     void renameAndWritesUnderNewNameWaitForRunningTruncate() throws Exception {
         first.execute("CREATE TABLE staging (k INT PRIMARY KEY) WITH (shard_count = 1)");
@@ -350,6 +411,32 @@ class NameChangeTest {
         second.execute("INSERT INTO t VALUES (DATE '2000-01-01', 2, 'backfilled', NULL)");
 
         assertThat(first.queryRows("SELECT body FROM t")).containsExactly(List.of("backfilled"));
+    }
+
+    @Test
+    void retentionThatEndsBetweenShardsDropsNoFurtherShard() throws Exception {
+        group.drainNode("b");
+        first.execute("CREATE TABLE t" + COLUMNS + " WITH (shard_count = 4)");
+        String insertion = "INSERT INTO t (d, k) VALUES "
+                + IntStream.range(0, 100)
+                        .mapToObj("(DATE '2000-01-01', %d)"::formatted)
+                        .collect(Collectors.joining(", "));
+        first.execute(insertion);
+        first.execute("ALTER TABLE t ADD COLUMN extra INT");
+        first.queryRows("SELECT * FROM t");
+        StoreGate gate = group.holdRequests("putIfMatch", "manifest");
+        first.execute("ALTER TABLE t SET (retention_days = 1)");
+        gate.arrival().join();
+
+        CompletableFuture<Void> change = startStatement(first, "ALTER TABLE t SET (retention_days = 0)");
+        assertPending(change);
+        gate.release().complete(null);
+        change.join();
+        first.execute(insertion);
+        // The pass that has begun gets this time for the other shards.
+        Thread.sleep(1000);
+
+        assertThat(first.queryRows("SELECT count(*) FROM t")).containsExactly(List.of(100L));
     }
 
     @Test

@@ -47,7 +47,7 @@ public interface TableChanges {
     /** Does nothing if there is no such table, or if its retention was set after {@code catalogVersion}. */
     void setRetention(long definitionId, long tableId, String tableName, int dayCount, long catalogVersion);
 
-    /** Makes the four methods that take {@code definitionId} fail with INVALID_ARGUMENT where they would apply it. */
+    /** Makes the four methods that take {@code definitionId} fail with INVALID_ARGUMENT where they would apply it. The id 0 is never fenced. */
     void fenceDefinition(long definitionId);
 
     /** Deletes the rows in {@code range}, atomically per shard and without reading them. */
@@ -76,7 +76,7 @@ public interface TableChanges {
     /**
      * Changes nothing, and returns by shard index what each of those shards has applied of {@code requestId}, whatever the
      * table's name is now. An outcome has no error, and counts rows only for an UPDATE or DELETE. First blocks for the changes
-     * that still run under outdated names.
+     * that still run under outdated names. The outcomes are final: if one is incomplete, the request is refused from then on.
      */
     CompletableFuture<Map<Integer, ShardOutcome>> findOutcomes(
             TableDefinition table, Set<Integer> shardIndexes, RequestId requestId);

@@ -59,7 +59,7 @@ record DefinitionApplier(Session session, StatementRecord record, boolean hasOth
     }
 
     private void changeCatalog() {
-        long definitionId = computeDefinitionId();
+        long definitionId = hasOtherAttempts ? computeDefinitionId() : 0;
         switch (record.getDecisionCase()) {
             case CREATE_TABLE -> {
                 StatementRecord.CreateTable definition = record.getCreateTable();

@@ -1,5 +1,6 @@
 package io.mergepool.node.catalog;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.Identifiers;
@@ -11,6 +12,7 @@ import io.mergepool.format.key.KeyCodec;
 import io.mergepool.node.membership.BrokenLinks;
 import io.mergepool.protocol.CatalogTable;
 import io.mergepool.protocol.CatalogTenant;
+import io.mergepool.protocol.ColumnNameReservation;
 import io.mergepool.protocol.GroupCatalog;
 import io.mergepool.protocol.GroupMember;
 import io.mergepool.protocol.ShardId;
@@ -21,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,19 +45,44 @@ public final class CatalogSnapshot {
             if (!Identifiers.isSameName(resolved.name(), definition.name())) {
                 return Optional.of(StaleNameException.createRenamedError(resolved.name()));
             }
+            return findReplacedColumn(resolved.listColumnNames(), _ -> true);
+        }
+
+        /**
+         * Returns an error if another column has one of {@code columnNames}, which a change has resolved by index.
+         *
+         * @param isEffective selects the reservations that count as if their column had the name
+         */
+        Optional<MergepoolException> findReplacedColumn(
+                List<String> columnNames, Predicate<ColumnNameReservation> isEffective) {
             List<Column> columns = definition.schema().columns();
-            List<Column> resolvedColumns = resolved.schema().columns();
-            for (int index = 0; index < resolvedColumns.size(); index++) {
-                String name = resolvedColumns.get(index).name();
-                boolean hasName = index < columns.size()
-                        && Identifiers.isSameName(columns.get(index).name(), name);
-                if (!hasName && resolvedColumns.get(index).isVisible() && ColumnNames.findColumn(columns, name) >= 0) {
+            Map<Integer, ColumnNameReservation> reservations = entry.getColumnNameReservationsMap();
+            for (int index = 0; index < columnNames.size(); index++) {
+                String name = columnNames.get(index);
+                if (!Column.isVisibleName(name)
+                        || (index < columns.size()
+                                && Identifiers.isSameName(columns.get(index).name(), name))) {
+                    continue;
+                }
+                Map<Integer, ColumnNameReservation> matches = Maps.filterValues(
+                        reservations, reservation -> Identifiers.isSameName(reservation.getName(), name));
+                if (ColumnNames.findColumn(columns, name) >= 0
+                        || (!matches.containsKey(index)
+                                && matches.values().stream().anyMatch(isEffective))) {
                     return Optional.of(
                             StaleNameException.createError("Column %s of table %s was replaced by another of that name"
-                                    .formatted(name, resolved.name())));
+                                    .formatted(name, definition.name())));
                 }
             }
             return Optional.empty();
+        }
+
+        /** Returns an error if an attempt has reported how much of the request with {@code requestHash} is applied. */
+        public Optional<MergepoolException> findRequestFence(long requestHash) {
+            return entry.getFencedRequestHashesList().contains(requestHash)
+                    ? Optional.of(StaleNameException.createError(
+                            "Table %s or one of its columns lost its name".formatted(definition.name())))
+                    : Optional.empty();
         }
 
         public List<ShardId> listShards() {

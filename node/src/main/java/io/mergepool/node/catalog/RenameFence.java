@@ -2,9 +2,11 @@ package io.mergepool.node.catalog;
 
 import com.google.common.collect.Lists;
 import io.mergepool.common.Identifiers;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.node.routing.ShardOwner;
 import io.mergepool.node.rpc.ShardErrors;
 import io.mergepool.protocol.BatchPiece;
+import io.mergepool.protocol.ColumnNameReservation;
 import io.mergepool.protocol.DirectAppend;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
@@ -13,23 +15,48 @@ import io.mergepool.protocol.ShardResult;
 import io.mergepool.protocol.ShardResults;
 import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.StaleNameException;
+import io.mergepool.shard.ledger.LedgerStates;
 import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * The owner's and the log leader's part of a rename, for operations whose sender has timed out or lost its lease and is no longer waited for. The
- * rename waits for those that run, and those that arrive after it are refused.
+ * The owner's and the log leader's part of a change of names, for operations whose sender has timed out or lost its lease and is no
+ * longer waited for. The change waits for those that run, and those that arrive after it are refused.
  */
 public record RenameFence(ShardOwner owner, Catalog catalog, RunningOperations operations) implements ShardOwner {
+    /** A change of rows, with the names that its sender has resolved. */
+    private record Change(long tableId, String tableName, List<String> columnNames, long requestHash) {
+        /** No change starts under a new name before every node has seen it coming, so any other name is an old one. */
+        Optional<MergepoolException> findRefusal(CatalogSnapshot snapshot) {
+            return snapshot.findTable(tableId)
+                    .flatMap(table -> Identifiers.isSameName(table.entry().getName(), tableName)
+                                    || Identifiers.isSameName(table.entry().getPreviousName(), tableName)
+                            ? table.findReplacedColumn(columnNames, ColumnNameReservation::getIsFenced)
+                                    .or(() -> table.findRequestFence(requestHash))
+                            : Optional.of(StaleNameException.createRenamedError(tableName)));
+        }
+    }
+
     @Override
     public CompletableFuture<ShardResults> executeOperations(ShardOperations request) {
-        return runOperation(
-                request.getTableId(),
-                () -> request.hasRequestId() && hasOutdatedName(request.getTableId(), request.getTableName())
-                        ? CompletableFuture.completedFuture(refuseOperations(request))
-                        : owner.executeOperations(request));
+        if (!request.hasRequestId()) {
+            return operations.runOperation(
+                    RunningOperations.selectTable(request.getTableId()),
+                    snapshot -> !snapshot.hasPendingRename(request.getTableId()),
+                    () -> owner.executeOperations(request));
+        }
+        return runChange(
+                new Change(
+                        request.getTableId(),
+                        request.getTableName(),
+                        request.getColumnNamesList(),
+                        LedgerStates.createRequest(request.getRequestId()).getRequestHash()),
+                () -> owner.executeOperations(request),
+                error -> refuseOperations(request, error));
     }
 
     /** Passes {@code request} to {@code leader}, except that a direct append under an old name is declined. */
@@ -39,33 +66,38 @@ public record RenameFence(ShardOwner owner, Catalog catalog, RunningOperations o
             return leader.apply(request);
         }
         DirectAppend append = request.getDirectAppend();
-        return runOperation(
-                append.getTableId(),
-                () -> hasOutdatedName(append.getTableId(), append.getTableName())
-                        ? CompletableFuture.completedFuture(LogResponse.newBuilder()
-                                .addAllDeclinedShardIndexes(
-                                        Lists.transform(append.getPiecesList(), BatchPiece::getShardIndex))
-                                .build())
-                        : leader.apply(request));
+        return runChange(
+                new Change(
+                        append.getTableId(),
+                        append.getTableName(),
+                        append.getColumnNamesList(),
+                        append.getProducer().getRequestHash()),
+                () -> leader.apply(request),
+                _ -> LogResponse.newBuilder()
+                        .addAllDeclinedShardIndexes(Lists.transform(append.getPiecesList(), BatchPiece::getShardIndex))
+                        .build());
     }
 
-    private <T> CompletableFuture<T> runOperation(long tableId, Supplier<CompletableFuture<T>> start) {
+    private <T> CompletableFuture<T> runChange(
+            Change change, Supplier<CompletableFuture<T>> start, Function<MergepoolException, T> refusal) {
         return operations.runOperation(
-                RunningOperations.selectTable(tableId), snapshot -> !snapshot.hasPendingRename(tableId), start);
+                RunningOperations.selectTable(change.tableId()),
+                snapshot -> !snapshot.hasPendingRename(change.tableId())
+                        && change.findRefusal(snapshot).isEmpty(),
+                () -> change.findRefusal(catalog.getSnapshot())
+                        .map(error -> CompletableFuture.completedFuture(refusal.apply(error)))
+                        .orElseGet(start));
     }
 
-    /** No change starts under a new name before every node has seen it, so a name that differs here is an old one. */
-    private boolean hasOutdatedName(long tableId, String tableName) {
-        return catalog.getSnapshot()
-                .findTable(tableId)
-                .filter(table -> !table.entry().hasPendingRenameId()
-                        && !Identifiers.isSameName(table.entry().getName(), tableName))
-                .isPresent();
-    }
-
-    private static ShardResults refuseOperations(ShardOperations request) {
-        ShardResult refusal = ShardErrors.createResult(
-                ShardOutcome.requireRepeat(StaleNameException.createRenamedError(request.getTableName())));
+    /** A node without a lease may have missed the change that gave the sender its names, so its refusal is not final. */
+    private ShardResults refuseOperations(ShardOperations request, MergepoolException error) {
+        ShardResult refusal;
+        try {
+            catalog.checkLease();
+            refusal = ShardErrors.createResult(ShardOutcome.requireRepeat(error));
+        } catch (MergepoolException leaseError) {
+            refusal = ShardErrors.createResult(leaseError);
+        }
         return ShardResults.newBuilder()
                 .setCallId(request.getCallId())
                 .addAllResults(Collections.nCopies(request.getOperationsCount(), refusal))

@@ -9,11 +9,13 @@ import io.mergepool.format.Column;
 import io.mergepool.format.TableSchema;
 import io.mergepool.protocol.CatalogTable;
 import io.mergepool.protocol.ColumnMessage;
+import io.mergepool.protocol.ColumnNameReservation;
 import io.mergepool.protocol.SchemaMessage;
 import io.mergepool.protocol.TableAlteration;
 import io.mergepool.query.value.ColumnNames;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -69,6 +71,32 @@ final class TableAlterations {
         TableSchema.fromMessage(entry.getSchema());
     }
 
+    /**
+     * Reserves the name that an ADD COLUMN or RENAME COLUMN gives, or throws the error that applying it would.
+     *
+     * @param isFenced whether the senders have ended the changes that use the name for another column
+     */
+    static void reserveName(
+            CatalogSnapshot catalog, CatalogTable.Builder entry, TableAlteration alteration, boolean isFenced) {
+        int columnIndex = alteration.hasAddedColumn()
+                ? entry.getReservedColumnIndexesOrThrow(alteration.getAlterationId())
+                : alteration.getRenamedColumnIndex();
+        CatalogTable.Builder altered = entry.clone();
+        applyAlteration(catalog, altered, alteration);
+        ColumnNameReservation previous =
+                entry.getColumnNameReservationsOrDefault(columnIndex, ColumnNameReservation.getDefaultInstance());
+        if (columnIndex < altered.getColumnNamesCount()
+                && altered.getColumnNames(columnIndex).equals(alteration.getNewName())
+                && (isFenced || !previous.getName().equals(alteration.getNewName()))) {
+            entry.putColumnNameReservations(
+                    columnIndex,
+                    ColumnNameReservation.newBuilder()
+                            .setName(alteration.getNewName())
+                            .setIsFenced(isFenced)
+                            .build());
+        }
+    }
+
     /** Applies {@code alteration}, which the entry must not have yet. For ADD COLUMN, every shard must have the reserved column. */
     static void applyAlteration(CatalogSnapshot catalog, CatalogTable.Builder entry, TableAlteration alteration) {
         String newName = alteration.getNewName();
@@ -98,7 +126,7 @@ final class TableAlterations {
                     throw new MergepoolException(ErrorCode.ALREADY_EXISTS, "Table " + newName + " already exists");
                 }
                 if (!Identifiers.isSameName(entry.getName(), newName)) {
-                    entry.setPendingRenameId(alteration.getAlterationId());
+                    entry.setPendingRenameId(alteration.getAlterationId()).setPreviousName(entry.getName());
                 }
                 entry.setName(newName);
             }
@@ -114,10 +142,9 @@ final class TableAlterations {
     }
 
     private static void markApplied(CatalogTable.Builder entry, TableAlteration alteration) {
-        List<Long> ids = List.copyOf(entry.getAlterationIdsList());
-        entry.clearAlterationIds()
-                .addAllAlterationIds(ids.subList(Math.max(0, ids.size() + 1 - RETAINED_ALTERATION_COUNT), ids.size()))
-                .addAlterationIds(alteration.getAlterationId());
+        List<Long> ids = LatestIds.appendId(
+                entry.getAlterationIdsList(), alteration.getAlterationId(), RETAINED_ALTERATION_COUNT);
+        entry.clearAlterationIds().addAllAlterationIds(ids);
     }
 
     /** Returns whether the column still has the name that the statement resolved. If not, that is an error without IF EXISTS. */
@@ -159,5 +186,10 @@ final class TableAlterations {
         entry.addAllColumnNames(Collections.nCopies(
                 Math.max(0, columnIndex + 1 - listNames(entry).size()), ""));
         entry.setColumnNames(columnIndex, name);
+        Map.copyOf(entry.getColumnNameReservationsMap()).forEach((reservedIndex, reservation) -> {
+            if (reservedIndex == columnIndex || Identifiers.isSameName(reservation.getName(), name)) {
+                entry.removeColumnNameReservations(reservedIndex);
+            }
+        });
     }
 }

@@ -7,9 +7,11 @@ import io.mergepool.node.routing.Peers;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.CatalogTable;
 import io.mergepool.protocol.CatalogTableOrBuilder;
+import io.mergepool.protocol.GroupCatalog;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * Ends the state between a table's two names, in which operations that began under the old name finish and none starts. A
@@ -36,15 +38,20 @@ final class TableRenames {
 
     /** Any number of nodes may finish one rename at once. */
     void finishRename(CatalogTable renamed) {
-        // The first round ends the senders' operations. The second ends those that owners still run for a failed
-        // sender.
+        // The first round ends the senders' operations. In the second, owners refuse the previous name, and end what
+        // they still run for a failed sender.
         barrier.awaitConfirmations(RunningOperations.selectTable(renamed.getTableId()));
+        catalog.applyUpdate(
+                renamed.getTenantName(),
+                (_, builder) -> selectPending(builder, renamed).forEach(CatalogTable.Builder::clearPreviousName));
         barrier.awaitConfirmations(RunningOperations.selectTable(renamed.getTableId()));
         peers.publishUpdate(
                 renamed.getTenantName(),
-                (_, builder) -> builder.getTablesBuilderList().stream()
-                        .filter(entry -> isPending(entry, renamed))
-                        .forEach(CatalogTable.Builder::clearPendingRenameId));
+                (_, builder) -> selectPending(builder, renamed).forEach(CatalogTable.Builder::clearPendingRenameId));
+    }
+
+    private static Stream<CatalogTable.Builder> selectPending(GroupCatalog.Builder catalog, CatalogTable renamed) {
+        return catalog.getTablesBuilderList().stream().filter(entry -> isPending(entry, renamed));
     }
 
     /** Throws UNAVAILABLE if the rename is still pending after {@link Futures#REQUEST_TIMEOUT}. */

@@ -45,6 +45,8 @@ public final class Tables {
     /** A column in the catalog, in the manifests and in the decoded schema. */
     private static final long COLUMN_BYTES = 512;
 
+    private static final int RETAINED_REQUEST_FENCE_COUNT = 256;
+
     private static final Duration DROP_POLL_INTERVAL = Duration.ofMillis(20);
 
     private final Catalog catalog;
@@ -188,6 +190,20 @@ public final class Tables {
         barrier.awaitConfirmations(RunningOperations.selectTable(tableId));
     }
 
+    /** Blocks until no node runs or starts the request with {@code requestHash} on {@code table}, under any name. */
+    public void fenceRequest(TableDefinition table, long requestHash) {
+        catalog.applyUpdate(
+                table.tenantName(),
+                (_, builder) -> findEntry(builder, table.tableId())
+                        .filter(entry -> !entry.getFencedRequestHashesList().contains(requestHash))
+                        .ifPresent(entry -> {
+                            List<Long> hashes = LatestIds.appendId(
+                                    entry.getFencedRequestHashesList(), requestHash, RETAINED_REQUEST_FENCE_COUNT);
+                            entry.clearFencedRequestHashes().addAllFencedRequestHashes(hashes);
+                        }));
+        awaitOutdatedChanges(table.tableId());
+    }
+
     public long readCatalogVersion(TableDefinition table) {
         CatalogSnapshot snapshot = catalog.readSnapshot();
         var _ = snapshot.getActiveTable(table);
@@ -238,6 +254,7 @@ public final class Tables {
 
     /**
      * Applies {@code alteration} once. A column becomes visible only after every shard has it, so no shard receives a wider row than its schema.
+     * It gets a name only after the senders, and then the owners, have ended the changes that use that name for another column.
      *
      * @param shardExtender gives all shards of a table the schema of its entry
      */
@@ -260,10 +277,22 @@ public final class Tables {
                         "columns",
                         otherColumnCount + entry.getSchema().getColumnsCount(),
                         MAX_COLUMNS_PER_TENANT);
+                if (!TableAlterations.isApplied(entry, alteration)) {
+                    TableAlterations.reserveName(current, entry, alteration, false);
+                }
             });
             barrier.awaitConfirmations(scope);
             if (table.entry().containsReservedColumnIndexes(alteration.getAlterationId())) {
                 shardExtender.accept(table);
+                var _ = updateEntry.apply(
+                        (current, entry) -> TableAlterations.reserveName(current, entry, alteration, true));
+                barrier.awaitConfirmations(scope);
+            }
+        } else if (alteration.hasRenamedColumnIndex()) {
+            for (boolean isFenced : List.of(false, true)) {
+                var _ = updateEntry.apply(
+                        (current, entry) -> TableAlterations.reserveName(current, entry, alteration, isFenced));
+                barrier.awaitConfirmations(scope);
             }
         } else if (alteration.getRenamesTable()) {
             // A rename that cannot finish blocks the table, so it does not start while a node is unreachable.

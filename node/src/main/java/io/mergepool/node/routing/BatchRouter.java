@@ -166,6 +166,7 @@ public final class BatchRouter {
             DirectAppend append = DirectAppend.newBuilder()
                     .setTableId(table.tableId())
                     .setTableName(table.name())
+                    .addAllColumnNames(table.listColumnNames())
                     .setProducer(request)
                     .addAllPieces(pieces)
                     .build();

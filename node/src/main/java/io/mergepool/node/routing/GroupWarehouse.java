@@ -3,6 +3,7 @@ package io.mergepool.node.routing;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
@@ -27,6 +28,7 @@ import io.mergepool.query.StaleNameException;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.TenantAccess;
 import io.mergepool.query.Warehouse;
+import io.mergepool.shard.ledger.LedgerStates;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +40,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +58,7 @@ public final class GroupWarehouse implements Warehouse {
     private final RunningOperations operations;
     private final ProducerPool producers;
     private final TenantCredential caller;
+    private final List<Long> initialFenceIds;
 
     /** Creates a warehouse without a caller, which only authenticates. */
     public GroupWarehouse(
@@ -72,6 +76,7 @@ public final class GroupWarehouse implements Warehouse {
         this.operations = operations;
         this.producers = new ProducerPool();
         this.caller = TenantCredential.NONE;
+        this.initialFenceIds = List.of();
     }
 
     private GroupWarehouse(GroupWarehouse shared, TenantCredential caller) {
@@ -83,6 +88,7 @@ public final class GroupWarehouse implements Warehouse {
         this.operations = shared.operations;
         this.producers = shared.producers;
         this.caller = caller;
+        this.initialFenceIds = DefinitionRequest.listFenceIds(catalog.getSnapshot(), caller.tenantName());
     }
 
     @Override
@@ -97,18 +103,31 @@ public final class GroupWarehouse implements Warehouse {
         return result;
     }
 
-    /** Starts {@code change} if the token and the names of {@code table} are current. A change of those names waits for it. */
-    private <T> CompletableFuture<T> changeRows(TableDefinition table, Supplier<CompletableFuture<T>> change) {
+    private DefinitionRequest createDefinitionRequest(long definitionId) {
+        return new DefinitionRequest(caller, definitionId, initialFenceIds);
+    }
+
+    /**
+     * Starts {@code change} if the token and the names of {@code table} are current, and {@code requestId} is not fenced. A change of
+     * those names, and such a fence, waits for it.
+     */
+    private <T> CompletableFuture<T> changeRows(
+            TableDefinition table, @Nullable RequestId requestId, Supplier<CompletableFuture<T>> change) {
+        Function<CatalogSnapshot.Table, Optional<MergepoolException>> refusalFinder =
+                current -> current.findStaleName(table)
+                        .or(() -> Optional.ofNullable(requestId)
+                                .map(GroupWarehouse::hashRequest)
+                                .flatMap(current::findRequestFence));
         return operations.runOperation(
                 RunningOperations.selectTable(table.tableId()),
                 snapshot -> snapshot.findTable(table.tableId())
-                        .flatMap(current -> current.findStaleName(table))
+                        .flatMap(refusalFinder)
                         .isEmpty(),
                 () -> {
                     catalog.checkLease();
                     CatalogSnapshot snapshot = catalog.getSnapshot();
                     caller.checkToken(snapshot);
-                    snapshot.getActiveTable(table).findStaleName(table).ifPresent(error -> {
+                    refusalFinder.apply(snapshot.getActiveTable(table)).ifPresent(error -> {
                         throw error;
                     });
                     if (snapshot.hasPendingRename(table.tableId())) {
@@ -119,9 +138,14 @@ public final class GroupWarehouse implements Warehouse {
                 });
     }
 
+    private static long hashRequest(RequestId requestId) {
+        return LedgerStates.createRequest(requestId).getRequestHash();
+    }
+
     private <T> CompletableFuture<T> runStatementOperation(
-            TableDefinition table, Supplier<CompletableFuture<T>> change) {
-        return new OutageTimeout(LEASE_CHECK_INTERVAL, catalog::checkLease).limitWait(changeRows(table, change));
+            TableDefinition table, @Nullable RequestId requestId, Supplier<CompletableFuture<T>> change) {
+        return new OutageTimeout(LEASE_CHECK_INTERVAL, catalog::checkLease)
+                .limitWait(changeRows(table, requestId, change));
     }
 
     @Override
@@ -139,13 +163,13 @@ public final class GroupWarehouse implements Warehouse {
             OptionalInt shardCount,
             int retentionDays) {
         tables.createTable(
-                new DefinitionRequest(caller, definitionId), tableName, tableId, schema, shardCount, retentionDays);
+                createDefinitionRequest(definitionId), tableName, tableId, schema, shardCount, retentionDays);
     }
 
     @Override
     public void alterTable(long definitionId, long tableId, String tableName, TableAlteration alteration) {
         tables.alterTable(
-                new DefinitionRequest(caller, definitionId),
+                createDefinitionRequest(definitionId),
                 tableId,
                 tableName,
                 alteration,
@@ -163,7 +187,7 @@ public final class GroupWarehouse implements Warehouse {
 
     @Override
     public void dropTable(long definitionId, long tableId, String tableName) {
-        tables.dropTable(new DefinitionRequest(caller, definitionId), tableId, tableName);
+        tables.dropTable(createDefinitionRequest(definitionId), tableId, tableName);
     }
 
     @Override
@@ -178,7 +202,7 @@ public final class GroupWarehouse implements Warehouse {
 
     @Override
     public CompletableFuture<Void> write(TableDefinition table, RowBatch rows, @Nullable RequestId clientRequestId) {
-        return changeRows(table, () -> {
+        return changeRows(table, clientRequestId, () -> {
             KeyCodec keyCodec = catalog.getSnapshot().getActiveTable(table).keyCodec();
             SortedMap<Integer, byte[]> rowsByShard = BatchCodec.encodeByShard(rows, keyCodec, table.shardCount());
             if (clientRequestId != null) {
@@ -198,12 +222,12 @@ public final class GroupWarehouse implements Warehouse {
 
     @Override
     public void setRetention(long definitionId, long tableId, String tableName, int dayCount, long catalogVersion) {
-        tables.setRetention(new DefinitionRequest(caller, definitionId), tableId, tableName, dayCount, catalogVersion);
+        tables.setRetention(createDefinitionRequest(definitionId), tableId, tableName, dayCount, catalogVersion);
     }
 
     @Override
     public void fenceDefinition(long definitionId) {
-        tables.fenceDefinition(new DefinitionRequest(caller, definitionId));
+        tables.fenceDefinition(createDefinitionRequest(definitionId));
     }
 
     @Override
@@ -213,6 +237,7 @@ public final class GroupWarehouse implements Warehouse {
                 IntStream.range(0, table.shardCount()).boxed().toList();
         return runStatementOperation(
                         table,
+                        requestId,
                         () -> router.executeOperations(
                                 table,
                                 copyOperation(ShardOperation.newBuilder().setDroppedPartitions(range), shardIndexes),
@@ -225,6 +250,7 @@ public final class GroupWarehouse implements Warehouse {
             TableDefinition table, Map<Integer, ByteString> mutationsByShard, @Nullable RequestId requestId) {
         return runStatementOperation(
                         table,
+                        requestId,
                         () -> router.collectResults(
                                 table, listOperations(mutationsByShard, ShardOperation.Builder::setCheck), requestId))
                 .thenAccept(results -> ShardOutcome.checkOutcomes(
@@ -236,6 +262,7 @@ public final class GroupWarehouse implements Warehouse {
             TableDefinition table, Map<Integer, ByteString> mutationsByShard, boolean isChecked, RequestId requestId) {
         return runStatementOperation(
                         table,
+                        requestId,
                         () -> router.collectResults(
                                 table,
                                 listOperations(
@@ -251,6 +278,18 @@ public final class GroupWarehouse implements Warehouse {
     public CompletableFuture<Map<Integer, ShardOutcome>> findOutcomes(
             TableDefinition table, Set<Integer> shardIndexes, RequestId requestId) {
         tables.awaitOutdatedChanges(table.tableId());
+        Map<Integer, ShardOutcome> outcomes =
+                readOutcomes(table, shardIndexes, requestId).join();
+        if (outcomes.values().stream().allMatch(ShardOutcome::isComplete)) {
+            return CompletableFuture.completedFuture(outcomes);
+        }
+        // Otherwise another attempt would continue if the lost name returned.
+        tables.fenceRequest(table, hashRequest(requestId));
+        return readOutcomes(table, shardIndexes, requestId);
+    }
+
+    private CompletableFuture<Map<Integer, ShardOutcome>> readOutcomes(
+            TableDefinition table, Set<Integer> shardIndexes, RequestId requestId) {
         return router.executeOperations(
                         table,
                         copyOperation(

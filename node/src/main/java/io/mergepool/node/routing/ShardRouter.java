@@ -100,7 +100,7 @@ public final class ShardRouter {
         ShardOperations.Builder template =
                 ShardOperations.newBuilder().setTableId(table.tableId()).setTableName(table.name());
         if (requestId != null) {
-            template.setRequestId(requestId);
+            template.setRequestId(requestId).addAllColumnNames(table.listColumnNames());
         }
         int maxBytes = operations.stream()
                 .mapToInt(ShardRouter::countMutationBytes)

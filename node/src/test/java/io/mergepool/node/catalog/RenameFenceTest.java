@@ -2,60 +2,164 @@ package io.mergepool.node.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ThreadEventLoop;
+import io.mergepool.format.Column;
+import io.mergepool.protocol.BatchPiece;
 import io.mergepool.protocol.CatalogTable;
+import io.mergepool.protocol.ColumnNameReservation;
+import io.mergepool.protocol.DirectAppend;
+import io.mergepool.protocol.LogRequest;
+import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardOperation;
 import io.mergepool.protocol.ShardOperations;
+import io.mergepool.protocol.ShardResult;
 import io.mergepool.protocol.ShardResults;
+import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.sql.parse.SqlParser;
 import io.mergepool.sql.parse.StatementSyntax;
 import io.mergepool.store.InMemoryObjectStore;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class RenameFenceTest {
     @AutoClose
     private final ThreadEventLoop loop = new ThreadEventLoop("catalog", Throwable::printStackTrace);
 
-    @Test
-    void awaitsOperationDuringRenameAndRefusesOldNameAfterIt() {
-        Catalog catalog = new Catalog("g", new InMemoryObjectStore(), loop);
-        RunningOperations operations = new RunningOperations();
-        CompletableFuture<ShardResults> ownerResults = new CompletableFuture<>();
-        RenameFence fence = new RenameFence(_ -> ownerResults, catalog, operations);
+    private final Catalog catalog = new Catalog("g", new InMemoryObjectStore(), loop);
+    private final RunningOperations operations = new RunningOperations();
+    private final CompletableFuture<ShardResults> ownerResults = new CompletableFuture<>();
+    private final RenameFence fence = new RenameFence(_ -> ownerResults, catalog, operations);
+
+    @BeforeEach
+    void createTable() {
         StatementSyntax.CreateTable creation = (StatementSyntax.CreateTable)
-                SqlParser.parseStatement("CREATE TABLE t (k INT PRIMARY KEY)").syntax();
-        CatalogSnapshot pending = catalog.applyUpdate(
+                SqlParser.parseStatement("CREATE TABLE t (k INT PRIMARY KEY, state INT, new_state INT)")
+                        .syntax();
+        catalog.applyUpdate(
                 null,
                 (_, builder) -> builder.addTables(CatalogTable.newBuilder()
                         .setTableId(1)
                         .setName("live")
-                        .setSchema(creation.schema().toMessage())
-                        .setPendingRenameId(7)));
+                        .setSchema(creation.schema().toMessage())));
+        catalog.enableLookups(() -> true);
+    }
 
-        CompletableFuture<ShardResults> running = fence.executeOperations(createRequest("staging"));
-        CompletableFuture<Void> confirmation = operations.awaitOutdatedOperations(_ -> true, pending);
+    @Test
+    void awaitsOperationDuringRenameAndRefusesOldNameAfterIt() {
+        CatalogSnapshot pending =
+                updateEntry(entry -> entry.setPendingRenameId(7).setPreviousName("staging"));
+
+        assertAwaited(fence.executeOperations(createRequest("staging")), pending);
+        updateEntry(entry -> entry.clearPreviousName().clearPendingRenameId());
+
+        assertRefused(ErrorCode.PARTLY_APPLIED, createRequest("staging"));
+        assertAccepted(createRequest("LIVE"));
+    }
+
+    @Test
+    void refusesOlderNameDuringRenameAndPreviousNameInItsSecondRound() {
+        ownerResults.complete(ShardResults.getDefaultInstance());
+
+        updateEntry(entry -> entry.setPendingRenameId(7).setPreviousName("staging"));
+        assertRefused(ErrorCode.PARTLY_APPLIED, createRequest("first"));
+        updateEntry(CatalogTable.Builder::clearPreviousName);
+        assertRefused(ErrorCode.PARTLY_APPLIED, createRequest("staging"));
+    }
+
+    @Test
+    void awaitsAndRefusesColumnNameOnceItsReservationIsFenced() {
+        ShardOperations request = createRequest("live", "k", "state");
+        updateEntry(entry -> entry.addAllColumnNames(List.of("k", "old_state", "new_state")));
+        reserveName(false);
+
+        assertAwaited(fence.executeOperations(request), reserveName(true));
+
+        assertRefused(ErrorCode.PARTLY_APPLIED, request);
+        assertAccepted(createRequest("live", "k", Column.createHiddenName(1), "state"));
+        updateEntry(entry -> entry.clearColumnNameReservations().setColumnNames(2, "state"));
+        assertRefused(ErrorCode.PARTLY_APPLIED, request);
+        assertAccepted(createRequest("live", "k", Column.createHiddenName(1), "new_state"));
+    }
+
+    @Test
+    void leaderDeclinesAppendWithReplacedColumn() {
+        updateEntry(entry -> entry.addAllColumnNames(List.of("k", "old_state", "state")));
+        LogRequest request = LogRequest.newBuilder()
+                .setDirectAppend(DirectAppend.newBuilder()
+                        .setTableId(1)
+                        .setTableName("live")
+                        .addAllColumnNames(List.of("k", "state"))
+                        .addPieces(BatchPiece.newBuilder().setShardIndex(3)))
+                .build();
+
+        assertThat(fence.handleLogRequest(
+                                request, _ -> CompletableFuture.completedFuture(LogResponse.getDefaultInstance()))
+                        .join()
+                        .getDeclinedShardIndexesList())
+                .containsExactly(3);
+    }
+
+    @Test
+    void awaitsAndRefusesFencedRequest() {
+        ShardOperations request = createRequest("live");
+        long requestHash = LedgerStates.createRequest(request.getRequestId()).getRequestHash();
+
+        assertAwaited(
+                fence.executeOperations(request), updateEntry(entry -> entry.addFencedRequestHashes(requestHash)));
+
+        assertRefused(ErrorCode.PARTLY_APPLIED, request);
+    }
+
+    @Test
+    void refusalWithoutLeaseIsNotFinal() {
+        ownerResults.complete(ShardResults.getDefaultInstance());
+        catalog.enableLookups(() -> false);
+
+        assertRefused(ErrorCode.UNAVAILABLE, createRequest("newer_name"));
+    }
+
+    private CatalogSnapshot updateEntry(Consumer<CatalogTable.Builder> change) {
+        return catalog.applyUpdate(null, (_, builder) -> change.accept(builder.getTablesBuilder(0)));
+    }
+
+    private CatalogSnapshot reserveName(boolean isFenced) {
+        return updateEntry(entry -> entry.putColumnNameReservations(
+                2,
+                ColumnNameReservation.newBuilder()
+                        .setName("state")
+                        .setIsFenced(isFenced)
+                        .build()));
+    }
+
+    private void assertAwaited(CompletableFuture<ShardResults> running, CatalogSnapshot snapshot) {
+        CompletableFuture<Void> confirmation = operations.awaitOutdatedOperations(_ -> true, snapshot);
         assertThat(confirmation).isNotDone();
         ownerResults.complete(ShardResults.getDefaultInstance());
         assertThat(confirmation).isDone();
         assertThat(running.join().getResultsList()).isEmpty();
-        catalog.applyUpdate(null, (_, builder) -> builder.getTablesBuilder(0).clearPendingRenameId());
-
-        assertThat(fence.executeOperations(createRequest("staging"))
-                        .join()
-                        .getResults(0)
-                        .getErrorCode())
-                .isEqualTo("PARTLY_APPLIED");
-        assertThat(fence.executeOperations(createRequest("LIVE")).join().getResultsList())
-                .isEmpty();
     }
 
-    private static ShardOperations createRequest(String tableName) {
+    private void assertAccepted(ShardOperations request) {
+        assertThat(fence.executeOperations(request).join().getResultsList()).isEmpty();
+    }
+
+    private void assertRefused(ErrorCode expectedCode, ShardOperations request) {
+        assertThat(fence.executeOperations(request).join().getResultsList())
+                .extracting(ShardResult::getErrorCode)
+                .containsExactly(expectedCode.name());
+    }
+
+    private static ShardOperations createRequest(String tableName, String... columnNames) {
         return ShardOperations.newBuilder()
                 .setTableId(1)
                 .setTableName(tableName)
+                .addAllColumnNames(List.of(columnNames))
                 .setRequestId(RequestId.getDefaultInstance())
                 .addOperations(ShardOperation.getDefaultInstance())
                 .build();
