@@ -39,6 +39,10 @@ class SelectTest {
         server.executeUpdate(
                 "CREATE TABLE parcels (id INT PRIMARY KEY, weight DOUBLE, street VARCHAR, quantity BIGINT)");
         server.executeUpdate("INSERT INTO parcels VALUES (1, 2.5, 'Hauptstraße', NULL)");
+        server.executeUpdate("CREATE TABLE extremes (id INT PRIMARY KEY, n BIGINT, x DOUBLE)");
+        server.executeUpdate("""
+                INSERT INTO extremes VALUES (1, -9223372036854775808, '-Infinity'), (2, 1800000000000000001, 1),
+                (3, 9223372036854775807, 'Infinity'), (4, NULL, 'NaN')""");
     }
 
     @ParameterizedTest
@@ -428,6 +432,66 @@ class SelectTest {
                             () -> server.queryRows("SELECT " + expression + " FROM balances", longAmount), expression)
                     .hasMessageContaining("limit of 38 digits");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"nullif(%s, 2)", "nullif('%s', 2)", "%s IN ('1.5', 2)", "'%s' IN (%1$s, 2)"})
+    void decimalOfMoreThan38DigitsIsNotReplacedByAnotherValue(String expression) {
+        for (String number : List.of("1." + "0".repeat(40) + "1", "1" + "0".repeat(40))) {
+            assertThatThrownBy(() -> server.queryRows("SELECT " + expression.formatted(number)))
+                    .hasMessageContaining("limit of 38 digits");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", quoteCharacter = '~', textBlock = """
+            '1800000000000000001' IN (n, x) => true
+            '1800000000000000002' IN (n, x) => false
+            '1' IN (n, x) => true
+            1800000000000000001.00000000000000000000001 IN (n, x) => false
+            1800000000000000001.00000000000000000000001 IN (n, NULL) => null
+            """)
+    void untypedOperandOfInIsComparedInTypeOfEachElement(String condition, String expected) throws Exception {
+        assertThat(server.queryText("SELECT " + condition + " FROM extremes WHERE id = 2"))
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            nullif(3, 1.0) / id => 1.5
+            7 / nullif(id, 0.0) => 3.5
+            7 / nullif(id, x) => 3.5
+            7 / nullif(id, 100000000000000000000000000000000000000001) => 3.5
+            7 / nullif(id, 0) => 3.0
+            7 / nullif(id, 2.0) => null
+            nullif(id, n) * 2000000000 => 4.0E9
+            nullif(n, 0.00000000000000000000000000000001) % 10 => 1.0
+            round(7) / id => 3.5
+            round(id, 1) / 4 => 0.5
+            trunc(id) / 4 => 0.5
+            sign(id) / 2 => 0.5
+            """)
+    void functionOfIntegerIsPromotedAsInPostgresql(String expression, String expected) throws Exception {
+        assertThat(server.queryText("SELECT CAST(" + expression + " AS DOUBLE) FROM extremes WHERE id = 2"))
+                .isEqualTo(expected);
+    }
+
+    /** The expected counts are those of PostgreSQL 15. */
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", quoteCharacter = '~', textBlock = """
+            n RANGE BETWEEN 1 PRECEDING AND 1 FOLLOWING => 1;1;1;1
+            n RANGE BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING => 3;2;1;1
+            n DESC RANGE BETWEEN 1 FOLLOWING AND 2 FOLLOWING => 0;0;0;1
+            n DESC NULLS LAST RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING => 2;1;0;4
+            n NULLS FIRST RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING => 1;2;3;1
+            id RANGE BETWEEN CURRENT ROW AND 9223372036854775807 FOLLOWING => 4;3;2;1
+            x RANGE BETWEEN 'Infinity' PRECEDING AND 'Infinity' FOLLOWING => 3;3;3;1
+            x DESC RANGE BETWEEN 'Infinity' PRECEDING AND 'Infinity' FOLLOWING => 3;3;3;1
+            x RANGE BETWEEN 'Infinity' PRECEDING AND 'Infinity' PRECEDING => 1;1;3;1
+            """)
+    void rangeFrameExtendsBeyondLimitsOfType(String window, String expectedRows) throws Exception {
+        assertThat(server.queryText("SELECT count(*) OVER (ORDER BY " + window + ") FROM extremes ORDER BY id"))
+                .isEqualTo(expectedRows);
     }
 
     @Test

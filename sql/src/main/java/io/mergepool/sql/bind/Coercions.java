@@ -217,6 +217,14 @@ final class Coercions {
         }
     }
 
+    /** Refuses a number that a comparison with an exact type would replace, where its own value is needed too. */
+    static void checkRepresentable(Operand operand) {
+        if (operand instanceof Operand.Untyped untyped
+                && (untyped.value() instanceof String || untyped.value() instanceof BigDecimal)) {
+            readValue(untyped.value(), UNCONSTRAINED_DECIMAL, Usage.TERM);
+        }
+    }
+
     Expression requireNumber(Operand operand, String description) {
         checkNotOversized(operand);
         Expression expression = resolveOperand(operand, ColumnType.DOUBLE, Usage.TERM);

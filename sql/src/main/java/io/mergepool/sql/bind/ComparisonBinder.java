@@ -129,14 +129,22 @@ final class ComparisonBinder {
                                 "IN")
                         .getFirst())
                 : operand;
+        if (candidates.stream().anyMatch(Operand::isExactNumeric)
+                && candidates.stream()
+                        .anyMatch(candidate -> candidate.findType() == null && !candidate.isUntypedNull())) {
+            Coercions.checkRepresentable(operand);
+        }
+        boolean isDouble = ColumnType.DOUBLE.equals(resolved.findType());
         List<Expression> disjuncts = new ArrayList<>();
         Set<Expression> listArguments = new LinkedHashSet<>();
         for (Operand candidate : candidates) {
-            Constant constant = comparison == ScalarFunction.EQUAL ? findListElement(resolved, candidate) : null;
+            // A DOUBLE among the candidates must not round an untyped operand for the exact ones.
+            Operand comparand = isDouble && candidate.isExactNumeric() ? operand : resolved;
+            Constant constant = comparison == ScalarFunction.EQUAL ? findListElement(comparand, candidate) : null;
             if (constant != null) {
                 listArguments.add(constant);
             } else {
-                disjuncts.add(bindComparison(comparison, context.countCopy(resolved), candidate));
+                disjuncts.add(bindComparison(comparison, context.countCopy(comparand), candidate));
             }
         }
         if (!listArguments.isEmpty()) {

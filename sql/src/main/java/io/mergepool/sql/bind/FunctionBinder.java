@@ -9,19 +9,18 @@ import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 import static io.mergepool.query.value.SqlErrors.createUnsupported;
 
 import io.mergepool.format.ColumnType;
-import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.Constant;
 import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.expression.TimeField;
+import io.mergepool.query.value.Casts;
 import io.mergepool.query.value.SqlErrors;
 import io.mergepool.sql.parse.ExpressionSyntax;
 import io.mergepool.sql.relation.Calls;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /** Binds one call of a scalar function by its name. Only what is listed here can run. */
 final class FunctionBinder {
@@ -58,11 +57,8 @@ final class FunctionBinder {
             case "greatest" -> bindChoice(ScalarFunction.GREATEST);
             case "least" -> bindChoice(ScalarFunction.LEAST);
             case "nullif" -> bindNullIf();
-            case "abs" -> bindNumeric(ScalarFunction.ABS, type -> type);
-            case "sign" ->
-                bindNumeric(
-                        ScalarFunction.SIGN,
-                        type -> type.kind() == TypeKind.DECIMAL ? ColumnType.createDecimal(1, 0) : type);
+            case "abs" -> bindAbsoluteValue();
+            case "sign" -> bindSign();
             case "round" -> bindRounding(ScalarFunction.ROUND, 2);
             case "trunc", "truncate" -> bindRounding(ScalarFunction.TRUNCATE, 2);
             case "floor" -> bindRounding(ScalarFunction.FLOOR, 1);
@@ -174,26 +170,53 @@ final class FunctionBinder {
     }
 
     private Expression bindNullIf() {
-        Expression value = coercions
-                .resolveTogether(getOperands(2), VARCHAR, Coercions.Usage.COMPARISON, name)
-                .getFirst();
+        List<Expression> sides = coercions.resolveTogether(getOperands(2), VARCHAR, Coercions.Usage.COMPARISON, name);
+        Expression value = sides.getFirst();
         Expression isEqual = new ComparisonBinder(context)
                 .bindComparison(ScalarFunction.EQUAL, context.countCopy(Operand.of(value)), operands.getLast());
-        return Calls.createCall(ScalarFunction.CASE, value.type(), isEqual, new Constant(null, value.type()), value);
+        if (operands.getLast().isExactNumeric()) {
+            Coercions.checkRepresentable(operands.getFirst());
+        }
+        Expression result = Casts.isExactNumeric(value.type())
+                ? promoteNumber(value, sides.getLast().type())
+                : value;
+        return Calls.createCall(ScalarFunction.CASE, result.type(), isEqual, new Constant(null, result.type()), result);
     }
 
-    private Expression bindNumeric(ScalarFunction function, UnaryOperator<ColumnType> typeRule) {
+    /** Converts the first argument of nullif to the kind of {@code secondType}, if that is the wider one. */
+    private Expression promoteNumber(Expression number, ColumnType secondType) {
+        return switch (secondType.kind()) {
+            case BIGINT -> number.type().equals(INT) ? Calls.createCast(number, BIGINT) : number;
+            case DECIMAL -> ArithmeticBinder.toDecimal(number);
+            // An untyped argument is a DOUBLE here only if no DECIMAL holds it.
+            case DOUBLE ->
+                operands.getLast() instanceof Operand.Untyped
+                        ? ArithmeticBinder.toDecimal(number)
+                        : Calls.createCast(number, DOUBLE);
+            default -> number;
+        };
+    }
+
+    private Expression bindSign() {
+        Expression number =
+                convertExactToDecimal(coercions.requireNumber(getOperands(1).getFirst(), name));
+        return Calls.createCall(
+                ScalarFunction.SIGN, number.type().equals(DOUBLE) ? DOUBLE : ColumnType.createDecimal(1, 0), number);
+    }
+
+    /** PostgreSQL and DuckDB do not truncate a quotient such as round(7) / 2. */
+    private static Expression convertExactToDecimal(Expression number) {
+        return Casts.isExactNumeric(number.type()) ? ArithmeticBinder.toDecimal(number) : number;
+    }
+
+    private Expression bindAbsoluteValue() {
         Expression number = coercions.requireNumber(getOperands(1).getFirst(), name);
-        return Calls.createCall(function, typeRule.apply(number.type()), number);
+        return Calls.createCall(ScalarFunction.ABS, number.type(), number);
     }
 
     private Expression bindRounding(ScalarFunction function, int maxArgumentCount) {
         checkArgumentCount(name, operands, 1, maxArgumentCount);
-        Expression argument = coercions.requireNumber(operands.getFirst(), name);
-        // PostgreSQL and DuckDB do not truncate floor(7) / 2.
-        Expression number = maxArgumentCount == 1 && TypeRules.isInteger(argument.type())
-                ? ArithmeticBinder.toDecimal(argument)
-                : argument;
+        Expression number = convertExactToDecimal(coercions.requireNumber(operands.getFirst(), name));
         Expression digitCount =
                 operands.size() == 1 ? Calls.createBigint(0) : coercions.coerceTo(operands.getLast(), BIGINT, name);
         long scale = digitCount instanceof Constant constant && constant.value() instanceof Long value

@@ -2,6 +2,7 @@ package io.mergepool.sql.bind;
 
 import io.mergepool.format.ColumnType;
 import io.mergepool.query.expression.Expression;
+import io.mergepool.query.value.Casts;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,11 @@ sealed interface Operand {
 
     default @Nullable ColumnType findType() {
         return this instanceof Typed typed ? typed.expression().type() : null;
+    }
+
+    default boolean isExactNumeric() {
+        return this instanceof Typed typed
+                && Casts.isExactNumeric(typed.expression().type());
     }
 
     default List<Operand> getElements() {

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds a call with OVER. */
 final class WindowBinder {
+    private static final String RANGE_OFFSET = "The offset of RANGE";
+
     private final BindContext context;
     private final Scope scope;
     private final ExpressionBinder expressions;
@@ -149,9 +151,9 @@ final class WindowBinder {
                     new Windows.FrameEnd(new FrameBound.Unbounded(), null),
                     new Windows.FrameEnd(order.isEmpty() ? new FrameBound.Unbounded() : new FrameBound.Peers(), null));
         }
-        List<Windows.FrameEnd> ends = Stream.of(frame.start(), frame.end())
-                .map(bound -> bindEnd(bound, frame.isRange(), order, hasIntervalKey))
-                .toList();
+        List<Windows.FrameEnd> ends = List.of(
+                bindEnd(frame.start(), true, frame.isRange(), order, hasIntervalKey),
+                bindEnd(frame.end(), false, frame.isRange(), order, hasIntervalKey));
         List<Expression> values =
                 ends.stream().flatMap(end -> Stream.ofNullable(end.value())).toList();
         if (values.isEmpty()) {
@@ -169,7 +171,11 @@ final class WindowBinder {
     }
 
     private Windows.FrameEnd bindEnd(
-            WindowSyntax.Bound bound, boolean isRange, List<Windows.OrderKey> order, boolean hasIntervalKey) {
+            WindowSyntax.Bound bound,
+            boolean isStart,
+            boolean isRange,
+            List<Windows.OrderKey> order,
+            boolean hasIntervalKey) {
         if (bound.offset() == null) {
             FrameBound current = isRange ? new FrameBound.Peers() : new FrameBound.Rows(0);
             return new Windows.FrameEnd(
@@ -200,9 +206,44 @@ final class WindowBinder {
         Expression value = context.coercions.resolveOperand(
                 new ArithmeticBinder(context).bindArithmetic(operation, wideKey, offset));
         Operand size = offset instanceof Operand.Interval interval ? Operand.of(Intervals.toMicros(interval)) : offset;
-        if (!((Double) context.requireConstant(size, ColumnType.DOUBLE, 0.0, "The offset of RANGE") >= 0)) {
-            throw createInvalidArgument("The offset of RANGE cannot be negative");
+        double distance = (Double) context.requireConstant(size, ColumnType.DOUBLE, 0.0, RANGE_OFFSET);
+        if (!(distance >= 0)) {
+            throw createInvalidArgument(RANGE_OFFSET + " cannot be negative");
+        }
+        boolean isAddition = operation == ScalarFunction.ADD;
+        if (Double.isInfinite(distance)) {
+            // Infinity minus infinity is NaN. As in PostgreSQL, such a bound excludes no number.
+            value = replaceBound(
+                    value,
+                    ScalarFunction.EQUAL,
+                    wideKey,
+                    isAddition ? -distance : distance,
+                    isStart == order.getFirst().isDescending() ? distance : -distance);
+        } else if (value.type().equals(ColumnType.BIGINT) && isStart == isPreceding) {
+            long amount = (Long) context.requireConstant(size, ColumnType.BIGINT, 0L, RANGE_OFFSET);
+            value = isAddition
+                    ? replaceBound(value, ScalarFunction.GREATER, wideKey, Long.MAX_VALUE - amount, Long.MAX_VALUE)
+                    : replaceBound(value, ScalarFunction.LESS, wideKey, Long.MIN_VALUE + amount, Long.MIN_VALUE);
+        } else if (value.type().equals(ColumnType.BIGINT)) {
+            // This bound excludes the current row, which a saturated value could include.
+            value = ArithmeticBinder.createArithmetic(
+                    operation,
+                    ArithmeticBinder.toDecimal(key),
+                    context.coercions.coerceTo(size, ColumnType.BIGINT, RANGE_OFFSET));
         }
         return new Windows.FrameEnd(null, value);
+    }
+
+    /** Returns {@code replacement} where {@code key comparison threshold} holds, and {@code bound} elsewhere. */
+    private Expression replaceBound(
+            Expression bound, ScalarFunction comparison, Operand key, Object threshold, Object replacement) {
+        Expression condition = new ComparisonBinder(context)
+                .bindComparison(comparison, context.countCopy(key), Operand.of(TypeRules.createLiteral(threshold)));
+        return Calls.createCall(
+                ScalarFunction.CASE,
+                bound.type(),
+                condition,
+                new Expression.Constant(replacement, bound.type()),
+                bound);
     }
 }
