@@ -25,6 +25,9 @@ public final class FakeDisk implements BodyFiles.FileOpener {
     /** Runs before each sync. */
     public volatile Runnable syncListener = () -> {};
 
+    /** Runs before each write. */
+    public volatile Runnable writeListener = () -> {};
+
     @Override
     public FileChannel openChannel(Path path, Set<OpenOption> options) throws IOException {
         return new RecordingChannel(path, options);
@@ -71,6 +74,7 @@ public final class FakeDisk implements BodyFiles.FileOpener {
         }
 
         private void checkSpace() throws IOException {
+            writeListener.run();
             if (isFull) {
                 throw new IOException("No space left on device");
             }

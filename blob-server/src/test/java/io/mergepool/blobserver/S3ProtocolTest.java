@@ -2,18 +2,29 @@ package io.mergepool.blobserver;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.base.Splitter;
+import io.mergepool.blobserver.disk.Chunks;
 import io.mergepool.blobserver.disk.DataDirectory;
+import io.mergepool.blobserver.network.TransferBudget;
+import io.mergepool.store.ObjectStore;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -56,6 +67,10 @@ final class S3ProtocolTest {
     }
 
     private S3Client createClient(String accessKey, String secretKey) {
+        return createClient(cluster, accessKey, secretKey);
+    }
+
+    private static S3Client createClient(TestCluster cluster, String accessKey, String secretKey) {
         return S3Client.builder()
                 .endpointOverride(URI.create(cluster.getEndpoint(0)))
                 .region(Region.EU_WEST_1)
@@ -97,6 +112,47 @@ final class S3ProtocolTest {
         assertThat(Arrays.mismatch(readRange("chunked", null), bytes)).isEqualTo(-1);
         client.deleteObject(request -> request.bucket(BUCKET).key("chunked"));
         assertErrorCode("NoSuchKey", () -> readRange("chunked", null));
+    }
+
+    @Test
+    void countsAbortedUploadsUntilTheirChunksAreWritten(@TempDir Path directory) throws IOException {
+        CompletableFuture<Boolean> diskRecovery = new CompletableFuture<>();
+        FakeDisk disk = new FakeDisk();
+        try (TestCluster slowCluster = new TestCluster(directory, 1)) {
+            slowCluster.fileOpenersByIndex.put(0, disk);
+            slowCluster.startAll();
+            ObjectStore store = slowCluster.createClient(Duration.ofSeconds(60), 0);
+            store.put("first", ObjectStoreContract.encodeText("value")).join();
+            disk.writeListener = diskRecovery::join;
+            try (S3Client slowClient =
+                    createClient(slowCluster, TestCluster.SECRETS.s3AccessKey(), TestCluster.SECRETS.s3SecretKey())) {
+                assertThat(Stream.generate(() -> abortUpload(slowCluster, slowClient))
+                                .limit(2L * TransferBudget.TOTAL_BYTES / Chunks.MAX_CHUNK_BYTES)
+                                .anyMatch(error -> error instanceof S3Exception refusal
+                                        && refusal.awsErrorDetails().errorCode().equals("SlowDown")))
+                        .isTrue();
+            } finally {
+                diskRecovery.complete(true);
+            }
+            store.put("last", ByteBuffer.allocate(16 << 20)).join();
+        }
+    }
+
+    /** The body ends within its second chunk, once the server has read the first: a reset discards unread bytes. */
+    private static Throwable abortUpload(TestCluster cluster, S3Client client) {
+        LongSupplier receivedBytes = () -> cluster.getMetric(0, "bytes", "direction", "write");
+        long expectedBytes = receivedBytes.getAsLong() + 7L * Chunks.MAX_CHUNK_BYTES / 4;
+        InputStream body = new ByteArrayInputStream(new byte[2 * Chunks.MAX_CHUNK_BYTES - 1]) {
+            @Override
+            public synchronized int read(byte[] buffer, int offset, int length) {
+                if (available() == 0) {
+                    TestCluster.waitUntil("the server reads a chunk", () -> receivedBytes.getAsLong() >= expectedBytes);
+                }
+                return super.read(buffer, offset, length);
+            }
+        };
+        return catchThrowable(() -> client.putObject(
+                request -> request.bucket(BUCKET).key("aborted"), RequestBody.fromInputStream(body, 64 << 20)));
     }
 
     @Test

@@ -241,10 +241,11 @@ final class TestCluster implements AutoCloseable {
         return leader.get().orElseThrow();
     }
 
-    long getMetric(int index, String name) {
+    long getMetric(int index, String name, String... tags) {
         return (long) registries
                 .get(index)
                 .get("mergepool.blob." + name)
+                .tags(tags)
                 .meter()
                 .measure()
                 .iterator()

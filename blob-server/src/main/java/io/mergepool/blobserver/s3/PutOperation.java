@@ -45,6 +45,7 @@ final class PutOperation implements S3Operation {
     private final Runnable reservation;
     private final ReplicatedWrite write;
     private @Nullable ByteBuf chunk;
+    private CompletableFuture<Void> chunkWrites = completedFuture(null);
     private long chunkOffset;
     private int inFlightChunkCount;
     private boolean isExecuted;
@@ -127,8 +128,9 @@ final class PutOperation implements S3Operation {
     private void appendChunk(ByteBuf fullChunk) {
         cacheChunk(fullChunk);
         updateInFlightCount(1);
-        var _ = write.appendChunk(fullChunk)
-                .whenCompleteAsync((_, _) -> updateInFlightCount(-1), exchange.getEventLoop());
+        CompletableFuture<Void> chunkWrite = write.appendChunk(fullChunk);
+        chunkWrites = CompletableFuture.allOf(chunkWrites, chunkWrite);
+        var _ = chunkWrite.whenCompleteAsync((_, _) -> updateInFlightCount(-1), exchange.getEventLoop());
     }
 
     /** WAL objects and manifests, the conditional writes, are rarely read. */
@@ -196,6 +198,7 @@ final class PutOperation implements S3Operation {
             write.abort();
             replicas.getCache().removeBody(bodyId);
         }
-        reservation.run();
+        // The chunks of an aborted upload stay in memory until a slow disk or peer has taken them.
+        var _ = chunkWrites.whenComplete((_, _) -> reservation.run());
     }
 }
