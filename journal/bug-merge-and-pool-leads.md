@@ -18,4 +18,4 @@
 
 **No bug:** A tenant's `target_sequences` are already limited to the committed sequence.
 
-**Not reproduced or changed:** Large values under one key prefix can make pages far above 1 MiB, because a window's pages have equal row counts. A grant of over 30 files with keys of 1 MB would exceed 64 MiB and fail that job.
+**Not reproduced or changed:** Large values under one key prefix can make pages far above 1 MiB, because a window's pages have equal row counts. The size of a grant has [its own entry](bug-partition-groups-of-large-rows.md).

@@ -27,6 +27,12 @@ final class OutputFiles {
     /** The files of interleaved partitions overlap, and a key lookup or an ordered scan consults each. */
     static final int MAX_PARTITION_GROUP_COUNT = 8;
 
+    /**
+     * Bounds the number of groups times the size of a row. A later merge holds a page and all page keys of each overlapping
+     * file, and its grant has two keys of each.
+     */
+    private static final int MAX_GROUP_ROW_BYTES = 512 << 10;
+
     /** Bounds the number of open files times their column count. */
     private static final int MAX_OPEN_COLUMN_COUNT = 4096;
 
@@ -157,7 +163,9 @@ final class OutputFiles {
         boolean isBytes = layout.getType(layout.keyColumnIndexes().get(interleavedKeyIndex))
                 .isBytes();
         if (partitionGroups == null) {
-            partitionGroups = new PartitionGroups(column, isBytes, rowIndexes, rowCount, maxGroupCount);
+            int groupCount =
+                    Math.clamp(MAX_GROUP_ROW_BYTES / Math.max(1, window.getAverageRowBytes()), 1, maxGroupCount);
+            partitionGroups = new PartitionGroups(column, isBytes, rowIndexes, rowCount, groupCount);
         }
         int[] rowGroups = new int[rowCount];
         int[] positions = new int[partitionGroups.getGroupCount()];

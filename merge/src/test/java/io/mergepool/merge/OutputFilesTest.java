@@ -3,6 +3,7 @@ package io.mergepool.merge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -107,6 +109,15 @@ final class OutputFilesTest {
         assertThat(mergeRows(schema, ROW_COUNT, dayCount, TARGET_FILE_BYTES, _ -> createText(12)))
                 .isNotEmpty()
                 .allSatisfy(file -> assertThat(countDays(schema, file)).isLessThanOrEqualTo(maxDaysPerFile));
+    }
+
+    @Test
+    void writesNoOverlappingFilesOfLargeRows() {
+        List<FileMetadata> files = mergeRows(createSchema(false), 64, 8, 8 << 20, _ -> createText(300_000));
+
+        assertThat(files.stream().flatMap(file -> Stream.of(file.getMinKey(), file.getMaxKey())))
+                .hasSizeGreaterThan(2)
+                .isSortedAccordingTo(ByteString.unsignedLexicographicalComparator());
     }
 
     @Test
