@@ -11,7 +11,7 @@ average of about 130, with nodes limited to four CPUs, which gives ZGC one threa
 
 **Open:** The stalls with rows of 58 MiB. No request of the other tenant failed in these four runs, and its longest took 2.1 s.
 Queries on such rows do not wait for free heap, because that would block the query threads of all tenants. With
-`-XX:ConcGCThreads=4`, one run had about a third of the stalls, the longest of 0.8 s. No test shows it, because it is a matter of speed.
+`-XX:ConcGCThreads=4`, one run had about a third of the stalls, the longest of 0.8 s. `LargeRowTest` is an expected failure for the cause: an `UPDATE` of a row of 12 MB allocates 198 MB.
 
 **Cost:** An ingest message above 2.7 MiB waits up to 4 s while the heap is above 80%. With collectors other than ZGC nothing waits
 any more, because they free nothing meanwhile.

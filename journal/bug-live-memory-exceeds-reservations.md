@@ -23,7 +23,7 @@ scenarios follow, and the two with a pause run last and alone. The whole run and
 **Left:** Single samples still range from 0.14 to 2.9. A sample may use a collection that the node started itself, whose live size
 includes garbage. The lowest was of a node that had just been resumed after losing its lease, and was not examined. Up to about 13 MiB of cached syntax trees are not reported.
 
-**Test:** `RequestLedgerTest.reservesMemoryForRecentProducers`, which failed without the fix; `NetworkBuffersTest`; `ScenarioSequenceTest`.
+**Test:** `RequestLedgerTest.reservesMemoryForRecentProducers` and `BatchMemoryTest`, which fail without the fixes; `NetworkBuffersTest`; `ScenarioSequenceTest`.
 
 ## Runs
 

@@ -3,6 +3,7 @@ package io.mergepool.simulation;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.stub.StreamObserver;
+import io.mergepool.memory.MemoryManager;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.scheduler.Scheduler;
 import io.mergepool.scheduler.SchedulerConfig;
@@ -34,6 +35,9 @@ final class SimulatedCluster {
     final AttemptChecker attemptChecker;
     final LogDamage logDamage;
     final ManifestDamage manifestDamage;
+
+    /** Applies to the nodes that start later. */
+    Supplier<MemoryManager> memoryFactory = MemoryManager::createUnlimited;
 
     private final Function<String, ShardHostConfiguration> configurationFactory;
     private final Map<String, SimulatedNode> nodesByName = new TreeMap<>();

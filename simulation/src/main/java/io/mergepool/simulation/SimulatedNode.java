@@ -29,7 +29,7 @@ import java.util.concurrent.CompletableFuture;
 /** One incarnation of a storage node: the production shard host and job queue on a simulated process. */
 final class SimulatedNode {
     final SimulatedProcess process;
-    final MemoryManager memory = MemoryManager.createUnlimited();
+    final MemoryManager memory;
     final StorageShardHost host;
     final JobOwner jobOwner;
     final CompletableFuture<Void> startup;
@@ -47,6 +47,7 @@ final class SimulatedNode {
 
     SimulatedNode(SimulatedCluster cluster, ShardHostConfiguration configuration) {
         this.cluster = cluster;
+        this.memory = cluster.memoryFactory.get();
         this.simulator = cluster.simulator;
         process = new SimulatedProcess(simulator, configuration.nodeName());
         fileCache = new BucketFileCache(
