@@ -88,6 +88,9 @@ final class TableAlterations {
         if (columnIndex < altered.getColumnNamesCount()
                 && altered.getColumnNames(columnIndex).equals(alteration.getNewName())
                 && (isFenced || !previous.getName().equals(alteration.getNewName()))) {
+            if (isFenced) {
+                removeCompetingRenames(entry, alteration.getNewName());
+            }
             entry.putColumnNameReservations(
                     columnIndex,
                     ColumnNameReservation.newBuilder()
@@ -97,8 +100,34 @@ final class TableAlterations {
         }
     }
 
+    /** A column's own reservation admits the changes that use {@code name} for it. None uses a column that is being added. */
+    private static void removeCompetingRenames(CatalogTable.Builder entry, String name) {
+        Map.copyOf(entry.getColumnNameReservationsMap()).forEach((columnIndex, reservation) -> {
+            if (Identifiers.isSameName(reservation.getName(), name)
+                    && !entry.getReservedColumnIndexesMap().containsValue(columnIndex)) {
+                entry.removeColumnNameReservations(columnIndex);
+            }
+        });
+    }
+
+    /** Like {@link #applyAlteration}, but throws UNAVAILABLE if another alteration has interfered with its fenced reservation. */
+    static void completeAlteration(CatalogSnapshot catalog, CatalogTable.Builder entry, TableAlteration alteration) {
+        if (alteration.hasAddedColumn() || alteration.hasRenamedColumnIndex()) {
+            CatalogTable.Builder expected = entry.clone();
+            reserveName(catalog, expected, alteration, true);
+            if (!expected.getColumnNameReservationsMap().equals(entry.getColumnNameReservationsMap())) {
+                throw new MergepoolException(
+                        ErrorCode.UNAVAILABLE,
+                        "A concurrent change of table %s conflicts with the column name %s; repeat the statement"
+                                .formatted(entry.getName(), alteration.getNewName()));
+            }
+        }
+        applyAlteration(catalog, entry, alteration);
+    }
+
     /** Applies {@code alteration}, which the entry must not have yet. For ADD COLUMN, every shard must have the reserved column. */
-    static void applyAlteration(CatalogSnapshot catalog, CatalogTable.Builder entry, TableAlteration alteration) {
+    private static void applyAlteration(
+            CatalogSnapshot catalog, CatalogTable.Builder entry, TableAlteration alteration) {
         String newName = alteration.getNewName();
         switch (alteration.getChangeCase()) {
             case ADDED_COLUMN -> {

@@ -299,7 +299,7 @@ public final class Tables {
             barrier.awaitConfirmations(scope);
         }
         CatalogTable altered = updateEntry
-                .apply((current, entry) -> TableAlterations.applyAlteration(current, entry, alteration))
+                .apply((current, entry) -> TableAlterations.completeAlteration(current, entry, alteration))
                 .entry();
         if (altered.hasPendingRenameId()) {
             renames.finishRename(altered);

@@ -1,6 +1,7 @@
 package io.mergepool.node.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ThreadEventLoop;
@@ -16,6 +17,7 @@ import io.mergepool.protocol.ShardOperation;
 import io.mergepool.protocol.ShardOperations;
 import io.mergepool.protocol.ShardResult;
 import io.mergepool.protocol.ShardResults;
+import io.mergepool.protocol.TableAlteration;
 import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.sql.parse.SqlParser;
 import io.mergepool.sql.parse.StatementSyntax;
@@ -88,6 +90,25 @@ class RenameFenceTest {
     }
 
     @Test
+    void onlyLastFencedRenameGetsContestedColumnName() {
+        ownerResults.complete(ShardResults.getDefaultInstance());
+        CatalogSnapshot snapshot =
+                updateEntry(entry -> entry.addAllColumnNames(List.of("k", "old_state", "new_state")));
+        TableAlteration reversal = createRename(1, "old_state");
+        TableAlteration replacement = createRename(2, "new_state");
+
+        updateEntry(entry -> TableAlterations.reserveName(snapshot, entry, reversal, true));
+        updateEntry(entry -> TableAlterations.reserveName(snapshot, entry, replacement, true));
+
+        assertRefused(ErrorCode.PARTLY_APPLIED, createRequest("live", "k", "state"));
+        assertThatThrownBy(() -> updateEntry(entry -> TableAlterations.completeAlteration(snapshot, entry, reversal)))
+                .hasMessageContaining("conflicts with the column name state");
+        CatalogSnapshot altered =
+                updateEntry(entry -> TableAlterations.completeAlteration(snapshot, entry, replacement));
+        assertThat(altered.getMessage().getTables(0).getColumnNamesList()).containsExactly("k", "old_state", "state");
+    }
+
+    @Test
     void leaderDeclinesAppendWithReplacedColumn() {
         updateEntry(entry -> entry.addAllColumnNames(List.of("k", "old_state", "state")));
         LogRequest request = LogRequest.newBuilder()
@@ -153,6 +174,15 @@ class RenameFenceTest {
         assertThat(fence.executeOperations(request).join().getResultsList())
                 .extracting(ShardResult::getErrorCode)
                 .containsExactly(expectedCode.name());
+    }
+
+    private static TableAlteration createRename(int columnIndex, String columnName) {
+        return TableAlteration.newBuilder()
+                .setAlterationId(columnIndex)
+                .setRenamedColumnIndex(columnIndex)
+                .setColumnName(columnName)
+                .setNewName("state")
+                .build();
     }
 
     private static ShardOperations createRequest(String tableName, String... columnNames) {
