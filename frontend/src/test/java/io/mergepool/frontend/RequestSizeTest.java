@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Any;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import io.grpc.ManagedChannel;
 import io.mergepool.common.GrpcChannels;
 import io.mergepool.common.TlsSettings;
+import io.mergepool.frontend.arrow.ArrowStreamDecoder;
 import io.mergepool.memory.MemoryManager;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.SqlRow;
 import io.mergepool.protocol.SqlRows;
 import io.mergepool.protocol.StatementHandle;
@@ -28,6 +32,12 @@ import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementQuery;
 import org.apache.arrow.vector.BitVector;
 import org.apache.arrow.vector.VarCharVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.ipc.message.IpcOption;
+import org.apache.arrow.vector.ipc.message.MessageSerializer;
+import org.apache.arrow.vector.types.TimeUnit;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -103,6 +113,23 @@ class RequestSizeTest {
             assertThatThrownBy(stream::getResult)
                     .hasMessageContaining("1000001 parameter values; the limit is 1000000");
         }
+    }
+
+    @Test
+    void reservesNamesAndTimeZonesOfSchema() {
+        Field field = Field.nullable("c".repeat(200), new ArrowType.Timestamp(TimeUnit.MICROSECOND, "z".repeat(1000)));
+        Schema schema = new Schema(Collections.nCopies(1000, field));
+        MemoryManager memory = new MemoryManager(60 << 20, 60 << 20, Runnable::run);
+        try (MemoryReservation reservation = memory.createReservation("acme", MemoryUse.INGEST)) {
+            new ArrowStreamDecoder(reservation)
+                    .decodeMessage(Flight.FlightData.newBuilder()
+                            .setDataHeader(
+                                    ByteString.copyFrom(MessageSerializer.serializeMetadata(schema, IpcOption.DEFAULT)))
+                            .build());
+
+            assertThat(memory.getReservedBytes(MemoryUse.INGEST)).isGreaterThanOrEqualTo(1000 * 1200);
+        }
+        assertThat(memory.getReservedBytes(MemoryUse.INGEST)).isZero();
     }
 
     @Test

@@ -46,10 +46,17 @@ import org.jspecify.annotations.Nullable;
 public final class ArrowStreamDecoder {
     private static final int MAX_FIELD_COUNT = 65_535;
 
+    /** The heap size of a field without its characters. */
+    private static final int FIELD_BYTES = 192;
+
+    /** Reaching this size of a schema's fields triggers a reservation, so a small schema needs none. */
+    private static final int MAX_UNRESERVED_SCHEMA_BYTES = 8 << 10;
+
     private final List<String> names = new ArrayList<>();
     private final List<ColumnType> types = new ArrayList<>();
     private final List<StreamField> fields = new ArrayList<>();
     private final Map<Long, DecodedDictionary> dictionaries = new HashMap<>();
+    private final MemoryReservation schemaMemory;
     private final MemoryReservation dictionaryMemory;
     private final MemoryReservation batchMemory;
     private boolean hasSchema;
@@ -102,8 +109,9 @@ public final class ArrowStreamDecoder {
         this(MemoryManager.createUnlimited().createReservation(MemoryManager.NO_TENANT, MemoryUse.INGEST));
     }
 
-    /** @param memory holds the stream's dictionaries and the batch that is being decoded */
+    /** @param memory holds the stream's schema, its dictionaries and the batch that is being decoded */
     public ArrowStreamDecoder(MemoryReservation memory) {
+        this.schemaMemory = memory.createChild();
         this.dictionaryMemory = memory.createChild();
         this.batchMemory = memory.createChild();
     }
@@ -162,6 +170,7 @@ public final class ArrowStreamDecoder {
                     .formatted(schema.fieldsLength(), MAX_FIELD_COUNT));
         }
         hasSchema = true;
+        long unreservedBytes = 0;
         for (int index = 0; index < schema.fieldsLength(); index++) {
             org.apache.arrow.flatbuf.Field field = schema.fields(index);
             ByteBuffer nameBytes = field.nameAsByteBuffer();
@@ -175,6 +184,11 @@ public final class ArrowStreamDecoder {
             if (type == null) {
                 throw createUnsupported("The Arrow type %s of column %s".formatted(valueType, name));
             }
+            unreservedBytes += estimateFieldBytes(name, valueType);
+            if (unreservedBytes >= MAX_UNRESERVED_SCHEMA_BYTES) {
+                schemaMemory.reserveBytes(unreservedBytes);
+                unreservedBytes = 0;
+            }
             org.apache.arrow.flatbuf.DictionaryEncoding encoding = field.dictionary();
             names.add(name);
             types.add(type);
@@ -183,6 +197,11 @@ public final class ArrowStreamDecoder {
                             ? new StreamField(valueType, null, 0)
                             : new StreamField(valueType, getIndexType(encoding), encoding.id()));
         }
+    }
+
+    private static long estimateFieldBytes(String name, ArrowType type) {
+        String timeZone = type instanceof ArrowType.Timestamp timestamp ? timestamp.getTimezone() : null;
+        return FIELD_BYTES + (long) Character.BYTES * (name.length() + (timeZone == null ? 0 : timeZone.length()));
     }
 
     private static ArrowType getValueType(org.apache.arrow.flatbuf.Field field) {

@@ -8,6 +8,7 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.frontend.arrow.ArrowStreamDecoder;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
+import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongConsumer;
@@ -20,7 +21,6 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
     private static final int MESSAGE_COPY_COUNT = 3;
 
     private final ReentrantLock lock = new ReentrantLock();
-    private final ArrowStreamDecoder decoder;
     private final MemoryReservation memory;
     private final LongConsumer headroomWaiter;
     private final PutCommands commands;
@@ -29,6 +29,9 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
     private @Nullable PutHandler handler;
     private long idleStartNanos = System.nanoTime();
     private boolean isEnded;
+
+    /** Null once the input has ended: its memory is then unreserved, and the call may stay open. */
+    private @Nullable ArrowStreamDecoder decoder;
 
     PutStream(
             PutCommands commands, ServerCallStreamObserver<Flight.PutResult> responses, IdleStreamMonitor idleMonitor) {
@@ -58,10 +61,11 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
             if (message.getSerializedSize() > SmallIngestFilter.MAX_MESSAGE_BYTES) {
                 headroomWaiter.accept((long) MESSAGE_COPY_COUNT * message.getSerializedSize());
             }
-            ArrowStreamDecoder.DecodedBatch batch = decoder.decodeMessage(message);
+            ArrowStreamDecoder openDecoder = Objects.requireNonNull(decoder);
+            ArrowStreamDecoder.DecodedBatch batch = openDecoder.decodeMessage(message);
             if (batch != null) {
                 handler.addBatch(batch);
-                decoder.releaseBatch();
+                openDecoder.releaseBatch();
             }
         });
     }
@@ -138,6 +142,7 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
 
     private void endInput() {
         isEnded = true;
+        decoder = null;
         memory.close();
         idleMonitor.removeStream(this);
     }
