@@ -1,6 +1,6 @@
 # A pool whose only executor failed every attempt never recovered
 
-**Found by:** not recorded.
+**Found by:** not recorded. An independent model tester also showed it with the first fix: after an upgrade, a pool at its maximum kept an executor of 0.2.0, which the node refuses. That script now passes.
 
 **How it showed:** With one executor that failed every attempt, no merge finished, and the pool neither grew nor replaced it.
 

@@ -12,6 +12,7 @@ import io.mergepool.blobserver.disk.BodyStoreTest;
 import io.mergepool.blobserver.disk.HeaderKey;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.store.ObjectStore;
+import io.mergepool.testsupport.ExpectedFailure;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -260,17 +261,29 @@ final class ReplicaTest {
         ObjectStore store = cluster.startAll().createClient();
         ByteBuffer lease = ByteBuffer.allocate(100);
 
-        fillService(store, 20_000);
+        fillService(store, "large/", 20_000);
         String etag = store.putIfAbsent("lease", lease).join().orElseThrow();
-        fillService(store, 100);
+        fillService(store, "small/", 100);
 
         assertThat(store.putIfMatch("lease", lease, etag).join()).isPresent();
     }
 
-    private static void fillService(ObjectStore store, int sizeBytes) {
+    @Test
+    @ExpectedFailure("Uploads are classified by size, so small log slots use the reserve of leases and markers")
+    void acceptsNewLeaseAfterSmallSlotsHaveFilledService() throws IOException {
+        cluster.spaceLimits = new BlobServerConfig.SpaceLimits(1_000_000, 0);
+        ObjectStore store = cluster.startAll().createClient();
+
+        fillService(store, "0000/groups/default/wal/0/", 100);
+
+        assertThat(store.putIfAbsent("0000/groups/default/leases/node", ByteBuffer.allocate(100)))
+                .succeedsWithin(Duration.ofMinutes(1));
+    }
+
+    private static void fillService(ObjectStore store, String keyPrefix, int sizeBytes) {
         assertThatThrownBy(() -> {
                     for (int index = 0; index < 1_000; index++) {
-                        store.putIfAbsent(sizeBytes + "/" + index, ByteBuffer.allocate(sizeBytes))
+                        store.putIfAbsent(keyPrefix + index, ByteBuffer.allocate(sizeBytes))
                                 .join();
                     }
                 })
