@@ -17,6 +17,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -240,6 +241,25 @@ final class S3ProtocolTest {
         assertErrorCode(
                 "NotImplemented",
                 () -> client.listObjectsV2(request -> request.bucket(BUCKET).delimiter("/")));
+    }
+
+    @Test
+    void refusesBodiesOfSingleServerWithoutRaftState(@TempDir Path directory) throws IOException {
+        try (TestCluster singleCluster = new TestCluster(directory, 1).startAll()) {
+            singleCluster
+                    .createClient()
+                    .put("key", ByteBuffer.allocate(300_000))
+                    .join();
+            singleCluster.stopAll();
+            Path raftDirectory = singleCluster.getDataDirectory(0).resolve("raft");
+            Path volume = Files.move(raftDirectory, directory.resolve("volume"));
+
+            assertThatThrownBy(() -> singleCluster.startServer(0)).hasMessageContaining("the only index of the bodies");
+
+            Files.delete(raftDirectory);
+            Files.move(volume, raftDirectory);
+            singleCluster.startAll();
+        }
     }
 
     @Test

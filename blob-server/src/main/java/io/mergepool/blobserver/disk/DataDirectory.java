@@ -47,6 +47,7 @@ public final class DataDirectory implements Closeable {
         try {
             BlobServerConfig.checkSetting(tryLock(channel), "Another server uses --data-directory=" + directory);
             HeaderKey headerKey = loadIdentity(config, directory);
+            checkRaftState(config, directory);
             syncPath(directory);
             syncPath(requireNonNull(directory.getParent()));
             return new DataDirectory(channel, headerKey);
@@ -62,6 +63,17 @@ public final class DataDirectory implements Closeable {
         } catch (OverlappingFileLockException _) {
             return false;
         }
+    }
+
+    /** A single server has no other copy of the index. With an empty one, it would delete every body as an orphan. */
+    private static void checkRaftState(BlobServerConfig config, Path directory) throws IOException {
+        Path groupDirectory = directory.resolve("raft").resolve(RAFT_GROUP_UUID.toString());
+        BlobServerConfig.checkSetting(
+                config.getServerNames().size() > 1
+                        || Files.exists(groupDirectory)
+                        || BodyFiles.listFiles(directory.resolve("bodies")).isEmpty(),
+                "%s, the only index of the bodies, is missing. Mount or restore it, or use an empty --data-directory"
+                        .formatted(groupDirectory));
     }
 
     /** Checks the identity file. A new directory, or one of the previous format, gets its key here. */
