@@ -13,4 +13,4 @@ the function under which stored catalogs are unique, so nothing stored changes.
 
 **Cost.** A statement that spelled a column `sinir` as `sınır` or `SİNİR` now fails with an unknown name. Speed was not measured.
 
-**Test.** `NameResolutionTest`. It was not run on the unfixed code; the tester's script fails there.
+**Test.** `NameResolutionTest`. It fails if `isSameName` uses `equalsIgnoreCase`.

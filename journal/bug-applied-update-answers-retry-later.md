@@ -12,4 +12,4 @@ The `DoGet` of that ticket is a call of its own, which a node can refuse before 
 showed that. While a token has unused tickets of updates, `RowCountTickets` turns such a refusal into `UNAVAILABLE`. The cost is that
 the token's queries can get that code too, for up to 30 s, in place of `RETRY_LATER`.
 
-**Test.** `RowCountResultTest`. It was seen to fail without `RowCountTickets`, and was not run without the first part.
+**Test.** `RowCountResultTest`. One test fails without `RowCountTickets`, and the other if a query returns the count.

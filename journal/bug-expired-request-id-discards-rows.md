@@ -17,5 +17,4 @@ twice.
 **Cost.** One object for each group. Records last 24.5 hours, as a margin for clocks. In the first 24.5 hours after an
 upgrade, an old id that a ledger of 0.2.0 still has is taken for a repeat, because those entries have no time.
 
-**Test.** `UpdateExecutionTest.expiredRequestIdStartsANewRequest`. It needs the new clock parameter, and was not run without
-the fix.
+**Test.** `UpdateExecutionTest.expiredRequestIdStartsANewRequest`. It fails if the identity omits the period.

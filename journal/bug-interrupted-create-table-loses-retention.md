@@ -11,5 +11,4 @@ expired rows stayed for good.
 
 **Cost.** None: it saves an update.
 
-**Test.** `NameChangeTest.firstCatalogWithNewTableHasItsRetention`. It was not run on the unfixed code; the tester's script
-fails there.
+**Test.** `NameChangeTest.firstCatalogWithNewTableHasItsRetention`. It fails if a second update sets the retention.

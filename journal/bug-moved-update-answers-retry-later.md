@@ -15,5 +15,5 @@ after that refusal.
 
 **Cost.** One more call to the owner, and a second scan, for a statement on one shard.
 
-**Test.** `UpdateExecutionTest.statementWithoutRequestIdWaitsOutARefusalThatHidesItsChange`, which uses the new constructor
-and was not run without the fix.
+**Test.** `UpdateExecutionTest.statementWithoutRequestIdWaitsOutARefusalThatHidesItsChange`, which fails if the node
+waits out refusals only after a part has succeeded.

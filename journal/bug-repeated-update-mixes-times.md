@@ -10,5 +10,4 @@ parts, and each attempt continued with its own time.
 
 **Cost.** That of the record.
 
-**Test.** `UpdateExecutionTest.repeatOfAnInterruptedUpdateKeepsItsTime`. It uses the new constructor, and was not run without
-the fix.
+**Test.** `UpdateExecutionTest.repeatOfAnInterruptedUpdateKeepsItsTime`. It fails if the statement has no stored record.

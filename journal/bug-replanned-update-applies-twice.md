@@ -19,5 +19,5 @@ statement waits for merges. Only a statement that continues after the rename has
 written under the new name. A copy that also accepts `PARTLY_APPLIED` at that point, with the same check of the rows, passes, and
 fails on 0.2.0.
 
-**Test.** `UpdateExecutionTest.statementIsNotPlannedAgainAfterItsChange`, which uses the new constructor and was not run
-without the fix, and `StatementRecordsTest.statementWhoseTableIsDroppedAfterItsCheckLeavesTheNewTableAlone`.
+**Test.** `UpdateExecutionTest.statementIsNotPlannedAgainAfterItsChange`, which fails if `NOT_FOUND` from the
+application leads to a new plan, and `StatementRecordsTest.statementWhoseTableIsDroppedAfterItsCheckLeavesTheNewTableAlone`.

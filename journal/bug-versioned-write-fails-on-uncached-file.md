@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** `VersionFilterTest.comparesWithBaseFileThatIsNotCached`. The reproduction then had 0 failures in 672 writes during a drain and in 322 with a small cache.
+**Test:** `VersionFilterTest.comparesWithBaseFileThatIsNotCached`, which fails without the fix. The reproduction then had 0 failures in 672 writes during a drain and in 322 with a small cache.

@@ -48,6 +48,8 @@ class RowCountResultTest {
             server.queries.engine.close();
 
             assertThat(server.queryRows("UPDATE t SET n = n + 1")).containsExactly(List.of(2L));
+            // A closed engine still runs a plan of constants.
+            assertThat(server.queries.lastPlan).isNull();
         }
     }
 
