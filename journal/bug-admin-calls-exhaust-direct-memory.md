@@ -13,4 +13,4 @@ they work when the memory is full.
 
 **Cost.** Not measured.
 
-**Test.** `TenantCallMemoryTest`. It was not run on the unfixed code; the tester's script fails there.
+**Test.** `TenantCallMemoryTest`. It fails when the fix is disabled.

@@ -12,5 +12,4 @@ built.
 
 **Cost.** A new limit, which does not apply to the rows of a prepared update.
 
-**Test.** `RequestSizeTest.limitsParameterValuesOfBoundQuery`. It was not run on the unfixed code; the tester's script fails
-there.
+**Test.** `RequestSizeTest.limitsParameterValuesOfBoundQuery`. It fails when the fix is disabled.

@@ -13,4 +13,4 @@ than that.
 
 **Cost.** A table of more than 256 shards takes a round of store requests for each 256.
 
-**Test.** `ManifestWindowsTest`. It was not run on the unfixed code; the tester's script fails there.
+**Test.** `ManifestWindowsTest`. It fails when the fix is disabled.

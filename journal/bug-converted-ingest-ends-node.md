@@ -11,5 +11,4 @@ reserved.
 
 **Cost.** Such an ingest fails with NOT_FOUND if its table is replaced meanwhile, having written nothing.
 
-**Test.** `RequestSizeTest.reservesAndThenReleasesSourceOfConvertedColumns`. It was not run on the unfixed code; the tester's
-script fails there.
+**Test.** `RequestSizeTest.reservesAndThenReleasesSourceOfConvertedColumns`. It fails when the fix is disabled.

@@ -12,5 +12,4 @@ cancelled at its timeout.
 
 **Cost.** None measured.
 
-**Test.** `CatalogTest.appliesControlUpdatesFirstThenTenantsInTurnsAndSkipsCancelledOnes`. It was not run on the unfixed
-code; the tester's script fails there.
+**Test.** `CatalogTest.appliesControlUpdatesFirstThenTenantsInTurnsAndSkipsCancelledOnes`. It fails when the fix is disabled.

@@ -12,4 +12,4 @@
 
 **Cost:** One flag for each file in the manifest, and one log entry and manifest write an hour for an idle versioned shard with a retention in progress.
 
-**Test:** `OutputFilesTest.keepsOnlyKeyAndVersionOfTombstone`, `MergePolicyTest.fullCompactionRewritesRetainedTombstonesThatMayHaveValues` and `VersionColumnTest.endsTombstoneRetentionWithoutFurtherWrites`. They were not run without the fix. The reproduction passes.
+**Test:** `OutputFilesTest.keepsOnlyKeyAndVersionOfTombstone`, `MergePolicyTest.fullCompactionRewritesRetainedTombstonesThatMayHaveValues` and `VersionColumnTest.endsTombstoneRetentionWithoutFurtherWrites`. The first two fail when the fix is disabled; the third was not run without it. The reproduction passes.

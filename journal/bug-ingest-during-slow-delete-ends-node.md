@@ -11,4 +11,4 @@ conflict, it is evaluated again exclusively. Writes that wait for an exclusive s
 
 **Cost.** A slow statement that changes rows during heavy ingest makes that shard's writes wait for one scan.
 
-**Test.** `ConcurrentWritesTest` tests the new class, so it cannot run without the fix.
+**Test.** `ConcurrentWritesTest` fails when the reservation and the limit are removed.

@@ -12,4 +12,4 @@
 
 **Cost:** A tenant at the limit is refused until it removes data or gets more heap; before, it could go on at the expense of all others. Wide tables and very many rows count too. A table with more than about 15 `VARCHAR` key columns can reach this limit before the byte bound. An unloaded shard cannot be read until it fits or moves. Page keys of files from 0.2.0 count only once those are open.
 
-**Test:** `BacklogTest.limitsFileMetadataAndLeavesSmallShareAfterTakeover`, `loadsInheritedKeysOnlyUpToTheirLimit` and `ShardTableTest.estimatesMetadataFromLongPageKeysBeforeAShortLastKey`. They use new methods, so they were not run without the fix. The reproduction passes: the tenant is refused after 224 rows, with 558 MB reserved.
+**Test:** `BacklogTest.limitsFileMetadataAndLeavesSmallShareAfterTakeover`, `loadsInheritedKeysOnlyUpToTheirLimit` and `ShardTableTest.estimatesMetadataFromLongPageKeysBeforeAShortLastKey`. The first two fail when the limit is removed; the third was not run without the fix. The reproduction passes: the tenant is refused after 224 rows, with 558 MB reserved.

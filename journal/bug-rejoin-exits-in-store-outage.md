@@ -14,5 +14,4 @@ for two minutes. Closing a node terminates its shard host. SIGTERM waits at most
 
 **Cost:** None known.
 
-**Test:** `IncarnationLoopTest`, with fake incarnations. The loop did not exist before, so the test was not run against the old
-code. The reproduction passes.
+**Test:** `IncarnationLoopTest`, with fake incarnations. It fails when the retry is removed. The reproduction passes.

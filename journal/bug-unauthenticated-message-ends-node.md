@@ -19,5 +19,4 @@ Not covered: a caller with a valid token can still make refused calls hold their
 Python was 1.06 ms before and 1.08 ms after, in one run each on a loaded machine.
 
 **Test.** `RequestSizeTest.discardsUnknownFields` and `reservesAndLimitsFieldsOfTicket`, and
-`GrpcListenerTest.boundsTheBytesOfCallsWithoutKnownToken`. They were not run on the unfixed code; the tester's script fails
-there.
+`GrpcListenerTest.boundsTheBytesOfCallsWithoutKnownToken`. Each fails when its part of the fix is disabled.
