@@ -78,3 +78,18 @@ On seed 51 they range from 0.18 to 9.2. The table explains ratios from 0.3 to 3.
   other tenant. One probe of its failed while a separate process had every HTTP/2 `SETTINGS` frame answered within 0.45 s. The
   neighbor now has its own process.
 - **A heap dump is no measurement either.** Its pause cost two nodes their leases.
+
+## Runs before 55f248f5
+
+`bin/mergepool bench extremes --seed S --duration-seconds 1800`, with commits of 0.3.0 and default flags (3 GiB of heap), on a 32-core machine that other work
+overloaded. These are all runs of that length. None had an exit, a wrong answer, or a failed attempt of the neighbor outside takeovers.
+
+| Commit | Scenarios | Seed | Result | Neighbor's requests outside takeovers | Its longest request | Reserved / measured: median; samples within 20% |
+|---|---|---|---|---|---|---|
+| 62258f43 | 49 | 41 | Passed | 57,355 | 3.0 s | 0.93; 84% |
+| 7ce0c0a3 | 49 | 73 (new) | Passed | 44,895 | 3.3 s | 0.93; 80% |
+| 915ce55f, before its last rebase | 49 | 41 | Passed | 50,937 | 4.4 s | 0.94; 80% |
+| ca525573 | 42 | 41 | **Failed on the ratio** | 48,454 | 4.0 s | 0.77; 39% |
+
+Most of the ratio's gain is the use `network_cache`, which reports Netty's idle buffers as measured and frees nothing. The check therefore no longer limits those buffers;
+the heap alone was at 0.89 before and 0.91 to 0.93 after. Pauses of a node or of the store count as takeovers.

@@ -84,3 +84,15 @@ defaults exceeded its timeout while the host withheld CPU time. Cells are the ba
 **The options were not kept.** They bring the ratio near 1 only by making both nodes' tails two to three times as long. The medians' ratios were 1.04 to 1.06 either way.
 
 These runs are no evaluation: writes exceeded the workload's p99 limit on both nodes, for a cause that was not examined. The four pairs' blob servers shared one disk.
+
+## One pair at a time, 63109b80 against e4918eff
+
+`bench isolation --pairs 1 --samples 2000 --conditions pool_killed --cpus 0-7` on an otherwise idle machine, alternately, three runs each. No answer was wrong.
+
+| p99 | 63109b80 | e4918eff |
+|---|---|---|
+| Writes with the pool down, ms | 59.8, 60.0, 61.6 | 62.5, 60.9, 60.8 |
+| Unrepeated group-by, ratio to the baseline | 1.22, 1.28, 1.11 | 0.87, 1.01, 1.23 |
+| Unrepeated aggregate, ratio to the baseline | 1.48, 1.05, 1.46 | 1.06, 1.10, 1.56 |
+
+Writes have not become slower in this test. Both commits miss the 10% promise.
