@@ -8,9 +8,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.RowBatch;
-import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.vector.BytesVector;
-import io.mergepool.format.vector.ColumnBuilder;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.memory.MemoryManager;
@@ -56,11 +54,14 @@ public final class ArrowStreamDecoder {
     private final List<ColumnType> types = new ArrayList<>();
     private final List<StreamField> fields = new ArrayList<>();
     private final Map<Long, DecodedDictionary> dictionaries = new HashMap<>();
+    private final Map<Long, ArrowType> valueTypesByDictionaryId = new HashMap<>();
     private final MemoryReservation schemaMemory;
     private final MemoryReservation dictionaryMemory;
     private final MemoryReservation batchMemory;
     private boolean hasSchema;
     private long decodedRowCount;
+    private long dictionaryBytes;
+    private long dictionaryHeapBytes;
 
     /** A record batch. Each column has our type that holds every value of its Arrow type. */
     public record DecodedBatch(List<String> names, List<ColumnType> types, List<ArrowType> arrowTypes, RowBatch rows) {
@@ -101,8 +102,6 @@ public final class ArrowStreamDecoder {
     /** @param indexType the type of the column's values if they are indexes into a dictionary, otherwise null */
     private record StreamField(
             ArrowType valueType, @Nullable ArrowType indexType, long dictionaryId) {}
-
-    private record DecodedDictionary(RowBatch entries, long sizeBytes) {}
 
     /** Creates a decoder that reserves no memory, for a stream that this process wrote. */
     public ArrowStreamDecoder() {
@@ -190,6 +189,9 @@ public final class ArrowStreamDecoder {
                 unreservedBytes = 0;
             }
             org.apache.arrow.flatbuf.DictionaryEncoding encoding = field.dictionary();
+            if (encoding != null) {
+                valueTypesByDictionaryId.putIfAbsent(encoding.id(), valueType);
+            }
             names.add(name);
             types.add(type);
             fields.add(
@@ -222,25 +224,27 @@ public final class ArrowStreamDecoder {
     }
 
     private void decodeDictionary(DictionaryBatch dictionary, ByteBuffer body) {
-        StreamField field = fields.stream()
-                .filter(candidate -> candidate.indexType() != null && candidate.dictionaryId() == dictionary.id())
-                .findFirst()
-                .orElseThrow(() -> createInvalidArgument("No Arrow column uses the dictionary " + dictionary.id()));
-        checkValueCount(dictionary.data().length(), 1);
-        ArrowColumnReader reader = new ArrowColumnReader(dictionary.data(), body, batchMemory);
-        ColumnVector column = reader.readColumn(field.valueType(), rowIndex -> "Dictionary entry " + (rowIndex + 1));
-        RowBatch entries = new RowBatch((int) dictionary.data().length(), List.of(column), null);
-        DecodedDictionary previous = dictionaries.get(dictionary.id());
-        if (dictionary.isDelta() && previous != null) {
-            batchMemory.reserveBytes(previous.sizeBytes() + RowBatches.estimateSizeBytes(entries));
-            entries = RowBatches.concatenate(List.of(previous.entries(), entries));
+        ArrowType valueType = valueTypesByDictionaryId.get(dictionary.id());
+        if (valueType == null) {
+            throw createInvalidArgument("No Arrow column uses the dictionary " + dictionary.id());
         }
-        dictionaries.put(dictionary.id(), new DecodedDictionary(entries, RowBatches.estimateSizeBytes(entries)));
-        long dictionaryBytes = dictionaries.values().stream()
-                .mapToLong(DecodedDictionary::sizeBytes)
-                .sum();
+        checkValueCount(dictionary.data().length(), 1);
+        int entryCount = (int) dictionary.data().length();
+        ArrowColumnReader reader = new ArrowColumnReader(dictionary.data(), body, batchMemory);
+        ColumnVector column = reader.readColumn(valueType, rowIndex -> "Dictionary entry " + (rowIndex + 1));
+        DecodedDictionary decoded = dictionaries.get(dictionary.id());
+        long previousBytes = decoded == null ? 0 : decoded.getSizeBytes();
+        long previousHeapBytes = decoded == null ? 0 : decoded.getHeapBytes();
+        if (dictionary.isDelta() && decoded != null) {
+            decoded.appendEntries(column, entryCount, batchMemory);
+        } else {
+            decoded = new DecodedDictionary(column, entryCount);
+            dictionaries.put(dictionary.id(), decoded);
+        }
+        dictionaryBytes += decoded.getSizeBytes() - previousBytes;
+        dictionaryHeapBytes += decoded.getHeapBytes() - previousHeapBytes;
         releaseBatch();
-        dictionaryMemory.setBytes(dictionaryBytes);
+        dictionaryMemory.setBytes(dictionaryHeapBytes);
         if (dictionaryBytes > SqlLimits.MAX_WRITE_BYTES) {
             throw createInvalidArgument(
                     "The Arrow dictionaries exceed the limit of " + SqlLimits.MAX_WRITE_BYTES + " bytes");
@@ -274,7 +278,7 @@ public final class ArrowStreamDecoder {
     private ColumnVector lookUpEntries(
             int columnIndex, LongVector indexes, int rowCount, IntFunction<String> describeValue) {
         DecodedDictionary dictionary = dictionaries.get(fields.get(columnIndex).dictionaryId());
-        int entryCount = dictionary == null ? 0 : dictionary.entries().rowCount();
+        int entryCount = dictionary == null ? 0 : dictionary.getEntryCount();
         int[] entryIndexes = new int[rowCount];
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             long entryIndex = indexes.isNull(rowIndex) ? 0 : indexes.values()[rowIndex];
@@ -287,7 +291,7 @@ public final class ArrowStreamDecoder {
         if (dictionary == null || entryCount == 0) {
             return Batches.computeColumn(types.get(columnIndex), rowCount, rowIndex -> null);
         }
-        ColumnVector entries = dictionary.entries().columns().getFirst();
+        ColumnVector entries = dictionary.getEntries();
         boolean[] nulls = null;
         if (indexes.nulls() != null || entries.nulls() != null) {
             nulls = new boolean[rowCount];
@@ -302,23 +306,7 @@ public final class ArrowStreamDecoder {
                                 .mapToLong(index -> longs.values()[index])
                                 .toArray(),
                         nulls);
-            case BytesVector bytes ->
-                copyIfSmaller(
-                        new BytesVector(bytes.data(), bytes.offsets(), entryIndexes, nulls),
-                        rowCount,
-                        dictionary.sizeBytes());
+            case BytesVector _ -> dictionary.selectText(entryIndexes, nulls, batchMemory);
         };
-    }
-
-    /** A batch is charged for its own values, so it must not keep a larger dictionary alive after that is replaced. */
-    private ColumnVector copyIfSmaller(BytesVector column, int rowCount, long dictionaryBytes) {
-        long sizeBytes = RowBatches.estimateSizeBytes(new RowBatch(rowCount, List.of(column), null));
-        if (sizeBytes >= dictionaryBytes) {
-            return column;
-        }
-        batchMemory.reserveBytes(sizeBytes);
-        ColumnBuilder builder = new ColumnBuilder(true, rowCount, (int) sizeBytes - rowCount * Integer.BYTES);
-        builder.appendRange(column, 0, rowCount);
-        return builder.build();
     }
 }
