@@ -15,7 +15,18 @@ import org.apache.arrow.flight.impl.Flight;
 
 /** Reads and builds the protobuf messages inside Flight requests. */
 final class FlightMessages {
+    /** Holds the six names of CommandGetCrossReference at their maximum length, or patterns that escape every character. */
+    private static final int MAX_ARGUMENT_BYTES = 8 << 10;
+
     private FlightMessages() {}
+
+    /** Refuses the encoded {@code arguments} of a metadata command or action, before they are parsed, if they are too large. */
+    static void checkArgumentSize(String requestName, ByteString arguments) {
+        if (arguments.size() > MAX_ARGUMENT_BYTES) {
+            throw createInvalidArgument("The names, patterns and other arguments of %s have %d bytes; the limit is %d"
+                    .formatted(SqlErrors.quoteValue(requestName), arguments.size(), MAX_ARGUMENT_BYTES));
+        }
+    }
 
     static <T extends Message> T parseMessage(Parser<T> parser, ByteString bytes) {
         return RequestParser.parseMessage(parser, bytes);

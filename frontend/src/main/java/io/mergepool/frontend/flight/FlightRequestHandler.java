@@ -282,8 +282,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
             case CREATE_ACTION ->
                 List.of(prepareStatement(FlightMessages.parseMessage(Any.parser(), action.getBody())));
             case CLOSE_ACTION -> List.<Flight.Result>of();
-            case LAST_BATCH_NUMBER_ACTION ->
-                findLastBatchNumber(FlightMessages.parseMessage(ProducerReference.parser(), action.getBody()));
+            case LAST_BATCH_NUMBER_ACTION -> findLastBatchNumber(action.getBody());
             case SessionActions.GET_OPTIONS_ACTION -> List.of(SessionActions.getOptions());
             case SessionActions.SET_OPTIONS_ACTION -> List.of(SessionActions.setOptions(action.getBody()));
             case SessionActions.CLOSE_ACTION -> List.of(SessionActions.closeSession());
@@ -292,7 +291,9 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
     }
 
     /** Returns the number as decimal text, or no result if the producer has none. */
-    private List<Flight.Result> findLastBatchNumber(ProducerReference producer) {
+    private List<Flight.Result> findLastBatchNumber(ByteString body) {
+        FlightMessages.checkArgumentSize(LAST_BATCH_NUMBER_ACTION, body);
+        ProducerReference producer = FlightMessages.parseMessage(ProducerReference.parser(), body);
         Session session = createSession();
         String tableName = producer.getTableName();
         List<TableDefinition> tables = tableName.isEmpty()

@@ -14,6 +14,7 @@ import io.mergepool.sql.parse.TableNames;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.flight.sql.FlightSqlProducer.Schemas;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandGetDbSchemas;
@@ -39,7 +40,11 @@ final class MetadataQueries {
     }
 
     private static Schema getSchema(Any command) {
-        return switch (FlightMessages.getTypeName(command)) {
+        String typeName = FlightMessages.getTypeName(command);
+        if (typeName.startsWith("CommandGet")) {
+            FlightMessages.checkArgumentSize(typeName, command.getValue());
+        }
+        return switch (typeName) {
             case "CommandGetSqlInfo" -> Schemas.GET_SQL_INFO_SCHEMA;
             case "CommandGetXdbcTypeInfo" -> Schemas.GET_TYPE_INFO_SCHEMA;
             case "CommandGetCatalogs" -> Schemas.GET_CATALOGS_SCHEMA;
@@ -53,7 +58,7 @@ final class MetadataQueries {
             case "CommandGetPrimaryKeys" -> Schemas.GET_PRIMARY_KEYS_SCHEMA;
             case "CommandGetImportedKeys", "CommandGetExportedKeys", "CommandGetCrossReference" ->
                 Schemas.GET_CROSS_REFERENCE_SCHEMA;
-            default -> throw FlightMessages.createUnimplemented(FlightMessages.getTypeName(command));
+            default -> throw FlightMessages.createUnimplemented(typeName);
         };
     }
 
@@ -75,7 +80,8 @@ final class MetadataQueries {
                 CommandGetDbSchemas request = FlightMessages.parseMessage(CommandGetDbSchemas.parser(), body);
                 boolean isSelected = (!request.hasCatalog() || Identifiers.isSameName(request.getCatalog(), CATALOG))
                         && (!request.hasDbSchemaFilterPattern()
-                                || matchesPattern(SCHEMA, request.getDbSchemaFilterPattern()));
+                                || compilePattern(request.getDbSchemaFilterPattern())
+                                        .test(SCHEMA));
                 collector.addRows(schema, isSelected ? List.of(List.of(CATALOG, SCHEMA)) : List.of());
             }
             case "CommandGetTables" -> {
@@ -97,14 +103,16 @@ final class MetadataQueries {
 
     private static List<List<?>> listTables(CommandGetTables request, Session session, MemoryReservation memory) {
         if ((request.hasCatalog() && !Identifiers.isSameName(request.getCatalog(), CATALOG))
-                || (request.hasDbSchemaFilterPattern() && !matchesPattern(SCHEMA, request.getDbSchemaFilterPattern()))
+                || (request.hasDbSchemaFilterPattern()
+                        && !compilePattern(request.getDbSchemaFilterPattern()).test(SCHEMA))
                 || (request.getTableTypesCount() > 0
                         && !request.getTableTypesList().contains(TABLE_TYPE))) {
             return List.of();
         }
+        Predicate<String> nameFilter =
+                compilePattern(request.hasTableNameFilterPattern() ? request.getTableNameFilterPattern() : "%");
         return session.warehouse().listTables(session.tenantName()).stream()
-                .filter(table -> !request.hasTableNameFilterPattern()
-                        || matchesPattern(table.name(), request.getTableNameFilterPattern()))
+                .filter(table -> nameFilter.test(table.name()))
                 .sorted(Comparator.comparing(TableDefinition::name))
                 .<List<?>>map(table -> request.getIncludeSchema()
                         ? List.of(CATALOG, SCHEMA, table.name(), TABLE_TYPE, serializeSchema(table, memory))
@@ -144,7 +152,8 @@ final class MetadataQueries {
         return rows;
     }
 
-    private static boolean matchesPattern(String name, String pattern) {
-        return LikePattern.compile(Identifiers.normalizeName(pattern), "\\").matches(Identifiers.normalizeName(name));
+    private static Predicate<String> compilePattern(String pattern) {
+        LikePattern compiled = LikePattern.compile(Identifiers.normalizeName(pattern), "\\");
+        return name -> compiled.matches(Identifiers.normalizeName(name));
     }
 }

@@ -26,6 +26,7 @@ final class SessionActions {
     }
 
     static Flight.Result setOptions(ByteString body) {
+        FlightMessages.checkArgumentSize(SET_OPTIONS_ACTION, body);
         Flight.SetSessionOptionsResult.Builder result = Flight.SetSessionOptionsResult.newBuilder();
         FlightMessages.parseMessage(Flight.SetSessionOptionsRequest.parser(), body)
                 .getSessionOptionsMap()
