@@ -4,20 +4,25 @@ import static io.mergepool.node.TestGroup.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A write changes a row after an UPDATE or DELETE has read and checked it, and before the statement is applied. */
 @Timeout(120)
@@ -80,6 +85,16 @@ class ConcurrentMutationsTest {
         createTable(4);
         client.execute("ALTER TABLE t ADD COLUMN at TIMESTAMP");
         String sql = "UPDATE t SET n = n + amount, at = now() FROM bonuses b WHERE b.k = t.n";
+        interruptAfterFirstEvaluation(sql);
+
+        assertThat(client.executeWithId("p", 1, sql)).isEqualTo(20);
+
+        assertThat(client.queryRows("SELECT k, n FROM t WHERE n <> 1")).containsExactly(List.of(3L, 57));
+        assertThat(client.queryRows("SELECT DISTINCT at FROM t")).hasSize(1);
+    }
+
+    /** Leaves the record of {@code sql} applied to all rows but row 3, which is set to 50 meanwhile. */
+    private void interruptAfterFirstEvaluation(String sql) {
         group.runBeforeNextStatementRecord(() -> {
             client.execute("UPDATE t SET n = 50 WHERE k = 3");
             group.holdRequests("putIfMatch", "/statements/").release().completeExceptionally(new IOException("reset"));
@@ -87,11 +102,55 @@ class ConcurrentMutationsTest {
         assertFails(ErrorCode.UNAVAILABLE, () -> client.executeWithId("p", 1, sql));
         assertThat(client.queryRows("SELECT k, n FROM t WHERE n <> 1")).containsExactly(List.of(3L, 50));
         group.holdRequests("", "");
+    }
 
-        assertThat(client.executeWithId("p", 1, sql)).isEqualTo(20);
+    /** Returns a statement that reads bonuses, and a script that changes that table. */
+    static Stream<Arguments> listSourceChanges() {
+        String deletion = "DELETE FROM t WHERE NOT EXISTS (SELECT 1 FROM bonuses b WHERE b.amount = t.n)";
+        String subquery = "UPDATE t SET n = n + (SELECT amount FROM bonuses b WHERE b.k = t.n)";
+        String join = "UPDATE t SET n = n + amount FROM bonuses b WHERE b.k = t.n";
+        String creation =
+                "CREATE TABLE bonuses (k BIGINT PRIMARY KEY, amount INT); INSERT INTO bonuses VALUES (50, 50)";
+        return Stream.of(
+                Arguments.of(deletion, "ALTER TABLE bonuses RENAME TO old; " + creation),
+                Arguments.of(join, "ALTER TABLE bonuses RENAME TO old; " + creation),
+                Arguments.of(subquery, "DROP TABLE bonuses; " + creation),
+                Arguments.of(subquery, "ALTER TABLE bonuses RENAME amount TO old; ALTER TABLE bonuses ADD amount INT"),
+                Arguments.of(deletion, "INSERT INTO bonuses VALUES (99, 0)"),
+                Arguments.of(join, "UPDATE bonuses SET amount = 2 * amount"),
+                Arguments.of(subquery, "TRUNCATE bonuses"));
+    }
 
-        assertThat(client.queryRows("SELECT k, n FROM t WHERE n <> 1")).containsExactly(List.of(3L, 57));
-        assertThat(client.queryRows("SELECT DISTINCT at FROM t")).hasSize(1);
+    private void executeScript(String script) {
+        Splitter.on("; ").split(script).forEach(client::execute);
+    }
+
+    private void assertRowStaysSkipped(String sql) {
+        for (int attemptIndex = 0; attemptIndex < 2; attemptIndex++) {
+            assertThatThrownBy(() -> client.executeWithId("p", 1, sql))
+                    .matches(error -> MergepoolException.hasCode(error, ErrorCode.PARTLY_APPLIED))
+                    .hasMessageContaining("changed 19 rows, but not 1 rows");
+            assertThat(client.queryRows("SELECT k, n FROM t WHERE n <> 1")).containsExactly(List.of(3L, 50));
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSourceChanges")
+    void skippedRowIsNotEvaluatedAfterSourceChange(String sql, String script) {
+        createTable(4);
+        group.runBeforeNextStatementRecord(() -> executeScript(script + "; INSERT INTO t VALUES (3, 50)"));
+
+        assertRowStaysSkipped(sql);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSourceChanges")
+    void repeatDoesNotEvaluateSkippedRowAfterSourceChange(String sql, String script) {
+        createTable(4);
+        interruptAfterFirstEvaluation(sql);
+        executeScript(script);
+
+        assertRowStaysSkipped(sql);
     }
 
     @Test

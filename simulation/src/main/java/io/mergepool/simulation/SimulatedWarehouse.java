@@ -252,6 +252,11 @@ record SimulatedWarehouse(SimulatedCluster cluster, Coroutine coroutine, Supplie
     }
 
     @Override
+    public CompletableFuture<Long> readDataVersion(TableDefinition table) {
+        throw createUnsupportedError();
+    }
+
+    @Override
     public CompletableFuture<OptionalLong> findLastBatchNumber(TableDefinition table, String producerId) {
         throw createUnsupportedError();
     }

@@ -9,6 +9,7 @@ import io.mergepool.format.key.PartitionRanges;
 import io.mergepool.format.vector.Values;
 import io.mergepool.frontend.statement.PlannedUpdate;
 import io.mergepool.frontend.statement.ProducerPool;
+import io.mergepool.frontend.statement.SourceTables;
 import io.mergepool.frontend.statement.StatementStore;
 import io.mergepool.frontend.statement.UpdateExecution;
 import io.mergepool.frontend.statement.UpdateServices;
@@ -202,6 +203,7 @@ final class StatementClient implements Client {
                 (warehouse, table) -> new PlannedUpdate.Mutation(
                         table,
                         true,
+                        SourceTables.NONE,
                         parts -> parts.accept(SimulatedWarehouse.encodeMutation(
                                 isDelete,
                                 selectRows(warehouse.readRows(table)).stream()

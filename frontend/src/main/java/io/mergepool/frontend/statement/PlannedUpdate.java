@@ -28,7 +28,11 @@ public sealed interface PlannedUpdate {
      * @param evaluator evaluates the statement, and passes its parts, at least one and with disjoint keys, to its argument.
      *     Each call uses the same current time
      */
-    record Mutation(TableDefinition table, boolean readsOwnTable, Consumer<Consumer<MutationMessage>> evaluator)
+    record Mutation(
+            TableDefinition table,
+            boolean readsOwnTable,
+            SourceTables sources,
+            Consumer<Consumer<MutationMessage>> evaluator)
             implements PlannedUpdate {}
 
     record CreateTable(

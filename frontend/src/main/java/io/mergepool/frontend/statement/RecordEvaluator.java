@@ -31,7 +31,15 @@ record RecordEvaluator(
         return switch (update) {
             case PlannedUpdate.Insert insert ->
                 stageChanges(insert.table(), (record, parts) -> evaluateInsert(insert, record, parts));
-            case PlannedUpdate.Mutation mutation -> evaluateMutation(mutation, prefersAtomic, UnaryOperator.identity());
+            case PlannedUpdate.Mutation mutation -> {
+                // A statement that reads its own table is never evaluated for skipped rows.
+                List<StatementRecord.SourceVersion> versions = mutation.readsOwnTable()
+                        ? List.of()
+                        : mutation.sources().readVersions(session);
+                StatementRecord.Builder record = evaluateMutation(mutation, prefersAtomic, UnaryOperator.identity());
+                record.getChangesBuilder().addAllSourceVersions(versions);
+                yield record;
+            }
             case PlannedUpdate.CreateTable creation -> evaluateCreation(creation);
             case PlannedUpdate.AlterTable alteration ->
                 AlterationEvaluator.evaluateAlteration(session, alteration.statement(), store.createRecord());
@@ -119,12 +127,25 @@ record RecordEvaluator(
         return rows != null;
     }
 
-    /** Evaluates {@code mutation} again for the rows with {@code keys}, after it has changed {@code earlierRowCount} others. */
+    /**
+     * Evaluates {@code mutation} again for the rows with {@code keys}, after it has changed {@code earlierRowCount} others.
+     *
+     * @param sourceVersions those of the first evaluation. Throws PARTLY_APPLIED if they are outdated
+     */
     StatementRecord.Builder evaluateSkippedRows(
-            PlannedUpdate.Mutation mutation, long earlierRowCount, Set<ByteString> keys) {
+            PlannedUpdate.Mutation mutation,
+            long earlierRowCount,
+            Set<ByteString> keys,
+            List<StatementRecord.SourceVersion> sourceVersions) {
         StatementRecord.Builder record =
                 evaluateMutation(mutation, false, part -> MutationCodec.restrictToKeys(part, keys));
-        record.getChangesBuilder().setEarlierRowCount(earlierRowCount);
+        try {
+            mutation.sources().checkVersions(session, sourceVersions);
+        } catch (RuntimeException error) {
+            store.deleteParts(record.getChanges());
+            throw error;
+        }
+        record.getChangesBuilder().setEarlierRowCount(earlierRowCount).addAllSourceVersions(sourceVersions);
         return record;
     }
 

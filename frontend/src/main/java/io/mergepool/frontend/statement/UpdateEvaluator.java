@@ -48,14 +48,21 @@ public record UpdateEvaluator(Session session, String sql) {
                 new PlannedUpdate.Mutation(
                         mutation.table(),
                         false,
+                        SourceTables.NONE,
                         parts -> parts.accept(
                                 ChangeEncoder.encodeChanges(mutation.table().schema(), mutation.changes())));
             case StatementPlan.SubqueryMutation mutation ->
                 new PlannedUpdate.Mutation(
-                        mutation.table(), mutation.readsOwnTable(), parts -> evaluateSubqueries(mutation, parts));
+                        mutation.table(),
+                        mutation.readsOwnTable(),
+                        SourceTables.fromPlan(mutation.subqueryPlan(), mutation.table()),
+                        parts -> evaluateSubqueries(mutation, parts));
             case StatementPlan.KeyedMutation mutation ->
                 new PlannedUpdate.Mutation(
-                        mutation.table(), mutation.readsOwnTable(), parts -> evaluateKeys(mutation, parts));
+                        mutation.table(),
+                        mutation.readsOwnTable(),
+                        SourceTables.fromPlan(mutation.rowPlan(), mutation.table()),
+                        parts -> evaluateKeys(mutation, parts));
             case StatementPlan.Definition(StatementSyntax.CreateTable creation) ->
                 new PlannedUpdate.CreateTable(
                         creation.tableName(),

@@ -224,7 +224,7 @@ public final class UpdateExecution {
 
     /**
      * Commits another evaluation for the rows that {@code record} has skipped, or else the statement's failure. That evaluation
-     * needs the time of the first one, and must not see the {@code rowCount} rows that are changed.
+     * needs the time and the source rows of the first one, and must not see the {@code rowCount} rows that are changed.
      */
     private StatementRecord decideSkippedRows(StatementRecord record, long rowCount, SkippedRows skippedRows) {
         if (!skippedRows.hasAllKeys() || hasReachedConflictLimit()) {
@@ -234,7 +234,7 @@ public final class UpdateExecution {
         StatementRecord.Builder proposal;
         try {
             mutation = getPlan(record);
-            proposal = evaluateSkippedRows(mutation, rowCount, skippedRows);
+            proposal = evaluateSkippedRows(mutation, record, rowCount, skippedRows);
         } catch (RuntimeException cause) {
             MergepoolException error = GrpcErrors.toMergepoolException(cause);
             if (requestId != null && error.getCode().isRetriable()) {
@@ -280,12 +280,16 @@ public final class UpdateExecution {
 
     /** Waits out retriable errors as the application of a part does. */
     private StatementRecord.Builder evaluateSkippedRows(
-            PlannedUpdate.Mutation mutation, long rowCount, SkippedRows skippedRows) {
+            PlannedUpdate.Mutation mutation, StatementRecord record, long rowCount, SkippedRows skippedRows) {
         try (PartApplier retries = new PartApplier(session, mutation.table(), services.producers(), requestId)) {
             retries.recordProgress();
             return retries.callWithRetries(() -> {
                 try {
-                    return evaluator.evaluateSkippedRows(mutation, rowCount, skippedRows.getKeys());
+                    return evaluator.evaluateSkippedRows(
+                            mutation,
+                            rowCount,
+                            skippedRows.getKeys(),
+                            record.getChanges().getSourceVersionsList());
                 } catch (RuntimeException cause) {
                     MergepoolException error = GrpcErrors.toMergepoolException(cause);
                     throw error.getCode().isRetriable()

@@ -104,7 +104,8 @@ final class PartitionDrop {
                 .setPartitions(range)
                 .setMaxSequence(manifest.getFlushedSequence())
                 .build();
-        Manifest.Builder result = manifest.toBuilder().clearFiles();
+        Manifest.Builder result =
+                manifest.toBuilder().clearFiles().setPartitionDropCount(manifest.getPartitionDropCount() + 1);
         for (FileMetadata file : manifest.getFilesList()) {
             Overlap overlap = isTruncation ? Overlap.ALL : overlaps.getOverlap(file);
             boolean isCovered = file.getDroppedPartitionsList().stream()
