@@ -339,6 +339,25 @@ class SelectTest {
                 .doesNotThrowAnyException();
     }
 
+    /** The operand of each subquery needs a guard, which contains the results of all earlier subqueries. */
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            IN (SELECT amount FROM orders) => -1;25;null
+            >= ALL (SELECT amount FROM orders) => -1;25;null
+            > ANY (SELECT amount + 35 FROM orders) => -1;21;null
+            NOT IN (SELECT divisor + 50 FROM customers) => -1;null;null
+            IN (SELECT amount FROM orders WHERE id > c.id) => -1;25;null
+            """)
+    void longChainOfGuardedOperandsStaysWithinLimits(String comparison, String expectedRows) throws Exception {
+        String branches = IntStream.range(6, 36)
+                .mapToObj(index -> "WHEN 50 / divisor + %d %s THEN %1$d".formatted(index, comparison))
+                .collect(Collectors.joining(" "));
+
+        assertThat(server.queryText(
+                        "SELECT CASE WHEN divisor = 0 THEN -1 " + branches + " END FROM customers c ORDER BY id"))
+                .isEqualTo(expectedRows);
+    }
+
     private static String joinLookups(String format) {
         return IntStream.range(0, 10).mapToObj(format::formatted).collect(Collectors.joining(", "));
     }

@@ -31,7 +31,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -304,19 +303,16 @@ final class RelationBuilder {
                         value);
             }
             case Subqueries.Match match -> {
-                UnaryOperator<Expression> guardOperands = expression -> Guards.guardOperands(
-                        joinSubqueries(expression, () -> guard), Relations.collectIds(match.columns()), guard);
-                List<Expression> operands =
-                        match.operands().stream().map(guardOperands).toList();
-                Expression condition = guardOperands.apply(match.condition());
-                yield new Subqueries.Match(
-                        SubqueryGuard.needsGuard(match.relation())
-                                ? guardRelation(match.relation(), guard)
-                                : match.relation(),
-                        operands,
-                        match.comparison(),
-                        match.columns(),
-                        condition);
+                Subqueries.Match guarded = match.mapExpressions(expression -> joinSubqueries(expression, () -> guard));
+                if (SubqueryGuard.needsGuard(match.relation())) {
+                    guarded = guarded.withRelation(guardRelation(match.relation(), guard));
+                }
+                // Only a join evaluates the operands outside their branch. A guard in the subquery's value would become
+                // part of each later guard, and so double its size.
+                yield comparesWithExtremes(guarded)
+                        ? guarded
+                        : guarded.mapExpressions(expression ->
+                                Guards.guardOperands(expression, Relations.collectIds(match.columns()), guard));
             }
         };
     }
@@ -365,10 +361,11 @@ final class RelationBuilder {
 
     /** Returns whether the condition is NULL for some row; never NULL. The result is used only where {@code guard} holds. */
     private Expression joinUnknownMatches(Subqueries.Match match, Expression guard) {
-        List<Expression> operands =
-                match.operands().stream().map(this::joinSubqueries).toList();
+        List<Expression> operands = match.operands().stream()
+                .map(operand -> Guards.removeGuard(joinSubqueries(operand), guard))
+                .toList();
         ImmutableSet<Integer> nullableIndexes = IntStream.range(0, operands.size())
-                .filter(index -> Relations.isNullable(Guards.removeGuard(operands.get(index), guard), relation)
+                .filter(index -> Relations.isNullable(operands.get(index), relation)
                         || Relations.isNullable(match.columns().get(index), match.relation()))
                 .boxed()
                 .collect(ImmutableSet.toImmutableSet());

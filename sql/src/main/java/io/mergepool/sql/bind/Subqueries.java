@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The subqueries in a statement's expressions. A placeholder column stands for each until it is joined. */
@@ -43,7 +44,16 @@ final class Subqueries {
             ScalarFunction comparison,
             List<ColumnReference> columns,
             Expression condition)
-            implements Subquery {}
+            implements Subquery {
+        Match mapExpressions(UnaryOperator<Expression> mapper) {
+            return new Match(
+                    relation, operands.stream().map(mapper).toList(), comparison, columns, mapper.apply(condition));
+        }
+
+        Match withRelation(Relation otherRelation) {
+            return new Match(otherRelation, operands, comparison, columns, condition);
+        }
+    }
 
     Subqueries(ColumnAllocator allocator) {
         this.allocator = allocator;
