@@ -193,8 +193,21 @@ class QueryLifecycleTest {
         checkFailure(
                 () -> engine.executeQuery(countRows(scanIds(77)), EngineGroup.OPTIONS, EngineGroup.OPTIONS.timeout())
                         .close(),
-                ErrorCode.QUERY_LIMIT_EXCEEDED,
+                ErrorCode.UNAVAILABLE,
                 "timeout of 60000 ms");
+    }
+
+    @Test
+    void timeoutOfStatisticsIsRetriableOnlyByClient() {
+        EngineGroup.Member owner = GROUP.members.getLast();
+        owner.writeCompletion = new CompletableFuture<>();
+        try {
+            assertThatThrownBy(() -> GROUP.members.getFirst().engine.readStatistics(TABLE, Duration.ofMillis(10)))
+                    .hasCauseInstanceOf(QueryEngine.FaultTimeoutException.class)
+                    .matches(error -> MergepoolException.hasCode(error, ErrorCode.UNAVAILABLE));
+        } finally {
+            owner.writeCompletion.complete(null);
+        }
     }
 
     @Test

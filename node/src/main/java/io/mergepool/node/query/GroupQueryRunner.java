@@ -97,7 +97,8 @@ public final class GroupQueryRunner implements QueryRunner {
             } catch (MergepoolException error) {
                 boolean isRetryable = error.getCode() == ErrorCode.NOT_OWNER
                         || (error.getCode() == ErrorCode.UNAVAILABLE
-                                && !(error.getCause() instanceof GroupQueryCluster.BrokenLinkException));
+                                && !(error.getCause() instanceof GroupQueryCluster.BrokenLinkException)
+                                && !(error.getCause() instanceof QueryEngine.FaultTimeoutException));
                 if (!isRetryable || Context.current().isCancelled()) {
                     throw error;
                 }

@@ -202,7 +202,10 @@ public final class QueryEngine implements AutoCloseable {
                 options,
                 index -> cluster.getLink(nodes.get(index), isBulk));
         TaskGroup tasks = fragment.tasks;
-        tasks.setTimeout(options.timeout(), usedTime);
+        boolean readsStatistics = message.getReadsStatistics();
+        tasks.setTimeout(
+                options.timeout().minus(usedTime),
+                () -> createTimeoutError(options.timeout(), usedTime, readsStatistics));
         Context call = Context.current();
         Context.CancellationListener listener =
                 _ -> tasks.failGroup(new MergepoolException(ErrorCode.UNAVAILABLE, "The client cancelled the query"));
@@ -237,6 +240,24 @@ public final class QueryEngine implements AutoCloseable {
                 ? start.get()
                 : (isBulk ? bulkQueryPermits : costlyLookupPermits)
                         .callWithPermits(options.tenantName(), 1, tasks::awaitFuture, start));
+    }
+
+    /** The error is final only if one attempt of the tenant's own query has had the whole timeout. */
+    private static MergepoolException createTimeoutError(Duration timeout, Duration usedTime, boolean readsStatistics) {
+        if (readsStatistics) {
+            return new MergepoolException(
+                    ErrorCode.UNAVAILABLE,
+                    "The owners of a table did not return its statistics within %d ms".formatted(timeout.toMillis()),
+                    new FaultTimeoutException());
+        }
+        String message = "The query exceeded its timeout of %d ms".formatted(timeout.toMillis());
+        return usedTime.isZero()
+                ? new MergepoolException(ErrorCode.QUERY_LIMIT_EXCEEDED, message)
+                : new MergepoolException(
+                        ErrorCode.UNAVAILABLE,
+                        "%s, including %d ms of attempts that failed because a shard was unavailable"
+                                .formatted(message, usedTime.toMillis()),
+                        new FaultTimeoutException());
     }
 
     private Fragment registerFragment(
@@ -401,5 +422,10 @@ public final class QueryEngine implements AutoCloseable {
                         new MergepoolException(ErrorCode.UNAVAILABLE, "The storage node is stopping")));
         lookupPool.shutdown();
         scheduler.close();
+    }
+
+    /** The cause of an UNAVAILABLE for a timeout that a fault has used up. A client may send the query again; this node must not. */
+    public static final class FaultTimeoutException extends Exception {
+        private static final long serialVersionUID = 1;
     }
 }

@@ -52,7 +52,7 @@ public final class TaskGroup {
     private final List<Runnable> closeActions = new ArrayList<>();
     private int enteredCount;
     private volatile @Nullable MergepoolException failure;
-    private volatile @Nullable Duration timeout;
+    private volatile @Nullable Supplier<MergepoolException> timeoutErrorFactory;
     private final AtomicLong deadlineNanos = new AtomicLong();
 
     /** The group owns {@code memory}. {@code cpuListener} receives the CPU nanoseconds that it uses. */
@@ -82,10 +82,10 @@ public final class TaskGroup {
         return Duration.ofNanos(cpuNanos.get());
     }
 
-    /** Sets a timeout of {@code duration}, of which {@code usedTime} has already passed. */
-    public void setTimeout(Duration duration, Duration usedTime) {
-        deadlineNanos.set(System.nanoTime() + duration.minus(usedTime).toNanos());
-        timeout = duration;
+    /** Makes the group fail with the error from {@code errorFactory} after {@code timeout}, which may be negative. */
+    public void setTimeout(Duration timeout, Supplier<MergepoolException> errorFactory) {
+        deadlineNanos.set(System.nanoTime() + timeout.toNanos());
+        timeoutErrorFactory = errorFactory;
     }
 
     /** Excludes time spent waiting for the client from the timeout. */
@@ -164,11 +164,9 @@ public final class TaskGroup {
 
     /** Throws if the group has ended or its timeout has passed. */
     public void checkActive() {
-        Duration duration = timeout;
-        if (duration != null && System.nanoTime() - deadlineNanos.get() >= 0) {
-            failGroup(new MergepoolException(
-                    ErrorCode.QUERY_LIMIT_EXCEEDED,
-                    "The query exceeded its timeout of %d ms".formatted(duration.toMillis())));
+        Supplier<MergepoolException> errorFactory = timeoutErrorFactory;
+        if (errorFactory != null && System.nanoTime() - deadlineNanos.get() >= 0) {
+            failGroup(errorFactory.get());
         }
         MergepoolException error = failure;
         if (error != null) {
@@ -202,7 +200,7 @@ public final class TaskGroup {
         do {
             try {
                 future.get(
-                        timeout == null ? Long.MAX_VALUE : deadlineNanos.get() - System.nanoTime(),
+                        timeoutErrorFactory == null ? Long.MAX_VALUE : deadlineNanos.get() - System.nanoTime(),
                         TimeUnit.NANOSECONDS);
             } catch (ExecutionException error) {
                 failGroup(error);

@@ -1,0 +1,59 @@
+package io.mergepool.node.query;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.common.ThreadEventLoop;
+import io.mergepool.format.Column;
+import io.mergepool.format.ColumnType;
+import io.mergepool.format.TableSchema;
+import io.mergepool.memory.MemoryManager;
+import io.mergepool.node.catalog.Catalog;
+import io.mergepool.query.QueryOptions;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.query.execution.QueryCluster;
+import io.mergepool.query.execution.QueryEngine;
+import io.mergepool.query.expression.Expression;
+import io.mergepool.query.plan.PlanNode;
+import io.mergepool.store.InMemoryObjectStore;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.OptionalInt;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class GroupQueryRunnerTest {
+    @AutoClose
+    private final ThreadEventLoop loop = new ThreadEventLoop("catalog", Throwable::printStackTrace);
+
+    @Test
+    void repeatsQueryUntilFaultHasUsedUpTimeout() {
+        MergepoolException timeoutError =
+                new MergepoolException(ErrorCode.UNAVAILABLE, "Timed out", new QueryEngine.FaultTimeoutException());
+        Iterator<MergepoolException> errors = List.of(
+                        new MergepoolException(ErrorCode.UNAVAILABLE, "The link is broken"),
+                        timeoutError,
+                        new MergepoolException(ErrorCode.INTERNAL, "The query was repeated after its timeout"))
+                .iterator();
+        QueryCluster cluster = Reflection.newProxy(QueryCluster.class, (_, _, _) -> {
+            throw errors.next();
+        });
+        TableSchema schema =
+                new TableSchema(List.of(new Column("id", ColumnType.BIGINT, false)), List.of(0), OptionalInt.empty());
+        PlanNode plan = new PlanNode.Scan(new TableDefinition("acme", "t", 1, schema, 1), List.of(0), Expression.TRUE);
+
+        try (QueryEngine engine = new QueryEngine(
+                cluster, MemoryManager.createUnlimited(), _ -> Runnable::run, 1, new SimpleMeterRegistry())) {
+            GroupQueryRunner runner =
+                    new GroupQueryRunner(engine, new Catalog("group", new InMemoryObjectStore(), loop));
+
+            assertThatThrownBy(() -> runner.executeQuery(
+                            plan, new QueryOptions("acme", "", Long.MAX_VALUE, Duration.ofMinutes(1))))
+                    .isSameAs(timeoutError);
+        }
+    }
+}
