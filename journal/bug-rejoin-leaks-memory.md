@@ -14,5 +14,5 @@ so cancelled calls free their direct buffers.
 
 **Cost:** The counters of the memory manager restart at a rejoin, as the other counters of a node do.
 
-**Test:** `ElasticThreadPoolTest.runsTaskAfterCloseAndThenEndsItsThreads` covers the pool. Only the reproduction covers the
-manager. The reproduction passes.
+**Test:** `ElasticThreadPoolTest.runsTaskAfterCloseAndThenEndsItsThreads` covers the pool. `IncarnationLoopTest.rejoinDiscardsUnreleasedReservations`
+fails if the incarnations share a manager. The reproduction passes.

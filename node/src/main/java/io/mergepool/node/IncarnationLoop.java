@@ -5,11 +5,16 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.memory.MemoryManager;
+import io.mergepool.memory.MemoryMetrics;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +22,10 @@ import org.slf4j.LoggerFactory;
 final class IncarnationLoop {
     interface Factory {
         Incarnation createIncarnation() throws IOException;
+    }
+
+    interface NodeFactory {
+        Incarnation createNode(MemoryManager memory, MeterRegistry registry) throws IOException;
     }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(IncarnationLoop.class);
@@ -34,6 +43,18 @@ final class IncarnationLoop {
         this.factory = factory;
         this.shutdownRequest = shutdownRequest;
         this.gracePeriod = gracePeriod;
+    }
+
+    /** An incarnation ends as in a crash, so the result lets neither its reservations nor its meters reach the next. */
+    static Factory createFactory(
+            Supplier<MemoryManager> memoryFactory, MeterRegistry processRegistry, NodeFactory nodeFactory) {
+        MeterRegistry registry = new CompositeMeterRegistry().add(processRegistry);
+        return () -> {
+            registry.clear();
+            MemoryManager memory = memoryFactory.get();
+            MemoryMetrics.registerMeters(memory, registry);
+            return nodeFactory.createNode(memory, registry);
+        };
     }
 
     /** @param firstJoinTimeout after this time, UNAVAILABLE ends a process that has never joined. Any other keeps trying */

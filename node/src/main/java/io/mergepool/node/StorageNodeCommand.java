@@ -7,15 +7,12 @@ import io.mergepool.common.StatusServer;
 import io.mergepool.common.ThreadScheduling;
 import io.mergepool.frontend.SqlOptions;
 import io.mergepool.memory.MemoryManager;
-import io.mergepool.memory.MemoryMetrics;
 import io.mergepool.shard.ShardHostConfiguration;
 import io.mergepool.shard.wal.LogConfiguration;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.storage.cache.BlockCache;
 import io.mergepool.store.S3ObjectStore;
 import io.mergepool.store.StoreOptions;
-import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -145,19 +142,15 @@ public final class StorageNodeCommand implements Callable<Integer> {
                 BlockCache fileCache =
                         new BlockCache(store, dataDirectory.resolve("cache"), cacheBytes, downloadBytesPerSecond)) {
             fileCache.registerMetrics(status.getRegistry());
-            MeterRegistry registry = new CompositeMeterRegistry().add(status.getRegistry());
             store.checkAndMonitor(status, signal);
-            IncarnationLoop.Factory factory = () -> {
-                // An incarnation ends as in a crash, so neither its meters nor its reservations may reach the next.
-                registry.clear();
-                MemoryManager memory = MemoryManager.createForProcess();
-                MemoryMetrics.registerMeters(memory, registry);
-                fileCache.registerMemory(memory);
-                StorageNode node =
-                        new StorageNode(settings, store, fileCache, memory, registry, StorageNodeCommand::haltProcess);
-                status.setReadinessCheck(node::isReady);
-                return node;
-            };
+            IncarnationLoop.Factory factory = IncarnationLoop.createFactory(
+                    MemoryManager::createForProcess, status.getRegistry(), (memory, registry) -> {
+                        fileCache.registerMemory(memory);
+                        StorageNode node = new StorageNode(
+                                settings, store, fileCache, memory, registry, StorageNodeCommand::haltProcess);
+                        status.setReadinessCheck(node::isReady);
+                        return node;
+                    });
             new IncarnationLoop(factory, signal.getRequest(), Duration.ofSeconds(shutdownGraceSeconds))
                     .runUntilShutdown(StorageNode.STARTUP_TIMEOUT);
         }

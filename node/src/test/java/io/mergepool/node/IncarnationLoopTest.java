@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.memory.MemoryManager;
+import io.mergepool.memory.MemoryUse;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.BindException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +64,28 @@ class IncarnationLoopTest {
         runLoop(Duration.ZERO, Outcome.START_HANGS_UNTIL_CLOSED);
 
         assertThat(calls).containsExactly("start", "close");
+    }
+
+    @Test
+    void rejoinDiscardsUnreleasedReservations() throws Exception {
+        MeterRegistry registry = new SimpleMeterRegistry();
+        List<Long> initialReservedBytes = new ArrayList<>();
+        IncarnationLoop.Factory factory =
+                IncarnationLoop.createFactory(MemoryManager::createUnlimited, registry, (memory, _) -> {
+                    boolean isFirst = initialReservedBytes.isEmpty();
+                    initialReservedBytes.add(memory.getReservedBytes(MemoryUse.INGEST));
+                    memory.createReservation("acme", MemoryUse.INGEST).reserveBytes(isFirst ? 64 << 20 : 8 << 20);
+                    return new FakeIncarnation(isFirst ? Outcome.REVOKED : Outcome.SHUT_DOWN);
+                });
+
+        new IncarnationLoop(factory, shutdownRequest, Duration.ZERO).runUntilShutdown(Duration.ZERO);
+
+        assertThat(initialReservedBytes).containsExactly(0L, 0L);
+        assertThat(registry.get("mergepool.memory.reserved.bytes")
+                        .tag("use", "ingest")
+                        .gauge()
+                        .value())
+                .isEqualTo(8 << 20);
     }
 
     private void runLoop(Duration firstJoinTimeout, Outcome... outcomes) throws IOException, InterruptedException {
