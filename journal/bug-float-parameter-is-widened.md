@@ -14,5 +14,9 @@ rows that a float wrote earlier. Sending the float's text as a double would have
 **Cost:** One field in `SqlValue` and one suffix in tagged text, which older nodes ignore. A request's fingerprint is unchanged. A float
 whose binary value has more digits than identify it is stored in a `DECIMAL` without them: 1234567.25f becomes 1234567.2, as in `load`.
 
+**Kept after review:** 1234567.2f and 1234567.25f are one float, so no rule restores both. Its cast to `DECIMAL(12, 2)` gives 1234570.00 in
+PostgreSQL 15 and 1234567.28 in DuckDB 1.5.1. Taking the binary value wherever it fits the scale would store 9999.99f as 9999.990234375.
+`FlightSqlProtocolTest.floatStoredInDecimalEqualsSameParameter` checks that the parameter finds the row that it wrote.
+
 **Test:** `JdbcDriverTest.floatIsItsShortestDecimalBesideExactNumberAndKeepsItsValueBesideDouble` and
 `FlightSqlProtocolTest.floatBesideDecimalIsItsShortestDecimalAndHasFingerprintOfDouble`. Both fail without the fix.

@@ -9,7 +9,7 @@
 **Fix:** A failed attempt of 10 s or more counts toward the timeout of the next ones. Shorter attempts, waits for the log and the delays
 between attempts do not, so that a failover does not use up a small timeout. The 30 s for repeats limit those.
 
-**Cost:** A query whose attempts together exceed the timeout now fails with `OUT_OF_RANGE`, even if one attempt alone would not.
+**Cost:** A query whose attempts together exceed the timeout now fails [with `UNAVAILABLE`](bug-fault-ends-query-with-final-error.md), even if one attempt alone would not.
 
 **Not changed:** The single repeat after a node exceeds its share of a split row limit does not count the attempt before it.
 

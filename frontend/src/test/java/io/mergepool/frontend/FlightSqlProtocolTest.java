@@ -18,6 +18,7 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Parts of Flight SQL that the JDBC driver does not use. */
@@ -91,6 +92,29 @@ class FlightSqlProtocolTest {
                 assertThat(server.queryText("SELECT n FROM t")).isEqualTo("1");
             }
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "9999.99, 9999.9900",
+        "123456.25, 123456.2500",
+        "1234567.25, 1234567.2000",
+        "1073741824, 1073741824.0000"
+    })
+    void floatStoredInDecimalEqualsSameParameter(float value, String expectedText) throws Exception {
+        server.executeUpdate("CREATE TABLE t (k INT PRIMARY KEY, price DECIMAL(18, 4), n INT)");
+        for (String sql : List.of("INSERT INTO t VALUES (1, ?, 0)", "UPDATE t SET n = 1 WHERE price = ?")) {
+            try (Float4Vector vector = new Float4Vector("value", server.allocator)) {
+                vector.setSafe(0, value);
+                vector.setValueCount(1);
+                FlightSqlClient.PreparedStatement statement = server.sqlClient.prepare(sql, HEADERS);
+                statement.setParameters(VectorSchemaRoot.of(vector));
+                statement.executeUpdate(HEADERS);
+                statement.close(HEADERS);
+            }
+        }
+
+        assertThat(server.queryText("SELECT price FROM t WHERE n = 1")).isEqualTo(expectedText);
     }
 
     /** Version 0.2.0 hashed a uint64 as a DECIMAL, so the second request is a repeat of the first. */
