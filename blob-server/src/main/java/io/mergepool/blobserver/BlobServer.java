@@ -67,7 +67,8 @@ final class BlobServer implements AutoCloseable {
                 cache.removeBody(id);
                 bodies.releaseBody(id);
             });
-            RaftMember raft = closer.register(new RaftMember(config, index, peers));
+            RaftMember raft = closer.register(
+                    new RaftMember(config, index, peers, !bodies.listBodyIds().isEmpty()));
             metadata = closer.register(new MetadataService(config, raft, index, peers, registry));
             closer.register(new LeaderFailover(config, raft, peers));
             Replicas replicas = new Replicas(config, bodies, cache, peers);

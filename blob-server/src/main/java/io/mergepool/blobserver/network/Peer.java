@@ -212,7 +212,9 @@ public final class Peer {
         Optional<String> refusal = membership.findRefusal(response.getSenderIdentity());
         hasForeignDisk = refusal.isPresent() && response.getIsOnForeignDisk();
         if (hasForeignDisk) {
-            recordStatus(EMPTY_DISK_STATUS);
+            recordStatus(EMPTY_DISK_STATUS.toBuilder()
+                    .setHasInitialBodies(response.getStatus().getHasInitialBodies())
+                    .build());
         }
         if (refusal.isPresent()) {
             // The address may lead to the right server on the next connection.
@@ -223,10 +225,11 @@ public final class Peer {
     }
 
     private void recordStatus(RaftStatus status) {
+        // In this order, latestStatus is valid once firstStatus is set.
+        latestStatus = status;
         if (firstStatus == null) {
             firstStatus = status;
         }
-        latestStatus = status;
     }
 
     private void markResponsive(RaftStatus status) {

@@ -66,6 +66,7 @@ public final class MetadataService implements Closeable {
             }
             if (attemptNumber % ATTEMPTS_PER_LOG_MESSAGE == 0) {
                 LOG.warn("Waiting for the other servers and a leader: {}", describePeers());
+                raft.findMissingLogProblem().ifPresent(LOG::error);
             }
             scheduleRetry(() -> requestCatchUpIndex(attemptNumber + 1));
         });

@@ -26,6 +26,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
@@ -64,6 +65,8 @@ public final class RaftMember implements Closeable {
     private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(DataDirectory.RAFT_GROUP_UUID);
 
     private final Peers peers;
+    private final boolean hasInitialBodies;
+    private final MissingLogCheck missingLogCheck;
     private final Duration uploadTimeout;
     private final RaftServer server;
     private final RaftServer.Division division;
@@ -77,11 +80,16 @@ public final class RaftMember implements Closeable {
     private final ScheduledExecutorService snapshotScheduler = Threads.createScheduler("blob-snapshot-check");
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong lastCallId = new AtomicLong();
+    private volatile boolean isStarted;
 
-    public RaftMember(BlobServerConfig config, ObjectIndex index, Peers peers) throws IOException {
+    /** @param hasInitialBodies whether the directory holds bodies from an earlier process */
+    public RaftMember(BlobServerConfig config, ObjectIndex index, Peers peers, boolean hasInitialBodies)
+            throws IOException {
         this.peers = peers;
+        this.hasInitialBodies = hasInitialBodies;
         this.uploadTimeout = config.timing().uploadTimeout();
         List<String> names = config.getServerNames();
+        missingLogCheck = new MissingLogCheck(names.size(), config.isRecoveryGateDisabled(), this::listLatestStatuses);
         RecoveryGate gate = new RecoveryGate(
                 names.size(),
                 config.isRecoveryGateDisabled(),
@@ -92,7 +100,8 @@ public final class RaftMember implements Closeable {
                 () -> peers.getPeers().stream()
                         .filter(Peer::hasCurrentStatus)
                         .map(Peer::getLatestStatus)
-                        .toList());
+                        .toList(),
+                missingLogCheck);
         leaderStall = new StallDetector(config.timing().electionTimeout().multipliedBy(2));
         diskStall = new StallDetector(config.timing().electionTimeout().multipliedBy(10));
         stateMachine = new IndexStateMachine(index);
@@ -126,6 +135,9 @@ public final class RaftMember implements Closeable {
             server.start();
             division = server.getDivision(GROUP_ID);
             checkLogStart();
+            if (names.size() == 1 && hasInitialBodies) {
+                checkIndexExists();
+            }
             checkMembership(names);
             raftDirectory.syncAll();
         } catch (IOException | RuntimeException error) {
@@ -139,6 +151,7 @@ public final class RaftMember implements Closeable {
                             .formatted(directory, Throwables.getRootCause(error).getMessage(), advice),
                     error);
         }
+        isStarted = true;
         requestHandler = new RaftRequestHandler(division, gate, raftDirectory);
         Threads.scheduleRepeatedly(snapshotScheduler, SNAPSHOT_CHECK_INTERVAL, this::replaceDamagedSnapshot);
     }
@@ -163,6 +176,44 @@ public final class RaftMember implements Closeable {
             throw new IOException(
                     "Log entries are missing: snapshotIndex=%d, logStartIndex=%d".formatted(snapshotIndex, startIndex));
         }
+    }
+
+    /**
+     * A single server elects itself without a {@link MissingLogCheck}. It accepts no body before it has committed a
+     * command, whereas an election adds only other entries.
+     */
+    private void checkIndexExists() throws IOException {
+        if (stateMachine.getLatestSnapshot() != null) {
+            return;
+        }
+        RaftLog log = division.getRaftLog();
+        for (long entryIndex = 0; entryIndex < log.getNextIndex(); entryIndex++) {
+            if (log.get(entryIndex).hasStateMachineLogEntry()) {
+                return;
+            }
+        }
+        throw new IOException("Bodies are stored, but the log is empty. Mount or restore the directory");
+    }
+
+    private List<RaftStatus> listLatestStatuses() {
+        // Ratis can start an election before the constructor has returned. The local log counts as empty until then.
+        RaftStatus localStatus = isStarted
+                ? getStatus()
+                : RaftStatus.newBuilder()
+                        .setLastEntryIndex(-1)
+                        .setHasInitialBodies(hasInitialBodies)
+                        .build();
+        return Stream.concat(
+                        Stream.of(localStatus),
+                        peers.getPeers().stream()
+                                .filter(peer -> peer.getFirstStatus() != null)
+                                .map(Peer::getLatestStatus))
+                .toList();
+    }
+
+    /** Returns the cause if a {@link MissingLogCheck} prevents elections. */
+    Optional<String> findMissingLogProblem() {
+        return missingLogCheck.findProblem();
     }
 
     /** A leader reads its snapshot only for a follower that is far behind, and would send a damaged one without end. */
@@ -281,6 +332,7 @@ public final class RaftMember implements Closeable {
                 .setTerm(division.getInfo().getCurrentTerm())
                 .setLastEntryTerm(lastEntry == null ? -1 : lastEntry.getTerm())
                 .setLastEntryIndex(lastEntry == null ? -1 : lastEntry.getIndex())
+                .setHasInitialBodies(hasInitialBodies)
                 .setUnresponsiveLeaderName(getLeaderName()
                         .filter(name -> !name.equals(server.getId().toString())
                                 && !peers.getPeer(name).canLead())

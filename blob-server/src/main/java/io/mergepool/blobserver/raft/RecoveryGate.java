@@ -25,6 +25,7 @@ final class RecoveryGate {
     private final int requiredReportCount;
     private final Supplier<List<RaftStatus>> reportSupplier;
     private final Supplier<List<RaftStatus>> currentReportSupplier;
+    private final MissingLogCheck missingLogCheck;
     private volatile @Nullable RaftStatus lowerBound;
 
     /**
@@ -35,7 +36,9 @@ final class RecoveryGate {
             int serverCount,
             boolean isDisabled,
             Supplier<List<RaftStatus>> reportSupplier,
-            Supplier<List<RaftStatus>> currentReportSupplier) {
+            Supplier<List<RaftStatus>> currentReportSupplier,
+            MissingLogCheck missingLogCheck) {
+        this.missingLogCheck = missingLogCheck;
         this.requiredReportCount = serverCount - 1;
         this.reportSupplier = reportSupplier;
         this.currentReportSupplier = currentReportSupplier;
@@ -56,6 +59,7 @@ final class RecoveryGate {
     /** Throws unless this server may vote for the candidate, which may be this server itself. */
     void checkCandidate(RequestVoteRequestProto request) throws IOException {
         RaftStatus bound = getLowerBound();
+        missingLogCheck.checkCandidate(request);
         RaftStatus candidate = RaftStatus.newBuilder()
                 .setLastEntryTerm(request.getCandidateLastEntry().getTerm())
                 .setLastEntryIndex(request.getCandidateLastEntry().getIndex())

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class RecoveryGateTest {
     private final List<RaftStatus> reports = new ArrayList<>();
+    private final MissingLogCheck missingLogCheck = new MissingLogCheck(3, false, List::of);
 
     private void addReport(long term, long lastEntryTerm, long lastEntryIndex) {
         reports.add(RaftStatus.newBuilder()
@@ -34,7 +35,7 @@ final class RecoveryGateTest {
     @ParameterizedTest
     @CsvSource({"2, 1", "3, 2", "4, 3", "5, 4"})
     void needsReportFromEveryOtherServer(int serverCount, int requiredReportCount) throws IOException {
-        RecoveryGate gate = new RecoveryGate(serverCount, false, () -> reports, List::of);
+        RecoveryGate gate = new RecoveryGate(serverCount, false, () -> reports, List::of, missingLogCheck);
         while (reports.size() < requiredReportCount) {
             assertThatThrownBy(() -> gate.checkLeader(9)).hasMessageStartingWith("Recovering");
             assertThatThrownBy(() -> gate.checkCandidate(createVoteRequest(9, 9, 9)))
@@ -48,7 +49,7 @@ final class RecoveryGateTest {
     void stopsRequiringEntryThatNoServerHas() throws IOException {
         addReport(5, 5, 101);
         addReport(5, 5, 90);
-        RecoveryGate gate = new RecoveryGate(3, false, () -> reports, () -> reports);
+        RecoveryGate gate = new RecoveryGate(3, false, () -> reports, () -> reports, missingLogCheck);
         gate.checkLeader(5);
 
         reports.removeFirst();
@@ -64,7 +65,7 @@ final class RecoveryGateTest {
     void keepsPromisesThatTheServerMayHaveForgotten() throws IOException {
         addReport(7, 4, 200);
         addReport(5, 5, 100);
-        RecoveryGate gate = new RecoveryGate(3, false, () -> reports, List::of);
+        RecoveryGate gate = new RecoveryGate(3, false, () -> reports, List::of, missingLogCheck);
 
         assertThatThrownBy(() -> gate.checkLeader(6)).hasMessageStartingWith("Stale leader");
         assertThatThrownBy(() -> gate.checkCandidate(createVoteRequest(7, 5, 100)))

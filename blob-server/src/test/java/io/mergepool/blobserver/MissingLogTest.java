@@ -1,0 +1,163 @@
+package io.mergepool.blobserver;
+
+import static io.mergepool.blobserver.ObjectStoreContract.assertFails;
+import static io.mergepool.blobserver.ObjectStoreContract.encodeText;
+import static io.mergepool.blobserver.ObjectStoreContract.readText;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.mergepool.blobserver.disk.DataDirectory;
+import io.mergepool.common.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Servers that start with their bodies but without their Raft log. */
+@Timeout(180)
+final class MissingLogTest {
+    private static final String GROUP_DIRECTORY = "raft/" + DataDirectory.RAFT_GROUP_UUID;
+    /** Long enough for the elections that must not succeed. */
+    private static final Duration ELECTION_PERIOD = Duration.ofSeconds(5);
+
+    @TempDir
+    private Path directory;
+
+    private TestCluster cluster;
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    /** Leaves stopped servers that each hold a body. */
+    private void createService(int serverCount) throws IOException {
+        cluster = new TestCluster(directory, serverCount).startAll();
+        for (int index = 0; index < serverCount; index++) {
+            cluster.createClient(Duration.ofSeconds(30), index)
+                    .put("key-" + index, encodeText("value"))
+                    .join();
+        }
+        TestCluster.waitUntil(
+                "all servers have all entries", () -> cluster.sumMetric("objects") == (long) serverCount * serverCount);
+        cluster.stopAll();
+    }
+
+    private void unmountDirectory(int index, String relativePath) throws IOException {
+        Path path = cluster.getDataDirectory(index).resolve(relativePath);
+        Files.move(path, directory.resolve("volume-" + index));
+        Files.createDirectory(path);
+    }
+
+    private void mountDirectory(int index, String relativePath) throws IOException {
+        Path path = cluster.getDataDirectory(index).resolve(relativePath);
+        MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+        Files.move(directory.resolve("volume-" + index), path);
+    }
+
+    private void startAndAssertUnavailable() throws IOException {
+        for (int index = 0; index < 3; index++) {
+            cluster.startServer(index);
+        }
+        assertFails(cluster.createClient(ELECTION_PERIOD, 0, 1, 2).list(""), ErrorCode.UNAVAILABLE);
+        assertThat(cluster.findLeader()).isEmpty();
+        cluster.stopAll();
+    }
+
+    private void startAndAssertObjects(int objectCount) throws IOException {
+        cluster.startAll();
+        for (int index = 0; index < objectCount; index++) {
+            assertThat(readText(cluster.createClient(), "key-" + index)).isEqualTo("value");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void electsNoLeaderUntilLogsAreRestored(boolean hasServiceIdentity, boolean isDirectoryTrusted) throws IOException {
+        String relativePath = hasServiceIdentity ? GROUP_DIRECTORY : "raft";
+        createService(3);
+        for (int index = 0; index < 3; index++) {
+            unmountDirectory(index, relativePath);
+        }
+        cluster.isRecoveryGateDisabled = isDirectoryTrusted;
+
+        startAndAssertUnavailable();
+
+        for (int index = 0; index < 3; index++) {
+            mountDirectory(index, relativePath);
+        }
+        startAndAssertObjects(3);
+    }
+
+    @Test
+    void emptyServersDoNotOutvoteServerWithBodies() throws IOException {
+        createService(3);
+        unmountDirectory(0, "raft");
+        cluster.deleteDisk(1);
+        cluster.deleteDisk(2);
+
+        startAndAssertUnavailable();
+    }
+
+    @Test
+    void electsOnlyRemainingLogOnlyIfTrusted() throws IOException {
+        createService(3);
+        unmountDirectory(0, "raft");
+        unmountDirectory(1, "raft");
+
+        startAndAssertUnavailable();
+
+        cluster.isRecoveryGateDisabled = true;
+        startAndAssertObjects(3);
+    }
+
+    @Test
+    void restoresLogOfOneServer() throws IOException {
+        createService(3);
+        unmountDirectory(0, "raft");
+
+        startAndAssertObjects(3);
+    }
+
+    @Test
+    void refusesEveryStartOfSingleServerWithEmptyGroupDirectory() throws IOException {
+        createService(1);
+        unmountDirectory(0, GROUP_DIRECTORY);
+
+        for (int startCount = 0; startCount < 2; startCount++) {
+            assertThatThrownBy(() -> cluster.startServer(0)).hasMessageContaining("the log is empty");
+        }
+
+        mountDirectory(0, GROUP_DIRECTORY);
+        startAndAssertObjects(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void completesFirstStartThatStoredNoEntry(int serverCount) throws IOException {
+        cluster = new TestCluster(directory, serverCount).startAll();
+        cluster.stopAll();
+        for (int index = 0; index < serverCount; index++) {
+            for (Path file : cluster.listFiles(index, "raft")) {
+                if (file.getFileName().toString().matches("log_.*|raft-meta\\.conf")) {
+                    Files.delete(file);
+                }
+            }
+        }
+
+        assertThat(cluster.startAll()
+                        .createClient()
+                        .putIfAbsent("key", encodeText("value"))
+                        .join())
+                .isPresent();
+    }
+}
