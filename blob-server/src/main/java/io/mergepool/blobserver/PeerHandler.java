@@ -184,7 +184,9 @@ final class PeerHandler extends FrameHandler<PeerRequest> {
                 metadata.executeAsLeader(request.getMetadata())
                         .thenApply(result ->
                                 PeerResponse.newBuilder().setMetadata(result).build());
-            case WRITE_CHUNK -> writeChunk(request.getWriteChunk(), payload).thenApply(_ -> EMPTY_RESPONSE);
+            case WRITE_CHUNK ->
+                writeChunk(request.getWriteChunk(), getTransferClass(request), payload)
+                        .thenApply(_ -> EMPTY_RESPONSE);
             case ABORT_WRITE -> {
                 Optional.ofNullable(writers.remove(request.getAbortWrite())).ifPresent(BodyWriter::abort);
                 yield completedFuture(EMPTY_RESPONSE);
@@ -193,7 +195,9 @@ final class PeerHandler extends FrameHandler<PeerRequest> {
                 bodies.releaseBody(request.getReleaseBody());
                 yield completedFuture(EMPTY_RESPONSE);
             }
-            case FETCH_BODY -> replicas.fetchBody(request.getFetchBody()).thenApply(_ -> EMPTY_RESPONSE);
+            case FETCH_BODY ->
+                replicas.fetchBody(request.getFetchBody(), getTransferClass(request))
+                        .thenApply(_ -> EMPTY_RESPONSE);
             case REQUEST_VOTE, APPEND_ENTRIES, INSTALL_SNAPSHOT ->
                 raft.handleRequest(request)
                         .thenApply(reply ->
@@ -203,14 +207,19 @@ final class PeerHandler extends FrameHandler<PeerRequest> {
         return response.thenApply(message -> new Reply(message, Unpooled.EMPTY_BUFFER));
     }
 
-    private CompletableFuture<Void> writeChunk(WriteChunkRequest request, ByteBuf chunk) {
+    /** Derives the class from the request's other fields if an earlier release has sent it. */
+    private static TransferClass getTransferClass(PeerRequest request) {
+        WriteChunkRequest write = request.getWriteChunk();
+        Body body = request.hasFetchBody() ? request.getFetchBody() : write.getBody();
+        return TransferClass.findByName(request.getTransferClass())
+                .orElseGet(() -> TransferClass.classifyUpload(
+                        write.getIsReplacement(), write.getIsLatencyCritical(), body.getSizeBytes()));
+    }
+
+    private CompletableFuture<Void> writeChunk(WriteChunkRequest request, TransferClass transferClass, ByteBuf chunk) {
         Body body = request.getBody();
         BodyWriter writer = request.getOffset() == 0
-                ? bodies.createWriter(
-                        body.getId(),
-                        body.getSizeBytes(),
-                        TransferClass.classifyUpload(
-                                request.getIsReplacement(), request.getIsLatencyCritical(), body.getSizeBytes()))
+                ? bodies.createWriter(body.getId(), body.getSizeBytes(), transferClass)
                 : writers.remove(body.getId());
         if (writer == null) {
             return failedFuture(S3Error.createUnavailable(

@@ -12,7 +12,7 @@ import io.mergepool.blobserver.disk.BodyStoreTest;
 import io.mergepool.blobserver.disk.HeaderKey;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.store.ObjectStore;
-import io.mergepool.testsupport.ExpectedFailure;
+import io.mergepool.store.TransferClass;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -261,29 +261,61 @@ final class ReplicaTest {
         ObjectStore store = cluster.startAll().createClient();
         ByteBuffer lease = ByteBuffer.allocate(100);
 
-        fillService(store, "large/", 20_000);
+        fillService(store, "large/", 20_000, TransferClass.CONTROL);
         String etag = store.putIfAbsent("lease", lease).join().orElseThrow();
-        fillService(store, "small/", 100);
+        fillService(store, "small/", 100, TransferClass.CONTROL);
 
         assertThat(store.putIfMatch("lease", lease, etag).join()).isPresent();
     }
 
     @Test
-    @ExpectedFailure("Uploads are classified by size, so small log slots use the reserve of leases and markers")
     void acceptsNewLeaseAfterSmallSlotsHaveFilledService() throws IOException {
         cluster.spaceLimits = new BlobServerConfig.SpaceLimits(1_000_000, 0);
         ObjectStore store = cluster.startAll().createClient();
 
-        fillService(store, "0000/groups/default/wal/0/", 100);
+        fillService(store, "0000/groups/default/wal/0/", 100, TransferClass.CRITICAL);
+        store.put("0000/shards/1-0/files/1/first.delta", ByteBuffer.allocate(100), TransferClass.MAINTENANCE)
+                .join();
+        fillService(store, "0000/shards/1-0/files/1/", 100, TransferClass.MAINTENANCE);
 
         assertThat(store.putIfAbsent("0000/groups/default/leases/node", ByteBuffer.allocate(100)))
                 .succeedsWithin(Duration.ofMinutes(1));
     }
 
-    private static void fillService(ObjectStore store, String keyPrefix, int sizeBytes) {
+    /** The receiver has space. It streams the body to one full peer, and then asks both to fetch it. */
+    @Test
+    void appliesUploadClassOnPeers() throws IOException {
+        cluster.startServer(0);
+        cluster.spaceLimits = new BlobServerConfig.SpaceLimits(1_000_000, 0);
+        cluster.startAll();
+
+        fillService(connectTo(0), "slots/", 100, TransferClass.CRITICAL);
+
+        assertThat(List.of(1, 2)).allMatch(index -> cluster.getMetric(index, "disk.bytes") <= 1_000_000);
+        assertThat(connectTo(0).putIfAbsent("lease", ByteBuffer.allocate(100)).join())
+                .isPresent();
+    }
+
+    @Test
+    void keepsDelayedReplicasOutOfReserve() throws IOException {
+        cluster.spaceLimits = new BlobServerConfig.SpaceLimits(1_000_000, 0);
+        fillService(cluster.startAll().createClient(), "slots/", 100, TransferClass.CRITICAL);
+        cluster.stopAll();
+        setTiming(Duration.ofMinutes(1), Duration.ZERO, Duration.ofHours(1));
+
+        // A server is ready once it has tried to copy every body that it lacks.
+        cluster.startAll();
+
+        assertThat(List.of(0, 1, 2)).allMatch(index -> cluster.getMetric(index, "disk.bytes") <= 1_000_000);
+        assertThat(connectTo(0).putIfAbsent("lease", ByteBuffer.allocate(100)).join())
+                .isPresent();
+    }
+
+    private static void fillService(
+            ObjectStore store, String keyPrefix, int sizeBytes, TransferClass smallUploadClass) {
         assertThatThrownBy(() -> {
                     for (int index = 0; index < 1_000; index++) {
-                        store.putIfAbsent(keyPrefix + index, ByteBuffer.allocate(sizeBytes))
+                        store.putIfAbsent(keyPrefix + index, ByteBuffer.allocate(sizeBytes), smallUploadClass)
                                 .join();
                     }
                 })

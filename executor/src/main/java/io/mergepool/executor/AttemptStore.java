@@ -5,6 +5,7 @@ import io.mergepool.format.EncodedFile;
 import io.mergepool.format.encoding.BufferPool;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.store.ObjectStore;
+import io.mergepool.store.TransferClass;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -37,7 +38,7 @@ final class AttemptStore {
 
     /** Takes over the array of {@code file}. After a failure the store might still read it, so it is not reused. */
     CompletableFuture<Void> writeFile(EncodedFile file) {
-        return sendRequest(() -> store.get().put(file.metadata().getName(), file.getBody()))
+        return sendRequest(() -> store.get().put(file.metadata().getName(), file.getBody(), TransferClass.MAINTENANCE))
                 .thenRun(() -> buffers.releaseBuffer(file.data()));
     }
 

@@ -7,6 +7,7 @@ import io.mergepool.store.ObjectStore;
 import io.mergepool.store.ObjectStore.ObjectAttributes;
 import io.mergepool.store.ObjectStore.ObjectSummary;
 import io.mergepool.store.ObjectStore.StoredObject;
+import io.mergepool.store.TransferClass;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,7 +57,8 @@ final class SimulatedBucket {
     }
 
     /** @param newObjectBytes 0 unless the request is a PUT without If-Match */
-    record Request(String processName, Operation operation, String key, int newObjectBytes) {}
+    record Request(
+            String processName, Operation operation, String key, int newObjectBytes, TransferClass smallUploadClass) {}
 
     /** Sees each change in the task that applies it. */
     interface Listener {
@@ -172,7 +174,7 @@ final class SimulatedBucket {
 
         private <T> CompletableFuture<T> sendRequest(
                 Operation operation, String key, Supplier<CompletableFuture<T>> effect) {
-            return sendRequest(operation, key, 0, effect, null);
+            return sendRequest(operation, key, 0, TransferClass.CONTROL, effect, null);
         }
 
         /** @param conflictResponse null unless the request is a conditional write */
@@ -180,10 +182,11 @@ final class SimulatedBucket {
                 Operation operation,
                 String key,
                 int newObjectBytes,
+                TransferClass smallUploadClass,
                 Supplier<CompletableFuture<T>> effect,
                 @Nullable T conflictResponse) {
             CompletableFuture<T> result = new CompletableFuture<>();
-            Fault fault = chooseFault(new Request(process.getName(), operation, key, newObjectBytes));
+            Fault fault = chooseFault(new Request(process.getName(), operation, key, newObjectBytes, smallUploadClass));
             if (fault != Fault.NONE) {
                 simulator.recordEvent("store fault " + fault, key);
             }
@@ -239,11 +242,16 @@ final class SimulatedBucket {
         }
 
         private CompletableFuture<Optional<String>> putConditionally(
-                String key, ByteBuffer body, int newObjectBytes, Supplier<CompletableFuture<Optional<String>>> write) {
+                String key,
+                ByteBuffer body,
+                int newObjectBytes,
+                TransferClass smallUploadClass,
+                Supplier<CompletableFuture<Optional<String>>> write) {
             return sendRequest(
                     Operation.PUT,
                     key,
                     newObjectBytes,
+                    smallUploadClass,
                     () -> {
                         CompletableFuture<Optional<String>> etag = write.get();
                         etag.join().ifPresent(_ -> notifyWrite(key, body));
@@ -254,10 +262,16 @@ final class SimulatedBucket {
 
         @Override
         public CompletableFuture<Void> put(String key, ByteBuffer body) {
+            return put(key, body, TransferClass.CONTROL);
+        }
+
+        @Override
+        public CompletableFuture<Void> put(String key, ByteBuffer body, TransferClass smallUploadClass) {
             return sendRequest(
                     Operation.PUT,
                     key,
                     body.remaining(),
+                    smallUploadClass,
                     () -> {
                         CompletableFuture<Void> response = contents.put(key, body);
                         notifyWrite(key, body);
@@ -268,12 +282,20 @@ final class SimulatedBucket {
 
         @Override
         public CompletableFuture<Optional<String>> putIfAbsent(String key, ByteBuffer body) {
-            return putConditionally(key, body, body.remaining(), () -> contents.putIfAbsent(key, body));
+            return putIfAbsent(key, body, TransferClass.CONTROL);
+        }
+
+        @Override
+        public CompletableFuture<Optional<String>> putIfAbsent(
+                String key, ByteBuffer body, TransferClass smallUploadClass) {
+            return putConditionally(
+                    key, body, body.remaining(), smallUploadClass, () -> contents.putIfAbsent(key, body));
         }
 
         @Override
         public CompletableFuture<Optional<String>> putIfMatch(String key, ByteBuffer body, String expectedEtag) {
-            return putConditionally(key, body, 0, () -> contents.putIfMatch(key, body, expectedEtag));
+            return putConditionally(
+                    key, body, 0, TransferClass.CONTROL, () -> contents.putIfMatch(key, body, expectedEtag));
         }
 
         @Override

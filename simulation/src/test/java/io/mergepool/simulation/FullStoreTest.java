@@ -14,6 +14,7 @@ import io.mergepool.store.TransferClass;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,6 +29,26 @@ class FullStoreTest {
 
         script.simulator.waitForResult(script.owner.host.dropShard(SHARD));
 
+        assertThat(script.getManifest().getIsDropped()).isTrue();
+    }
+
+    @Test
+    void refusesSmallWriteAndNeedsOnlyControlObjectsForTakeoverAndDrop() {
+        script.upsertRows(1, 1);
+        script.cluster.bucket.setFaultScript(
+                request -> request.smallUploadClass() == TransferClass.CONTROL ? Fault.NONE : Fault.REFUSE);
+
+        CompletableFuture<Void> write =
+                script.owner.host.write(SHARD, BatchCodec.encode(script.createUpserts(1, 1)), null);
+        script.simulator.advanceTime(Duration.ofSeconds(20));
+
+        assertThat(write.state()).isNotEqualTo(Future.State.SUCCESS);
+        assertThat(script.cluster.bucket.listKeys("")).noneMatch(key -> key.endsWith(".delta"));
+        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
+        script.owner.process.kill();
+        script.acquireOnNewNode("second");
+        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
+        script.simulator.waitForResult(script.owner.host.dropShard(SHARD));
         assertThat(script.getManifest().getIsDropped()).isTrue();
     }
 

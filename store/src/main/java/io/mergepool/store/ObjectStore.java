@@ -43,11 +43,22 @@ public interface ObjectStore {
     /** Writes an object whose key is never written with another body. */
     CompletableFuture<Void> put(String key, ByteBuffer body);
 
+    /** Like {@link #put(String, ByteBuffer)}, with a {@link TransferClass#HEADER_NAME class} that only the blob service uses. */
+    default CompletableFuture<Void> put(String key, ByteBuffer body, TransferClass smallUploadClass) {
+        return put(key, body);
+    }
+
     /**
      * Writes with {@code If-None-Match: *} and returns the new ETag. An empty result means that the condition failed,
      * possibly against an earlier transmission of this same request.
      */
     CompletableFuture<Optional<String>> putIfAbsent(String key, ByteBuffer body);
+
+    /** See {@link #put(String, ByteBuffer, TransferClass)}. */
+    default CompletableFuture<Optional<String>> putIfAbsent(
+            String key, ByteBuffer body, TransferClass smallUploadClass) {
+        return putIfAbsent(key, body);
+    }
 
     /** Writes with {@code If-Match}. The result is as for {@link #putIfAbsent}; a missing key fails the condition. */
     CompletableFuture<Optional<String>> putIfMatch(String key, ByteBuffer body, String expectedEtag);

@@ -111,14 +111,20 @@ public final class RetryingStore implements AutoCloseable {
                 .sendRequest();
     }
 
+    /** Writes a data file, which has the class {@link TransferClass#MAINTENANCE} if it is small. */
     public CompletableFuture<Void> put(String key, ByteBuffer body) {
         return putWhileNeeded(key, body, () -> true);
     }
 
-    /** Like {@link #put}, but completes without the object once {@code isNeeded} is false before an attempt. */
+    public CompletableFuture<Void> put(String key, ByteBuffer body, TransferClass smallUploadClass) {
+        return retries.createRequest(() -> store.put(key, body.duplicate(), smallUploadClass))
+                .sendRequest();
+    }
+
+    /** Like {@link #put(String, ByteBuffer)}, but completes without the object once {@code isNeeded} is false before an attempt. */
     public CompletableFuture<Void> putWhileNeeded(String key, ByteBuffer body, BooleanSupplier isNeeded) {
         return retries.<Void>createRequest(() -> isNeeded.getAsBoolean()
-                        ? store.put(key, body.duplicate())
+                        ? store.put(key, body.duplicate(), TransferClass.MAINTENANCE)
                         : CompletableFuture.completedFuture(null))
                 .sendRequest();
     }
@@ -150,7 +156,12 @@ public final class RetryingStore implements AutoCloseable {
      * @param expectedEtag null if {@code key} must not exist
      */
     public CompletableFuture<WriteResult> writeConditionally(String key, byte[] body, @Nullable String expectedEtag) {
-        return retries.createRequest(() -> writeOnce(key, body, expectedEtag))
+        return writeConditionally(key, body, expectedEtag, TransferClass.CONTROL);
+    }
+
+    public CompletableFuture<WriteResult> writeConditionally(
+            String key, byte[] body, @Nullable String expectedEtag, TransferClass smallUploadClass) {
+        return retries.createRequest(() -> writeOnce(key, body, expectedEtag, smallUploadClass))
                 .setHedging(writeHedging, body.length)
                 .sendRequest();
     }
@@ -160,7 +171,7 @@ public final class RetryingStore implements AutoCloseable {
      * an attempt because it is full or denies access. An earlier attempt may then still land.
      */
     public CompletableFuture<Optional<WriteResult>> createUnlessRefused(String key, byte[] body) {
-        return retries.createRequest(() -> writeOnce(key, body, null)
+        return retries.createRequest(() -> writeOnce(key, body, null, TransferClass.CONTROL)
                         .thenApply(Optional::of)
                         .exceptionallyCompose(RetryingStore::ignoreRefusal))
                 .setHedging(writeHedging, body.length)
@@ -180,7 +191,7 @@ public final class RetryingStore implements AutoCloseable {
                 .createRequest(() -> {
                     SendTime sendTime = SendTime.readClocks(loop);
                     // A body that is only read back may be that of any earlier attempt.
-                    return sendPut(key, body, expectedEtag)
+                    return sendPut(key, body, expectedEtag, TransferClass.CONTROL)
                             .thenCompose(etag -> resolveOutcome(key, body, expectedEtag, etag)
                                     .thenApply(result ->
                                             new LeaseWrite(result, etag.isPresent() ? sendTime : firstSendTime)));
@@ -190,13 +201,16 @@ public final class RetryingStore implements AutoCloseable {
                 .sendRequest();
     }
 
-    private CompletableFuture<WriteResult> writeOnce(String key, byte[] body, @Nullable String expectedEtag) {
-        return sendPut(key, body, expectedEtag).thenCompose(etag -> resolveOutcome(key, body, expectedEtag, etag));
+    private CompletableFuture<WriteResult> writeOnce(
+            String key, byte[] body, @Nullable String expectedEtag, TransferClass smallUploadClass) {
+        return sendPut(key, body, expectedEtag, smallUploadClass)
+                .thenCompose(etag -> resolveOutcome(key, body, expectedEtag, etag));
     }
 
-    private CompletableFuture<Optional<String>> sendPut(String key, byte[] body, @Nullable String expectedEtag) {
+    private CompletableFuture<Optional<String>> sendPut(
+            String key, byte[] body, @Nullable String expectedEtag, TransferClass smallUploadClass) {
         return expectedEtag == null
-                ? store.putIfAbsent(key, ByteBuffer.wrap(body))
+                ? store.putIfAbsent(key, ByteBuffer.wrap(body), smallUploadClass)
                 : store.putIfMatch(key, ByteBuffer.wrap(body), expectedEtag);
     }
 

@@ -73,24 +73,42 @@ final class S3Bucket implements ObjectStore, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> put(String key, ByteBuffer body) {
-        return writeObject(uploadPool, key, body, Map.of()).thenAccept(_ -> {});
+        return put(key, body, TransferClass.CONTROL);
+    }
+
+    @Override
+    public CompletableFuture<Void> put(String key, ByteBuffer body, TransferClass smallUploadClass) {
+        return writeObject(uploadPool, key, body, Map.of(), smallUploadClass).thenAccept(_ -> {});
     }
 
     @Override
     public CompletableFuture<Optional<String>> putIfAbsent(String key, ByteBuffer body) {
-        return writeObject(conditionalWritePool, key, body, Map.of("If-None-Match", "*"));
+        return putIfAbsent(key, body, TransferClass.CONTROL);
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> putIfAbsent(
+            String key, ByteBuffer body, TransferClass smallUploadClass) {
+        return writeObject(conditionalWritePool, key, body, Map.of("If-None-Match", "*"), smallUploadClass);
     }
 
     @Override
     public CompletableFuture<Optional<String>> putIfMatch(String key, ByteBuffer body, String expectedEtag) {
-        return writeObject(conditionalWritePool, key, body, Map.of("If-Match", expectedEtag));
+        return writeObject(conditionalWritePool, key, body, Map.of("If-Match", expectedEtag), TransferClass.CONTROL);
     }
 
     private CompletableFuture<Optional<String>> writeObject(
-            RequestPool pool, String key, ByteBuffer body, Map<String, String> condition) {
+            RequestPool pool,
+            String key,
+            ByteBuffer body,
+            Map<String, String> condition,
+            TransferClass smallUploadClass) {
         ByteBuffer content = body.slice();
         return pool.submit(key, () -> {
             Map<String, String> headers = new HashMap<>(condition);
+            if (smallUploadClass != TransferClass.CONTROL) {
+                headers.put(TransferClass.HEADER_NAME, smallUploadClass.name());
+            }
             headers.put(ObjectChecksums.HEADER_NAME, ObjectChecksums.formatHeader(ObjectChecksums.compute(content)));
             Function<S3Endpoint, Optional<String>> request = endpoint -> {
                 writtenBytes.increment(content.remaining());

@@ -104,12 +104,23 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> put(String key, ByteBuffer body) {
-        return sendWrite(body, content -> bucket.put(key, content));
+        return put(key, body, TransferClass.CONTROL);
+    }
+
+    @Override
+    public CompletableFuture<Void> put(String key, ByteBuffer body, TransferClass smallUploadClass) {
+        return sendWrite(body, content -> bucket.put(key, content, smallUploadClass));
     }
 
     @Override
     public CompletableFuture<Optional<String>> putIfAbsent(String key, ByteBuffer body) {
-        return sendWrite(body, content -> bucket.putIfAbsent(key, content));
+        return putIfAbsent(key, body, TransferClass.CONTROL);
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> putIfAbsent(
+            String key, ByteBuffer body, TransferClass smallUploadClass) {
+        return sendWrite(body, content -> bucket.putIfAbsent(key, content, smallUploadClass));
     }
 
     @Override

@@ -208,11 +208,12 @@ public final class BodyFiles {
 
     /**
      * A full server has a reserve for leases, manifests and the catalog, without which queries and DROP TABLE would stop.
-     * New objects get only half, so that they cannot take the space of renewals.
+     * The limit of each class is below that of the next, so that it cannot take all of that one's space.
      */
     private static long computeUsableReserve(long reserveBytes, TransferClass transferClass) {
         return switch (transferClass) {
             case BULK, CRITICAL -> 0;
+            case MAINTENANCE -> reserveBytes / 4;
             case CONTROL -> reserveBytes / 2;
             case REPLACEMENT -> reserveBytes;
         };

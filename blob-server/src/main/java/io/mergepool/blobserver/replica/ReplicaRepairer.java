@@ -12,6 +12,7 @@ import io.mergepool.blobserver.raft.ObjectIndex;
 import io.mergepool.protocol.blob.Body;
 import io.mergepool.protocol.blob.BodyId;
 import io.mergepool.protocol.blob.ObjectRecord;
+import io.mergepool.store.TransferClass;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -113,13 +114,12 @@ public final class ReplicaRepairer implements Closeable {
         List<ObjectRecord> delayedObjects = new ArrayList<>();
         for (ObjectRecord object : snapshot.objects()) {
             Body body = object.getBody();
-            int holderIndex = body.getHoldersList().indexOf(config.name());
-            if (holderIndex < 0 || bodies.containsBody(body.getId())) {
+            if (!body.getHoldersList().contains(config.name()) || bodies.containsBody(body.getId())) {
                 continue;
             }
             long missingSinceNanos = firstMissingNanos.getOrDefault(body.getId(), nowNanos);
             stillMissingNanos.put(body.getId(), missingSinceNanos);
-            if (holderIndex < BlobServerConfig.computeMajority(body.getHoldersCount())) {
+            if (isInWriteMajority(body)) {
                 lostObjects.add(object);
             } else if (nowNanos - missingSinceNanos
                     >= config.timing().replicationDelay().toNanos()) {
@@ -129,6 +129,11 @@ public final class ReplicaRepairer implements Closeable {
         firstMissingNanos = stillMissingNanos;
         lostObjects.addAll(delayedObjects);
         return lostObjects;
+    }
+
+    /** This server must be a holder of {@code body}. */
+    private boolean isInWriteMajority(Body body) {
+        return body.getHoldersList().indexOf(config.name()) < BlobServerConfig.computeMajority(body.getHoldersCount());
     }
 
     private void fetchReplicas(List<ObjectRecord> objects) {
@@ -164,10 +169,16 @@ public final class ReplicaRepairer implements Closeable {
         if (!index.isCurrent(object)) {
             return completedFuture(null);
         }
-        return replicas.fetchBody(object.getBody()).thenRun(() -> {
+        Body body = object.getBody();
+        TransferClass transferClass = TransferClass.classifyUpload(
+                false,
+                false,
+                body.getSizeBytes(),
+                isInWriteMajority(body) ? TransferClass.MAINTENANCE : TransferClass.CRITICAL);
+        return replicas.fetchBody(body, transferClass).thenRun(() -> {
             fetchedReplicaCounter.increment();
             if (!index.isCurrent(object)) {
-                bodies.releaseBody(object.getBody().getId());
+                bodies.releaseBody(body.getId());
             }
         });
     }

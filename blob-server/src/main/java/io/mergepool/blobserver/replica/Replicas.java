@@ -155,9 +155,8 @@ public final class Replicas {
     }
 
     /** Writes a new replica from whichever holder has each chunk intact. Completes once the local replica is durable. */
-    public CompletableFuture<Void> fetchBody(Body body) {
-        BodyWriter writer = bodies.createWriter(
-                body.getId(), body.getSizeBytes(), TransferClass.classifyUpload(false, false, body.getSizeBytes()));
+    public CompletableFuture<Void> fetchBody(Body body, TransferClass transferClass) {
+        BodyWriter writer = bodies.createWriter(body.getId(), body.getSizeBytes(), transferClass);
         CompletableFuture<Void> result = new CompletableFuture<>();
         fetchRemainingChunks(body, writer, result);
         return result;

@@ -130,7 +130,7 @@ public final class ReplicatedWrite {
     private CompletableFuture<PeerResponse> requestFetch(Peer peer, Body.Builder source) {
         return peer.call(
                 Replicas.selectTrafficClass(transferClass.isLatencyCritical()),
-                PeerRequest.newBuilder().setFetchBody(source),
+                PeerRequest.newBuilder().setFetchBody(source).setTransferClass(transferClass.name()),
                 Replicas.CHUNK_TIMEOUT.plusSeconds(body.getSizeBytes() / MIN_FETCH_BYTES_PER_SECOND));
     }
 
@@ -164,7 +164,7 @@ public final class ReplicatedWrite {
             if (!failedPeers.contains(peer)) {
                 writes.add(peer.call(
                                 Replicas.selectTrafficClass(transferClass.isLatencyCritical()),
-                                PeerRequest.newBuilder().setWriteChunk(request),
+                                PeerRequest.newBuilder().setWriteChunk(request).setTransferClass(transferClass.name()),
                                 chunk.retainedSlice(),
                                 Replicas.CHUNK_TIMEOUT)
                         .thenRun(() -> successListener.accept(peer.getName()))

@@ -24,6 +24,7 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.ReferenceCountUtil;
 import java.security.SecureRandom;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +76,13 @@ final class PutOperation implements S3Operation {
                     "Expected at most %d bytes: sizeBytes=%d".formatted(MAX_OBJECT_BYTES, sizeBytes));
         }
         parseCondition(request.headers());
-        this.transferClass = TransferClass.classifyUpload(command.hasIfMatchEtag(), command.hasIfAbsent(), sizeBytes);
+        this.transferClass = TransferClass.classifyUpload(
+                command.hasIfMatchEtag(),
+                command.hasIfAbsent(),
+                sizeBytes,
+                TransferClass.findByName(request.headers().get(TransferClass.HEADER_NAME, ""))
+                        .filter(Set.of(TransferClass.CRITICAL, TransferClass.MAINTENANCE)::contains)
+                        .orElse(TransferClass.CONTROL));
         this.bodyId = BodyId.newBuilder()
                 .setStartClockMillis(clockMillis)
                 .setNonce(RANDOM.nextLong())

@@ -16,6 +16,7 @@ import io.mergepool.protocol.StatementEpoch;
 import io.mergepool.protocol.StatementRecord;
 import io.mergepool.store.ObjectStore;
 import io.mergepool.store.StoredMessages;
+import io.mergepool.store.TransferClass;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -182,13 +183,24 @@ public final class StatementStore {
         }
         ByteBuffer body = ByteBuffer.wrap(StoredMessages.encodeMessage(record));
         Optional<String> etag = awaitResponse(
-                expected == null ? store.putIfAbsent(key, body) : store.putIfMatch(key, body, expected.etag()));
+                expected == null
+                        ? store.putIfAbsent(key, body, classifyRecord(record))
+                        : store.putIfMatch(key, body, expected.etag()));
         StoredRecord current = etag.isPresent() ? new StoredRecord(record, etag.get()) : readRecord(key);
         if (current == null || current.equals(expected) || current.record().getDeletionDeadlineMillis() != 0) {
             throw new MergepoolException(
                     ErrorCode.UNAVAILABLE, "Another attempt of the statement is writing its record");
         }
         return current;
+    }
+
+    /** A record stays for a day, so only that of DROP TABLE may use the part of a full store's reserve that a drop needs. */
+    private static TransferClass classifyRecord(StatementRecord record) {
+        return switch (record.getDecisionCase()) {
+            case CHANGES -> TransferClass.CRITICAL;
+            case DROPS_TABLE -> TransferClass.CONTROL;
+            default -> TransferClass.MAINTENANCE;
+        };
     }
 
     /** Throws UNAVAILABLE if a sweep's DELETE could remove what replaces a marker with {@code deletionDeadlineMillis}. */
@@ -203,7 +215,8 @@ public final class StatementStore {
         awaitResponse(store.put(
                 partPrefix + partIndex,
                 ByteBuffer.wrap(StoredMessages.encodeMessage(
-                        StagedPart.newBuilder().setContent(content).build()))));
+                        StagedPart.newBuilder().setContent(content).build())),
+                TransferClass.CRITICAL));
     }
 
     /** Fails with CORRUPT_DATA if the part is damaged or missing, also if another attempt has deleted it. */

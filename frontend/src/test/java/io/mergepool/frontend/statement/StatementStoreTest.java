@@ -11,9 +11,11 @@ import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.StatementRecord;
 import io.mergepool.store.InMemoryObjectStore;
 import io.mergepool.store.ObjectStore;
+import io.mergepool.store.TransferClass;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
@@ -40,6 +42,36 @@ class StatementStoreTest {
         assertThat(bucket.list("statements/").join()).hasSize(3);
         sweepAllPartitions(record.getExpiryMillis());
         assertThat(bucket.list("statements/").join()).isEmpty();
+    }
+
+    @Test
+    void limitsReserveOfFullStoreForAllRecordsButDropTable() {
+        List<Object> uploadClasses = new ArrayList<>();
+        StatementStore observedStore = new StatementStore(
+                Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
+                    uploadClasses.add(arguments[arguments.length - 1]);
+                    return method.invoke(bucket, arguments);
+                }),
+                "statements/");
+
+        observedStore.writePart("parts/", 0, ByteString.EMPTY);
+        observedStore.replaceRecord(
+                "update",
+                null,
+                store.createRecord()
+                        .setChanges(StatementRecord.Changes.getDefaultInstance())
+                        .build());
+        observedStore.replaceRecord(
+                "insert", null, store.createRecord().setCompletedRowCount(1).build());
+        observedStore.replaceRecord(
+                "drop", null, store.createRecord().setDropsTable(true).build());
+
+        assertThat(uploadClasses)
+                .containsExactly(
+                        TransferClass.CRITICAL,
+                        TransferClass.CRITICAL,
+                        TransferClass.MAINTENANCE,
+                        TransferClass.CONTROL);
     }
 
     @Test

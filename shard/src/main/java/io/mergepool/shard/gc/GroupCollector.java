@@ -12,6 +12,7 @@ import io.mergepool.shard.wal.GroupLog;
 import io.mergepool.shard.wal.Version1LogRecovery;
 import io.mergepool.store.ObjectStore.ObjectSummary;
 import io.mergepool.store.StoredMessages;
+import io.mergepool.store.TransferClass;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -59,7 +60,8 @@ public final class GroupCollector {
         return context.store
                 .put(
                         markerPrefix + BucketLayout.formatShard(shard),
-                        ByteBuffer.wrap(StoredMessages.encodeMessage(shard)))
+                        ByteBuffer.wrap(StoredMessages.encodeMessage(shard)),
+                        TransferClass.CONTROL)
                 .thenRun(() -> passCountUntilListing = 0);
     }
 

@@ -8,6 +8,7 @@ import io.mergepool.protocol.StreamRecord;
 import io.mergepool.shard.HostContext;
 import io.mergepool.store.RetryingStore;
 import io.mergepool.store.StoredMessages;
+import io.mergepool.store.TransferClass;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -82,7 +83,7 @@ final class LeaderTerm {
         if (sizeBytes > 0) {
             String key = stream.prefix() + "space-check";
             handleResult(
-                    store.put(key, ByteBuffer.allocate(2 * sizeBytes))
+                    store.put(key, ByteBuffer.allocate(2 * sizeBytes), TransferClass.CRITICAL)
                             .thenCompose(_ -> editRecord(StreamRecord.Builder::clearRefusedSlotBytes))
                             .thenCompose(_ -> store.delete(List.of(key))),
                     _ -> {});

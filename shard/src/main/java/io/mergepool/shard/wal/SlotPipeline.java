@@ -50,7 +50,7 @@ final class SlotPipeline {
     /** A larger object takes noticeably longer to store. */
     private static final long TARGET_SLOT_BYTES = 2L << 20;
 
-    /** A full blob service still accepts small objects, which takeovers and drops need. */
+    /** A full blob service still accepts small slots without rows, which takeovers and drops need. */
     private static final long FULL_STORE_SLOT_BYTES = TransferClass.MAX_CONTROL_BYTES * 3 / 4;
 
     private static final long MAX_UNCOMMITTED_BYTES = 64L << 20;
@@ -280,9 +280,11 @@ final class SlotPipeline {
         slot.encodedBytes = body.length;
         sentSlots.add(slot);
         double load = SlotBudget.computeLoad(body.length, slot.rowCount, slot.commitHandlers.size());
+        TransferClass smallUploadClass = slot.rowCount > 0 ? TransferClass.CRITICAL : TransferClass.CONTROL;
         slot.sendNanos = term.loop.getNanoTime();
         term.handleResultUnordered(
-                uploader.uploadSlot(term.getStream().getObjectKeys(slot.number), body, load), isStored -> {
+                uploader.uploadSlot(term.getStream().getObjectKeys(slot.number), body, load, smallUploadClass),
+                isStored -> {
                     if (!isStored) {
                         LOGGER.info("Found a fence in slot {} of log stream {}", slot.number, term.streamIndex);
                         term.endTerm();

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import io.mergepool.common.EventLoop;
 import io.mergepool.store.ObjectStore;
 import io.mergepool.store.RetryingStore;
+import io.mergepool.store.TransferClass;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -59,28 +60,28 @@ final class SlotUploader {
      *
      * @param load see {@link SlotBudget#computeLoad}
      */
-    CompletableFuture<Boolean> uploadSlot(List<String> keys, byte[] body, double load) {
+    CompletableFuture<Boolean> uploadSlot(List<String> keys, byte[] body, double load, TransferClass smallUploadClass) {
         boolean isDuplicated = shouldDuplicate();
         budget.recordSlot(load, isDuplicated ? 2 : 1, computeStoreInterval());
         if (retryingStore.isThrottled()) {
             budget.recordThrottling();
         }
-        CompletableFuture<Boolean> result = uploadObject(keys.getFirst(), body, isDuplicated, budget::recordHedge);
+        CompletableFuture<Boolean> result =
+                uploadObject(new Upload(keys.getFirst(), body, smallUploadClass), isDuplicated, budget::recordHedge);
         for (String key : keys.subList(1, keys.size())) {
-            result = result.thenCombine(uploadObject(key, body, isDuplicated, () -> {}), Boolean::logicalAnd);
+            result = result.thenCombine(
+                    uploadObject(new Upload(key, body, smallUploadClass), isDuplicated, () -> {}), Boolean::logicalAnd);
         }
         return result;
     }
 
-    private CompletableFuture<Boolean> uploadObject(
-            String key, byte[] body, boolean isDuplicated, Runnable hedgeListener) {
-        Upload upload = new Upload(key, body);
+    private CompletableFuture<Boolean> uploadObject(Upload upload, boolean isDuplicated, Runnable hedgeListener) {
         long startNanos = loop.getNanoTime();
         Duration median = Duration.ofNanos((long) medianNanos);
         hedgeAllowance = Math.min(MAX_HEDGE_BURST_COUNT, hedgeAllowance + MAX_HEDGED_FRACTION);
         Duration hedgeDelay = Comparators.max(
                         Duration.ofNanos((long) (HEDGE_LATENCY_FACTOR * medianNanos)), median.plus(MIN_HEDGE_MARGIN))
-                .plusMillis(body.length / TRANSFER_BYTES_PER_MILLI);
+                .plusMillis(upload.body.length / TRANSFER_BYTES_PER_MILLI);
         upload.sendPut();
         if (isDuplicated) {
             upload.sendPut();
@@ -128,18 +129,20 @@ final class SlotUploader {
         final CompletableFuture<Boolean> result = new CompletableFuture<>();
         private final String key;
         private final byte[] body;
+        private final TransferClass smallUploadClass;
         private int inFlightCount;
         private boolean isResolving;
 
-        Upload(String key, byte[] body) {
+        Upload(String key, byte[] body, TransferClass smallUploadClass) {
             this.key = key;
             this.body = body;
+            this.smallUploadClass = smallUploadClass;
         }
 
         void sendPut() {
             long startNanos = loop.getNanoTime();
             inFlightCount++;
-            var _ = store.putIfAbsent(key, ByteBuffer.wrap(body))
+            var _ = store.putIfAbsent(key, ByteBuffer.wrap(body), smallUploadClass)
                     .whenComplete((etag, error) -> loop.executeUnordered(() -> {
                         inFlightCount--;
                         recordPutLatency(loop.getNanoTime() - startNanos);
@@ -156,7 +159,7 @@ final class SlotUploader {
             if (!result.isDone() && !isResolving) {
                 isResolving = true;
                 var _ = retryingStore
-                        .writeConditionally(key, body, null)
+                        .writeConditionally(key, body, null, smallUploadClass)
                         .thenAccept(outcome -> result.complete(outcome.isApplied()));
             }
         }

@@ -8,6 +8,7 @@ import io.mergepool.common.VirtualEventLoop;
 import io.mergepool.store.InMemoryObjectStore;
 import io.mergepool.store.ObjectStore;
 import io.mergepool.store.RetryingStore;
+import io.mergepool.store.TransferClass;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -34,7 +35,7 @@ class SlotUploaderTest {
         for (int slot = 0;
                 loop.getNanoTime() < Duration.ofSeconds(DURATION_SECONDS).toNanos();
                 slot++) {
-            var _ = uploader.uploadSlot(List.of("slot-" + slot), new byte[100], 0)
+            var _ = uploader.uploadSlot(List.of("slot-" + slot), new byte[100], 0, TransferClass.CRITICAL)
                     .thenAccept(isStored -> storedSlotCount += isStored ? 1 : 0);
             loop.advanceTime(budget.getDelay());
         }
