@@ -1,11 +1,17 @@
-# Small writes exhaust a full blob server's reserve
+# Small writes exhausted a full blob server's reserve
 
 **Found by:** an independent model tester.
 
-**How it showed:** One-row `INSERT`s filled a server with `--max-stored-bytes` of 48 MiB. `DROP TABLE` then timed out, and a restarted node exited with status 507 from its startup check. No data was lost. Runs with 64, 96 and 128 MiB passed, and it was not shown with the default reserve.
+**How it showed:** One-row `INSERT`s filled a server with `--max-stored-bytes` of 48 MiB. Queries and `DROP TABLE` then failed, and a restarted node exited with status 507 from its startup check. No data was lost.
 
-**Cause:** `TransferClass.classifyUpload` takes every new object of up to 4 KiB for a lease, fence or marker, so small log slots and statement records use their reserve.
+**Cause:** `TransferClass.classifyUpload` took every new object of up to 4 KiB for a lease, fence or marker, so small log slots, statement records and files used their reserve. So did every small replica that a server fetched.
 
-**Open:** No fix was attempted. One must tell slots with rows from the fences that have the same keys. By the code, raising `--max-stored-bytes` or freeing disk space ends the state.
+**Fix:** The writer names the class of a small object in a header, and the servers pass it on with each replica. Rows get none of the reserve, nor do the log's space check and delayed replicas. Small files and statement records without rows get a quarter, so that `TRUNCATE` and a small flush can still free space. The second quarter is left for what queries, restarts and `DROP TABLE` need.
 
-**Test:** `ReplicaTest.acceptsNewLeaseAfterSmallSlotsHaveFilledService`, an expected failure.
+**Rejected:** Classifying by key: slots with rows, fences and the slots of a takeover have the same keys. Padding beyond 4 KiB, which every small write would pay for on every store.
+
+**Cost:** One header on most PUTs. A full store refuses small writes as it does large ones. Nodes of an earlier release send no header, and use the reserve as before.
+
+**Left:** By the code, the manifests of new tables and the records of `DROP TABLE` still share that quarter, at 8 KiB each of 32 MiB by default.
+
+**Tests:** `ReplicaTest.acceptsNewLeaseAfterSmallSlotsHaveFilledService`, `appliesUploadClassOnPeers` and `keepsDelayedReplicasOutOfReserve`, `FullStoreTest.refusesSmallWriteAndNeedsOnlyControlObjectsForTakeoverAndDrop` and `StatementStoreTest.limitsReserveOfFullStoreForAllRecordsButDropTable`.
