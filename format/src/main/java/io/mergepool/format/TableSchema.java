@@ -109,12 +109,7 @@ public record TableSchema(
     /** Equal schemas share one instance, since a node may hold a wide one for each of thousands of shards. */
     public static TableSchema fromMessage(SchemaMessage message) {
         return INTERNER.intern(new TableSchema(
-                message.getColumnsList().stream()
-                        .map(column -> new Column(
-                                column.getName(),
-                                new ColumnType(column.getKind(), column.getPrecision(), column.getScale()),
-                                column.getIsNullable()))
-                        .toList(),
+                message.getColumnsList().stream().map(Column::fromMessage).toList(),
                 message.getKeyColumnIndexesList(),
                 message.hasPartitionColumnIndex()
                         ? OptionalInt.of(message.getPartitionColumnIndex())

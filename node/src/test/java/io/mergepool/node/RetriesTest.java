@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.arrow.vector.BigIntVector;
+import org.apache.arrow.vector.Float8Vector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -314,6 +315,42 @@ class RetriesTest {
         }
 
         assertTotals(0, 0);
+    }
+
+    /** INT, the first type of n, accepts only the first pair of values. */
+    @ParameterizedTest
+    @CsvSource({"7, 8", "1.5, 1.75"})
+    void recognizesARepeatAfterItsColumnGetsOtherTypes(double value, double otherValue) {
+        BigIntVector keys = new BigIntVector("k", first.getAllocator());
+        Float8Vector values = new Float8Vector("n", first.getAllocator());
+        keys.setSafe(0, 500);
+        values.setSafe(0, value);
+        try (VectorSchemaRoot rows = VectorSchemaRoot.of(keys, values)) {
+            rows.setRowCount(1);
+            if (value != Math.rint(value)) {
+                replaceColumn("DECIMAL(12, 2)");
+            }
+            first.ingest("t", rows, "p", 1);
+            first.execute("DELETE FROM t");
+            for (String type : List.of("DECIMAL(18, 4)", "DOUBLE", "DECIMAL(30, 2)", "DECIMAL(12, 2)")) {
+                replaceColumn(type);
+                second.ingest("t", rows, "p", 1);
+                assertThat(first.queryRows("SELECT k FROM t")).as(type).isEmpty();
+            }
+
+            values.setSafe(0, otherValue);
+            second.ingest("t", rows, "p", 1);
+        }
+
+        assertThat(first.queryRows("SELECT CAST(n AS DOUBLE) FROM t")).containsExactly(List.of(otherValue));
+    }
+
+    private void replaceColumn(String type) {
+        Stream.of(
+                        "ALTER TABLE t ADD replacement " + type,
+                        "ALTER TABLE t DROP n",
+                        "ALTER TABLE t RENAME replacement TO N")
+                .forEach(first::execute);
     }
 
     @Test

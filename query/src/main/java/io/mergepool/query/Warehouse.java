@@ -1,5 +1,6 @@
 package io.mergepool.query;
 
+import io.mergepool.format.Column;
 import java.util.List;
 import java.util.Optional;
 
@@ -17,4 +18,9 @@ public interface Warehouse extends TableChanges {
     Optional<TableDefinition> findTable(String tenantName, String tableName);
 
     List<TableDefinition> listTables(String tenantName);
+
+    /** Returns the names and types that dropped and renamed columns of {@code table} had, oldest first. Does not block. */
+    default List<Column> listFormerColumns(TableDefinition table) {
+        return List.of();
+    }
 }

@@ -143,7 +143,11 @@ final class IngestHandler implements PutHandler {
                         Batches.computeColumn(columns.get(columnIndex).type(), rowCount, rowIndex -> null);
             }
         }
-        writer.addBatch(new RowBatch(rowCount, List.of(vectors), tombstones));
+        writer.addBatch(new RowBatch(rowCount, List.of(vectors), tombstones), (columnIndex, type) -> {
+            int index = columnIndexes.indexOf(columnIndex);
+            // NULL has the same hash in every type.
+            return index < 0 ? vectors[columnIndex] : convertColumn(batch, sourceIndexes.get(index), type);
+        });
         if (hasAllBatches && rowCount > 0) {
             retainBatch(batch, vectors);
         }

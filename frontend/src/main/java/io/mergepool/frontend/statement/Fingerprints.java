@@ -16,6 +16,7 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,27 +51,42 @@ public final class Fingerprints {
     /**
      * The result depends on the columns' names and on their values in order. It does not depend on dictionaries, on the positions
      * of the columns or on those that are all NULL, so ALTER TABLE does not change it.
+     *
+     * @param formerTypeHashes by column index, the results of {@link FormerTypeHashes}, which replace those of {@code rows}
      */
-    static RequestId identifyRows(RequestId requestId, List<Column> columns, RowBatch rows) {
+    static RequestId identifyRows(
+            RequestId requestId, List<Column> columns, RowBatch rows, Map<Integer, Long> formerTypeHashes) {
         long hash = addWord(SEED, rows.rowCount());
         for (int columnIndex = 0; columnIndex < rows.columns().size(); columnIndex++) {
             ColumnVector column = rows.columns().get(columnIndex);
             if (RowBatches.countFlags(column.nulls(), rows.rowCount()) < rows.rowCount()) {
-                byte[] name = Identifiers.normalizeName(columns.get(columnIndex).name())
-                        .getBytes(StandardCharsets.UTF_8);
-                long seed = addBytes(SEED, name, 0, name.length);
+                Long formerHash = formerTypeHashes.get(columnIndex);
                 hash += addWord(
                         SEED,
-                        switch (column) {
-                            case LongVector longs -> hashLongs(longs, rows.rowCount(), seed);
-                            case BytesVector bytes -> hashBytes(bytes, rows.rowCount(), seed);
-                        });
+                        formerHash != null
+                                ? formerHash
+                                : addValues(
+                                        hashColumnName(columns.get(columnIndex).name()), column, rows.rowCount()));
             }
         }
         for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
             hash = rows.isTombstone(rowIndex) ? addWord(hash, rowIndex) : hash;
         }
         return requestId.toBuilder().setFingerprint(hash).build();
+    }
+
+    /** Returns the hash of a column without rows. */
+    static long hashColumnName(String columnName) {
+        byte[] name = Identifiers.normalizeName(columnName).getBytes(StandardCharsets.UTF_8);
+        return addBytes(SEED, name, 0, name.length);
+    }
+
+    /** Returns the hash of a column after {@code rowCount} further rows. */
+    static long addValues(long columnHash, ColumnVector values, int rowCount) {
+        return switch (values) {
+            case LongVector longs -> hashLongs(longs, rowCount, columnHash);
+            case BytesVector bytes -> hashBytes(bytes, rowCount, columnHash);
+        };
     }
 
     /** @param offset the part's index, and any fingerprint_offset of its record */

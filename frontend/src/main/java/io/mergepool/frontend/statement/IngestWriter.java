@@ -32,6 +32,7 @@ public final class IngestWriter implements AutoCloseable {
     private final TableDefinition table;
     private final @Nullable RequestId requestId;
     private final MemoryReservation memory;
+    private final FormerTypeHashes formerTypeHashes;
     private final List<RowBatch> pendingBatches = new ArrayList<>();
     private @Nullable PartApplier partApplier;
     private long rowCount;
@@ -44,6 +45,9 @@ public final class IngestWriter implements AutoCloseable {
         this.table = table;
         this.requestId = requestId;
         this.memory = session.memory().createReservation(session.tenantName(), MemoryUse.INGEST);
+        this.formerTypeHashes = new FormerTypeHashes(
+                table.schema().columns(),
+                requestId == null ? List.of() : session.warehouse().listFormerColumns(table));
     }
 
     /** Returns the number of rows added so far. */
@@ -55,8 +59,12 @@ public final class IngestWriter implements AutoCloseable {
         return writtenRowCount > 0;
     }
 
-    /** Blocks only if it has to write the earlier batches to make room. */
-    public void addBatch(RowBatch rows) {
+    /**
+     * Blocks only if it has to write the earlier batches to make room.
+     *
+     * @param converter converts the received values from which {@code rows} was computed
+     */
+    public void addBatch(RowBatch rows, FormerTypeHashes.ColumnConverter converter) {
         RowValidator.checkRows(table.schema(), rows, rowIndex -> "Row " + (rowCount + rowIndex + 1));
         long sizeBytes = RowBatches.estimateSizeBytes(rows);
         long totalBytes = memory.getUsedBytes() + sizeBytes;
@@ -73,6 +81,7 @@ public final class IngestWriter implements AutoCloseable {
         }
         if (rows.rowCount() > 0) {
             memory.reserveBytes(sizeBytes);
+            formerTypeHashes.addBatch(rows.rowCount(), converter);
             pendingBatches.add(rows);
             rowCount += rows.rowCount();
         }
@@ -92,7 +101,8 @@ public final class IngestWriter implements AutoCloseable {
                 rows,
                 requestId == null
                         ? null
-                        : Fingerprints.identifyRows(requestId, table.schema().columns(), rows));
+                        : Fingerprints.identifyRows(
+                                requestId, table.schema().columns(), rows, formerTypeHashes.getColumnHashes()));
     }
 
     /** Enters the batch number in the ledger of one shard, by a mutation of no rows. */

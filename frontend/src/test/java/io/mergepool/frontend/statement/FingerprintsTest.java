@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -28,7 +29,8 @@ class FingerprintsTest {
         return Fingerprints.identifyRows(
                         ID,
                         List.of(new Column("n", ColumnType.BIGINT, true), new Column("s", ColumnType.VARCHAR, true)),
-                        rows)
+                        rows,
+                        Map.of())
                 .getFingerprint();
     }
 

@@ -138,11 +138,13 @@ final class TableAlterations {
             }
             case DROPPED_COLUMN_INDEX -> {
                 if (checkColumnName(entry, alteration.getDroppedColumnIndex(), alteration)) {
+                    FormerColumns.recordColumn(entry, alteration.getDroppedColumnIndex());
                     setColumnName(entry, alteration.getDroppedColumnIndex(), "");
                 }
             }
             case RENAMED_COLUMN_INDEX -> {
                 if (checkColumnName(entry, alteration.getRenamedColumnIndex(), alteration)) {
+                    FormerColumns.recordColumn(entry, alteration.getRenamedColumnIndex());
                     setColumnName(entry, alteration.getRenamedColumnIndex(), "");
                     checkNewName(entry, alteration);
                     setColumnName(entry, alteration.getRenamedColumnIndex(), newName);

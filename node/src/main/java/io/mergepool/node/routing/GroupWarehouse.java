@@ -4,6 +4,7 @@ import com.google.common.collect.Collections2;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.format.Column;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
@@ -193,6 +194,14 @@ public final class GroupWarehouse implements Warehouse {
     @Override
     public Optional<TableDefinition> findTable(String tenantName, String tableName) {
         return checkLookup(tables.findTable(tenantName, tableName));
+    }
+
+    @Override
+    public List<Column> listFormerColumns(TableDefinition table) {
+        return catalog.getSnapshot().findTable(table.tableId()).stream()
+                .flatMap(current -> current.entry().getFormerColumnsList().stream())
+                .map(Column::fromMessage)
+                .toList();
     }
 
     @Override
