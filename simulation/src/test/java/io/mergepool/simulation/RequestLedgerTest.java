@@ -10,6 +10,7 @@ import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.DirectAppend;
 import io.mergepool.protocol.RequestId;
+import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.wal.GroupLog;
 import io.mergepool.shard.write.BacklogBound;
@@ -43,6 +44,35 @@ class RequestLedgerTest {
         assertThat(findLastBatchNumber("producer-0")).isEqualTo(7);
         assertThat(findLastBatchNumber("unknown")).isEqualTo(-1);
         assertThat(script.getManifest().getLedger().getSerializedSize()).isLessThan(40_000);
+    }
+
+    @Test
+    void nextOwnerReplaysBatchWhoseLedgerLookupOutlastsRelease() {
+        IntStream.range(0, 30)
+                .forEach(round -> writeRows(1, index -> createRequestId("producer-" + (round * 1000 + index), 7)));
+        script.restartOwner();
+        simulator.advanceTime(Duration.ofSeconds(2));
+        script.cluster.bucket.setFaultScript(request -> request.operation() == SimulatedBucket.Operation.GET
+                        && request.key().startsWith(BucketLayout.getFilePrefix(SHARD))
+                ? SimulatedBucket.Fault.HOLD
+                : SimulatedBucket.Fault.NONE);
+        DirectAppend append = DirectAppend.newBuilder()
+                .setTableId(SHARD.getTableId())
+                .setProducer(LedgerStates.createRequest(createRequestId("producer-0", 3)))
+                .addPieces(GroupLog.createPiece(0, BatchCodec.encode(script.createUpserts(1, 2))))
+                .build();
+        assertThat(simulator
+                        .waitForResult(script.owner.host.appendDirectly(0, append))
+                        .getDeclinedShardIndexesList())
+                .isEmpty();
+        simulator.advanceTime(Duration.ofSeconds(1));
+        assertThat(script.queryRows()).containsOnlyKeys(1L);
+
+        simulator.waitForResult(script.owner.host.releaseShard(SHARD));
+        script.cluster.bucket.setFaultScript(_ -> SimulatedBucket.Fault.NONE);
+        script.acquireOnNewNode("second");
+
+        assertThat(script.queryRows()).containsOnlyKeys(1L, 2L);
     }
 
     @Test

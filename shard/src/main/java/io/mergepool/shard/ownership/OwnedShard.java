@@ -406,6 +406,7 @@ public final class OwnedShard {
     }
 
     private void closeTable() {
+        log.reportFinalPosition();
         context.handleResult(
                 context.continueOnLoop(CompletableFuture.runAsync(table::close, serialExecutor))
                         .thenCompose(_ -> shardSet.listAsDraining(id, table)),

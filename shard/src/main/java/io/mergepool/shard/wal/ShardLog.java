@@ -6,6 +6,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.FetchPosition;
 import io.mergepool.protocol.LogEntry;
+import io.mergepool.protocol.LogFetch;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogSection;
 import io.mergepool.protocol.LogVolume;
@@ -173,6 +174,14 @@ public final class ShardLog {
                         waitingReads.keySet().stream())
                 .toList()
                 .forEach(future -> future.completeExceptionally(error));
+    }
+
+    /** Tells the leader what a release has flushed. If the call is lost, the leader reads those slots for the next owner. */
+    public void reportFinalPosition() {
+        if (attachment != 0) {
+            var _ = follower.connection.callLeader(
+                    LogRequest.newBuilder().setFetch(LogFetch.newBuilder().addPositions(createPosition(false))));
+        }
     }
 
     public void appendBatch(LogEntry.Builder entry) {

@@ -79,6 +79,7 @@ public final class LogApplier implements ShardLog.Subscriber {
     private @Nullable RequestLookup waitingLookup;
 
     private long committedSequence;
+    private long firstDiscardedSlot = Long.MAX_VALUE;
     private long lastWriteNanos;
     /** Serial executor only. Once set, committed rows still reach the flusher but are no longer published. */
     private @Nullable RuntimeException tableError;
@@ -110,7 +111,7 @@ public final class LogApplier implements ShardLog.Subscriber {
         return shard.getFlusher()
                 .findOldestPosition()
                 .map(LogPosition::firstSlot)
-                .orElse(oldest == null ? Long.MAX_VALUE : oldest.position.firstSlot());
+                .orElse(oldest == null ? firstDiscardedSlot : oldest.position.firstSlot());
     }
 
     @Override
@@ -318,6 +319,9 @@ public final class LogApplier implements ShardLog.Subscriber {
 
     /** Leaves the deliveries that wait for the ledger to the next owner. */
     public void discardUncheckedDeliveries(MergepoolException error) {
+        if (!uncheckedDeliveries.isEmpty()) {
+            firstDiscardedSlot = uncheckedDeliveries.getFirst().position.firstSlot();
+        }
         uncheckedDeliveries.forEach(delivery -> delivery.publication.completeExceptionally(error));
         uncheckedDeliveries.clear();
         lastPublication = uncollectedDeliveries.isEmpty()
