@@ -16,6 +16,9 @@ last 16 slots in a log of 0.1.0 or 0.2.0, still looks like the end of the log.
 An independent tester found that the blob service answers 503 for a slot that is damaged on its disk, so that read never ended. The
 leader now also reads the copy after 1 s (`recoversSlotWhoseReadsKeepFailing`).
 
+A slot that a successor adopts after its fence has taken the other key keeps one object. The successor's segment starts after that slot,
+so its loss is reported as `CORRUPT_DATA` (`reportsLossOfAdoptedSlotWhoseOtherKeyHoldsFence`).
+
 **No fix for the rest.** The slot's two PUTs are the only durable effect of the write, and the acknowledgement is in the client alone. With
 both objects and the nodes' memory gone, the bucket equals, byte for byte, one in which the crash preceded those PUTs. That bucket must
 open, so no reader can refuse this one. A third object before the acknowledgement would only move the case to the loss of three. The log of

@@ -8,8 +8,8 @@
 
 **Fix:** A fetch for a status needs the leader's lease. A node that is cut off cannot know the number, so its status then has `is_backlog_stale`, which `node list` shows. The audit of `bench run` still fails such a sample: skipping it was tried, and a review found that less strict. The bound is not affected, because the leader accepts only the room that the owner had reported.
 
-**Not built:** Failing the call would hide a partitioned node from `node list`. Adding the whole room would show a full backlog at every change of leader.
+**Not built:** Failing the call would hide a partitioned node from `node list`. The only upper bound that the node knows is its admission limit, because the leader may use all of the reported room. Reporting that would show a full backlog whenever a fetch takes 1 s, and balancing and the handover at a stop decide by the same figure. An exact figure would need a leader that accepts nothing for a silent owner, so writes would wait for each takeover. The figure therefore stays too low.
 
 **Cost:** In an idle group, up to one GET for a status call. The `mergepool_backlog_*` gauges are periodic samples, and have no such mark.
 
-**Test:** `GroupLogTest.marksBacklogAsStaleWhileAcknowledgedRowsCannotBeFetched`, which fails without the fix.
+**Test:** `GroupLogTest.marksBacklogAsStaleWhileAcknowledgedRowsCannotBeFetched`, which fails without the fix. `partitionedOwnerReportsAllAcknowledgedRows` is the expected failure.

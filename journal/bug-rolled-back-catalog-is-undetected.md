@@ -20,3 +20,4 @@ earlier catalog would have needed a flag.
 
 **Test.** `MissingCatalogTest.refusesToStartWithRolledBackCatalog`, which was an expected failure,
 `startsWithEarlierCatalogOnceVersionRecordIsDeleted`, and five tests in `CatalogTest`. Two rules have a removal.
+`refusesToStartWithCatalogThatIsRolledBackWithItsVersionRecord` is the expected failure for the rollback of both objects.

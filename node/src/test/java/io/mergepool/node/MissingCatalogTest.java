@@ -3,6 +3,7 @@ package io.mergepool.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import com.google.common.reflect.Reflection;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ListenerOptions;
@@ -11,13 +12,16 @@ import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.store.ObjectStore;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,18 +52,31 @@ class MissingCatalogTest {
         }
     }
 
+    /** Runs two nodes in turn, and restores the objects that match {@code keyFilter} as the first left them. */
+    private static void rollBackObjects(TestGroup group, Predicate<String> keyFilter) throws Exception {
+        group.startNode("first").close();
+        Map<String, byte[]> earlierBodies = Maps.toMap(
+                group.listKeys().stream().filter(keyFilter).toList(),
+                key -> group.store.get(key).join().orElseThrow().body());
+        group.startNode("second").close();
+        earlierBodies.forEach(
+                (key, body) -> group.store.put(key, ByteBuffer.wrap(body)).join());
+    }
+
     @Test
     void refusesToStartWithRolledBackCatalog() throws Exception {
         try (TestGroup group = new TestGroup(directory)) {
-            group.startNode("first").close();
-            String catalogKey = group.listKeys().stream()
-                    .filter(key -> key.contains("/catalog/"))
-                    .findFirst()
-                    .orElseThrow();
-            byte[] earlierCatalog =
-                    group.store.get(catalogKey).join().orElseThrow().body();
-            group.startNode("second").close();
-            group.store.put(catalogKey, ByteBuffer.wrap(earlierCatalog)).join();
+            rollBackObjects(group, key -> key.contains("/catalog/"));
+
+            TestGroup.assertFails(ErrorCode.CORRUPT_DATA, () -> group.startNode("third"));
+        }
+    }
+
+    @Test
+    @ExpectedFailure("A starting node compares the catalog only with its version record")
+    void refusesToStartWithCatalogThatIsRolledBackWithItsVersionRecord() throws Exception {
+        try (TestGroup group = new TestGroup(directory)) {
+            rollBackObjects(group, key -> key.contains("/catalog/") || key.equals(VERSION_KEY));
 
             TestGroup.assertFails(ErrorCode.CORRUPT_DATA, () -> group.startNode("third"));
         }

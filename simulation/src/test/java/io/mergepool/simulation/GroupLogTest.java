@@ -20,6 +20,7 @@ import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
 import io.mergepool.store.StoredMessages;
 import io.mergepool.store.TransferClass;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -304,9 +305,7 @@ class GroupLogTest {
     }
 
     /** The first node owns the shard, and the second accepts a batch for it that the first cannot fetch. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void marksBacklogAsStaleWhileAcknowledgedRowsCannotBeFetched(boolean isOwnerDeposedLeader) {
+    private NodeStatus readStatusOfPartitionedOwner(boolean isOwnerDeposedLeader) {
         followStream(second, 1);
         appendRows(second, 1, 0);
         if (!isOwnerDeposedLeader) {
@@ -324,8 +323,22 @@ class GroupLogTest {
             script.cluster.network.blockLink(name, "first");
         }
         appendRows(second, 1, 2);
+        return simulator.waitForResult(first.host.readStatus());
+    }
 
-        NodeStatus status = simulator.waitForResult(first.host.readStatus());
+    @Test
+    @ExpectedFailure("An owner that no leader answers cannot count the rows that the leader has accepted for it")
+    void partitionedOwnerReportsAllAcknowledgedRows() {
+        NodeStatus status = readStatusOfPartitionedOwner(false);
+
+        assertThat(status.getBacklogRowCount()).isGreaterThanOrEqualTo(script.expectedRows.size());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void marksBacklogAsStaleWhileAcknowledgedRowsCannotBeFetched(boolean isOwnerDeposedLeader) {
+        NodeStatus status = readStatusOfPartitionedOwner(isOwnerDeposedLeader);
+
         assertThat(status.getOwnedShardCount()).isEqualTo(1);
         assertThat(status.getBacklogRowCount()).isLessThan(script.expectedRows.size());
         assertThat(status.getIsBacklogStale()).isTrue();

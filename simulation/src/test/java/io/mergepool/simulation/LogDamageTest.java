@@ -153,6 +153,33 @@ class LogDamageTest {
     }
 
     @Test
+    @ExpectedFailure("Format version 2 stored no copy, so the bucket equals one in which the crash preceded the slot")
+    void reportsLossOfLastSlotOfFormatVersion2() {
+        String key = crashWithLogOfFormatVersion2().getLast();
+        deleteObjects(List.of(key));
+
+        assertFailsOnNewNode(key);
+    }
+
+    @Test
+    @ExpectedFailure("A swap takes effect without a version record while the store refuses to create one")
+    void reportsManifestThatIsRolledBackBeforeFullStoreAcceptsItsVersionRecord() {
+        String versionKey = BucketLayout.getManifestVersionKey(SHARD);
+        simulator.waitForResult(script.owner.host.stop());
+        deleteObjects(List.of(versionKey));
+        bucket.setFaultScript(request ->
+                request.key().equals(versionKey) && request.newObjectBytes() > 0 ? Fault.REFUSE : Fault.NONE);
+        script.acquireOnNewNode("upgraded");
+        byte[] earlierManifest = flushTwice();
+        simulator.advanceTime(ScriptedCluster.COLLECTION_DURATION);
+        script.owner.process.kill();
+        bucket.removeListener(script.cluster.bucketChecker);
+        script.putObject(MANIFEST_KEY, earlierManifest);
+
+        assertFailsOnNewNode(MANIFEST_KEY);
+    }
+
+    @Test
     void recoversDamagedSlotsFromTheirCopies() {
         crashWithUnflushedRows(Duration.ZERO).forEach(key -> script.putObject(key, new byte[50]));
 
@@ -186,6 +213,20 @@ class LogDamageTest {
         script.acquireOnNewNode("third");
 
         script.verifyRows();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsLossOfAdoptedSlotWhoseOtherKeyHoldsFence(boolean isCopyFenced) {
+        String slotKey = crashWithUnflushedRows(Duration.ZERO).getLast();
+        String copyKey = LogDamage.getCopyKey(slotKey);
+        script.putObject(isCopyFenced ? copyKey : slotKey, StoredMessages.encodeMessage(LogSlot.getDefaultInstance()));
+        script.acquireOnNewNode("successor");
+        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
+        script.owner.process.kill();
+        String lostKey = isCopyFenced ? slotKey : copyKey;
+
+        assertFailsUntilRestored(lostKey, () -> deleteObjects(List.of(lostKey)));
     }
 
     @Test
@@ -230,8 +271,7 @@ class LogDamageTest {
                 () -> replaceSlot(keys.get(10), bucket.readObject(keys.get(9)).orElseThrow()));
     }
 
-    @Test
-    void reportsMissingSlotOfFormatVersion2() {
+    private List<String> crashWithLogOfFormatVersion2() {
         List<String> keys = crashWithUnflushedRows(Duration.ZERO);
         deleteObjects(bucket.listKeys(LogDamage.COPY_PREFIX));
         for (String key : keys) {
@@ -242,6 +282,12 @@ class LogDamageTest {
                     StoredMessages.encodeMessage(
                             slot.toBuilder().clearCommittedEndSlot().build()));
         }
+        return keys;
+    }
+
+    @Test
+    void reportsMissingSlotOfFormatVersion2() {
+        List<String> keys = crashWithLogOfFormatVersion2();
 
         assertFailsUntilRestored(keys.get(10), () -> deleteObjects(List.of(keys.get(10))));
     }
