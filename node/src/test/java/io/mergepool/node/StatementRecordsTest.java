@@ -204,6 +204,24 @@ class StatementRecordsTest {
     }
 
     @Test
+    void updateThatMultipliesSizeOfEveryRowIsAppliedInSlices() {
+        client.execute(IntStream.range(0, 20)
+                .mapToObj("c%d VARCHAR"::formatted)
+                .collect(Collectors.joining(
+                        ", ", "CREATE TABLE copies (k BIGINT PRIMARY KEY, a VARCHAR, ", ") WITH (shard_count = 1)")));
+        client.execute(IntStream.range(0, 100)
+                .mapToObj(key -> "(%1$d, '%1$d%2$s')".formatted(key, "x".repeat(10_000)))
+                .collect(Collectors.joining(", ", "INSERT INTO copies (k, a) VALUES ", "")));
+
+        client.execute(IntStream.range(0, 20)
+                .mapToObj("c%d = a"::formatted)
+                .collect(Collectors.joining(", ", "UPDATE copies SET ", "")));
+
+        assertThat(client.queryRows("SELECT count(*) FROM copies WHERE c0 = a AND c19 = a"))
+                .containsExactly(List.of(100L));
+    }
+
+    @Test
     void deleteThatExceedsALimitForOneRowChangesNothing() {
         client.execute("CREATE TABLE rules (k BIGINT PRIMARY KEY, pattern VARCHAR) WITH (shard_count = 4)");
         client.execute("INSERT INTO rules VALUES (0, ?)", "%" + "x".repeat(2000) + "%");

@@ -21,8 +21,8 @@ import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.Session;
 import io.mergepool.query.StatementTimer;
 import io.mergepool.query.evaluator.RowEvaluator;
+import io.mergepool.query.evaluator.TextVolume;
 import io.mergepool.query.expression.Expression;
-import io.mergepool.query.expression.Expression.Call;
 import io.mergepool.query.expression.Expression.ColumnReference;
 import io.mergepool.query.expression.Expression.Constant;
 import io.mergepool.query.expression.Expressions;
@@ -40,10 +40,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,8 +53,11 @@ import org.jspecify.annotations.Nullable;
  * that it changes, so applying all of them to each candidate in turn equals running the statements one after another.
  */
 public final class BoundMutation implements RowMutation {
-    /** Bounds the buffers of the scan's filter and of {@link #conditionEvaluator}, which no reservation covers. */
+    /** Bounds the buffers of the scan's filter, which no reservation covers. */
     private static final int MAX_FILTER_NODE_COUNT = 256;
+
+    /** The same for a filter that computes text, in which each call can hold a value of the maximum size. */
+    private static final int MAX_TEXT_FILTER_NODE_COUNT = 12;
 
     private final Session session;
     private final TableSchema schema;
@@ -72,8 +75,8 @@ public final class BoundMutation implements RowMutation {
 
     private final ScanRequest scanRequest;
 
-    /** Keeps the compiled condition of a single change, whose IN lists may be long. */
-    private final @Nullable RowEvaluator conditionEvaluator;
+    /** Null unless {@link #hasSingleCondition}. */
+    private final @Nullable CompiledCondition singleCondition;
 
     private volatile BooleanSupplier cancellationCheck = () -> false;
     private volatile StatementTimer timer;
@@ -105,10 +108,12 @@ public final class BoundMutation implements RowMutation {
                 : ScanPlan.create(schema, uniteConditions()).request().toBuilder();
         IntStream.range(0, types.size()).forEach(request::addColumnIndexes);
         this.scanRequest = request.build();
-        this.conditionEvaluator =
-                hasSingleCondition() && countCalls(getChange(0).condition()) <= MAX_FILTER_NODE_COUNT
-                        ? new RowEvaluator(types, _ -> timer.checkActive())
-                        : null;
+        this.singleCondition = hasSingleCondition()
+                ? new CompiledCondition(
+                        types,
+                        getChange(0).condition(),
+                        entries.getFirst().getChange().size())
+                : null;
     }
 
     private StatementTimer createTimer() {
@@ -143,15 +148,6 @@ public final class BoundMutation implements RowMutation {
     private synchronized Expression getPrecondition(int changeIndex) {
         return decodedPreconditions.computeIfAbsent(
                 changeIndex, index -> MutationCodec.decodePrecondition(entries.get(index)));
-    }
-
-    private static int countCalls(Expression expression) {
-        return expression instanceof Call call
-                ? 1
-                        + call.arguments().stream()
-                                .mapToInt(BoundMutation::countCalls)
-                                .sum()
-                : 0;
     }
 
     /** Returns a condition that holds for every row that a change can match. */
@@ -220,7 +216,8 @@ public final class BoundMutation implements RowMutation {
                 .filter(conjunct -> !Expressions.canFail(conjunct))
                 .toList();
         Expression condition = Expressions.combineConjuncts(conjuncts);
-        return Expressions.countNodes(condition) > MAX_FILTER_NODE_COUNT
+        int maxNodeCount = TextVolume.hasTextCall(condition) ? MAX_TEXT_FILTER_NODE_COUNT : MAX_FILTER_NODE_COUNT;
+        return Expressions.countNodes(condition) > maxNodeCount
                 ? PageFilter.NONE
                 : ScanPlan.create(schema, condition).createFilter(List.of(), _ -> timer.checkActive());
     }
@@ -235,14 +232,7 @@ public final class BoundMutation implements RowMutation {
 
     @Override
     public synchronized RowBatch computeChanges(RowBatch candidates) {
-        RowBatchBuilder result = new RowBatchBuilder(types);
-        for (int start = 0; start < candidates.rowCount(); start += Batch.MAX_ROW_COUNT) {
-            appendChanges(
-                    RowBatches.sliceRows(
-                            candidates, start, Math.min(Batch.MAX_ROW_COUNT, candidates.rowCount() - start)),
-                    result);
-        }
-        RowBatch rows = result.build();
+        RowBatch rows = applyToSlices(candidates);
         // Another column may be one whose NOT NULL ended with a DROP COLUMN that this node has yet to see.
         Set<Integer> assignedColumnIndexes =
                 entries.isEmpty() ? Set.of() : getChange(0).assignments().keySet();
@@ -251,19 +241,29 @@ public final class BoundMutation implements RowMutation {
         return rows;
     }
 
-    /** The latest values of a candidate. */
-    private record RowVersion(RowBatch batch, int rowIndex) {}
+    private RowBatch applyToSlices(RowBatch candidates) {
+        // Like the candidates, their versions count toward the tenant's share and not toward the statement's limit.
+        try (MemoryReservation memory = session.memory().createReservation(session.tenantName(), MemoryUse.STATEMENT)) {
+            List<RowBatch> batches = new ArrayList<>();
+            for (int start = 0; start < candidates.rowCount(); start += Batch.MAX_ROW_COUNT) {
+                int rowCount = Math.min(Batch.MAX_ROW_COUNT, candidates.rowCount() - start);
+                batches.add(applyChanges(RowBatches.sliceRows(candidates, start, rowCount), memory));
+            }
+            return batches.isEmpty() ? new RowBatchBuilder(types).build() : RowBatches.concatenate(batches);
+        }
+    }
 
-    private void appendChanges(RowBatch candidates, RowBatchBuilder result) {
-        @Nullable RowVersion[] versions = new RowVersion[candidates.rowCount()];
+    private RowBatch applyChanges(RowBatch candidates, MemoryReservation versionMemory) {
+        RowVersions versions = new RowVersions(types, candidates, versionMemory);
         selectCandidates(candidates).forEach((changeIndex, selection) -> {
             timer.checkActive();
+            versions.compactVersions();
             try (MemoryReservation memory = session.createReservation(MemoryUse.STATEMENT)) {
                 List<Integer> rowIndexes = selection.rowIndexes();
                 List<ColumnType> inputTypes = new ArrayList<>(types);
                 RowChange change = getChange(changeIndex);
                 Expression precondition = getPrecondition(changeIndex);
-                RowBatch rows = gatherRows(candidates, versions, rowIndexes);
+                RowBatch rows = versions.gatherRows(rowIndexes);
                 RowBatch arguments = getArguments(changeIndex);
                 if (arguments != null) {
                     Map<Integer, ColumnType> argumentTypes = new TreeMap<>();
@@ -279,32 +279,29 @@ public final class BoundMutation implements RowMutation {
                                             .columns()),
                             null);
                 }
-                RowEvaluator evaluator = new RowEvaluator(inputTypes, sizeBytes -> {
+                LongConsumer reserveBytes = sizeBytes -> {
                     timer.checkActive();
                     memory.reserveBytes(sizeBytes);
-                });
+                };
+                RowEvaluator evaluator = new RowEvaluator(inputTypes, reserveBytes);
                 if (!precondition.equals(Expression.TRUE)
                         && evaluator.selectRows(precondition, rows).length < rows.rowCount()) {
                     throw new StaleRowException();
                 }
-                int[] matches = Objects.requireNonNullElse(conditionEvaluator, evaluator)
-                        .selectRows(change.condition(), rows);
-                RowBatch changedRows = evaluator.projectRows(
-                        listNewValues(change), RowBatches.selectRows(rows, matches, matches.length));
-                for (int index = 0; index < matches.length; index++) {
-                    versions[rowIndexes.get(matches[index])] = new RowVersion(changedRows, index);
-                }
+                int[] matches = singleCondition == null
+                        ? evaluator.selectRows(change.condition(), rows)
+                        : singleCondition.selectRows(rows, reserveBytes);
+                long conditionBytes = memory.getUsedBytes();
+                RowBatch matchedRows = RowBatches.selectRows(rows, matches, matches.length);
+                RowBatch changedRows = evaluator.projectRows(listNewValues(change), matchedRows);
+                long heapBytes = RowBatches.estimateSizeBytes(matchedRows) + memory.getUsedBytes() - conditionBytes;
+                // The buffers that hold changedRows move to the reservation of the versions.
+                memory.setBytes(0);
+                versions.replaceRows(Arrays.stream(matches).map(rowIndexes::get).toArray(), changedRows, heapBytes);
             }
         });
-        for (RowVersion version : versions) {
-            if (version != null) {
-                for (int columnIndex = 0; columnIndex < types.size(); columnIndex++) {
-                    result.getColumn(columnIndex)
-                            .appendValue(version.batch().columns().get(columnIndex), version.rowIndex());
-                }
-                result.finishRow(getChange(0).assignments().isEmpty());
-            }
-        }
+        return versions.copyChangedRows(
+                !entries.isEmpty() && getChange(0).assignments().isEmpty());
     }
 
     private @Nullable RowBatch getArguments(int changeIndex) {
@@ -344,19 +341,6 @@ public final class BoundMutation implements RowMutation {
             }
         }
         return selectionsByChangeIndex;
-    }
-
-    private RowBatch gatherRows(RowBatch candidates, @Nullable RowVersion[] versions, List<Integer> rowIndexes) {
-        if (rowIndexes.size() == versions.length && Arrays.stream(versions).allMatch(Objects::isNull)) {
-            return candidates;
-        }
-        RowBatchBuilder rows = new RowBatchBuilder(types, rowIndexes.size());
-        for (int rowIndex : rowIndexes) {
-            RowVersion version = versions[rowIndex];
-            rows.appendRow(
-                    version == null ? candidates : version.batch(), version == null ? rowIndex : version.rowIndex());
-        }
-        return rows.build();
     }
 
     /** A tombstone has only its key and its version. */

@@ -34,7 +34,8 @@ public interface RowMutation {
 
     /**
      * Returns the upserts or tombstones for those of {@code candidates} that match. Key columns are unchanged. Throws
-     * INVALID_ARGUMENT or {@link StaleRowException} if it cannot be applied to one of them.
+     * INVALID_ARGUMENT or {@link StaleRowException} if it cannot be applied to one of them, and INVALID_ARGUMENT if
+     * the result would exceed the size of a write.
      */
     RowBatch computeChanges(RowBatch candidates);
 

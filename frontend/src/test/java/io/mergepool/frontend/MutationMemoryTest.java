@@ -1,0 +1,73 @@
+package io.mergepool.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.mergepool.memory.MemoryManager;
+import io.mergepool.query.SqlLimits;
+import java.sql.PreparedStatement;
+import java.time.Duration;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Short UPDATE and DELETE statements whose evaluation could take far more memory than their rows. */
+class MutationMemoryTest {
+    @AutoClose
+    private final SqlServerFixture server = new SqlServerFixture(
+            new InMemoryWarehouse(),
+            new SqlLimits(16 << 20, Duration.ofMinutes(5), Duration.ofMinutes(5)),
+            new MemoryManager(96 << 20, 1 << 30, Runnable::run));
+
+    MutationMemoryTest() throws Exception {}
+
+    private static String joinNumbers(String format, int count) {
+        return IntStream.range(0, count).mapToObj(format::formatted).collect(Collectors.joining(", "));
+    }
+
+    private void createWideTable() throws Exception {
+        server.executeUpdate(
+                "CREATE TABLE t (id INT PRIMARY KEY, s VARCHAR, %s)".formatted(joinNumbers("c%d VARCHAR", 100)));
+        server.executeUpdate("INSERT INTO t (id, s) VALUES (1, '%s')".formatted("x".repeat(1_000_000)));
+    }
+
+    @Test
+    void conditionCountsTowardMemoryLimit() throws Exception {
+        createWideTable();
+
+        assertThatThrownBy(() -> server.executeUpdate(
+                        "DELETE FROM t WHERE 'q' = greatest(%s)".formatted(joinNumbers("s || '%d'", 50))))
+                .hasMessageContaining("exceeded its memory limit");
+    }
+
+    @Test
+    void copiesOfColumnAreMeasuredBeforeTheyAreAllocated() throws Exception {
+        createWideTable();
+
+        assertThatThrownBy(() -> server.executeUpdate("UPDATE t SET " + joinNumbers("c%d = s", 100)))
+                .hasMessageContaining("A changed row has");
+        assertThatThrownBy(() -> server.executeUpdate("UPDATE t SET " + joinNumbers("c%d = s", 50)))
+                .hasMessageContaining("exceeded its memory limit");
+        server.executeUpdate("UPDATE t SET " + joinNumbers("c%d = s", 3));
+        assertThat(server.queryText("SELECT length(c2), c3 FROM t")).isEqualTo("1000000|null");
+    }
+
+    /** Each row's last version is in another batch, and those batches have 200 MB in total. */
+    @Test
+    void batchOfRangeUpdatesReleasesReplacedVersions() throws Exception {
+        server.executeUpdate("CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT, s VARCHAR)");
+        server.executeUpdate("INSERT INTO t VALUES " + joinNumbers("(%d, 0, '" + "x".repeat(10_000) + "')", 200));
+
+        try (PreparedStatement statement = server.connection.prepareStatement("UPDATE t SET n = n + 1 WHERE id >= ?")) {
+            for (int id = 1; id < 200; id++) {
+                statement.setLong(1, id);
+                statement.addBatch();
+            }
+            statement.executeBatch();
+        }
+
+        assertThat(server.queryText("SELECT count(*) FROM t WHERE n = id AND length(s) = 10000"))
+                .isEqualTo("200");
+    }
+}
