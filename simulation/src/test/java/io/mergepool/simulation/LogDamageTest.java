@@ -28,6 +28,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
@@ -46,12 +47,16 @@ class LogDamageTest {
 
     /** Logs each row in a slot of its own, kills the node before it flushes, and returns the keys of those slots. */
     private List<String> crashWithUnflushedRows(Duration idleDuration) {
+        return crashWithUnflushedRows(() -> simulator.advanceTime(idleDuration));
+    }
+
+    private List<String> crashWithUnflushedRows(Runnable taskBeforeCrash) {
         simulator.advanceTime(Duration.ofSeconds(1));
         List<String> earlierKeys = bucket.listKeys(SLOT_PREFIX);
         for (int id = 0; id < ROW_COUNT; id++) {
             script.upsertRows(1, id);
         }
-        simulator.advanceTime(idleDuration);
+        taskBeforeCrash.run();
         script.owner.process.kill();
         assertThat(script.getLiveNames()).isEmpty();
         return bucket.listKeys(SLOT_PREFIX).stream()
@@ -197,6 +202,70 @@ class LogDamageTest {
         script.acquireOnNewNode("second");
 
         assertThat(script.queryRows()).isEqualTo(script.expectedRows);
+    }
+
+    /** Fails each GET of {@code keys}, and returns the number of those requests. */
+    private AtomicInteger failReads(List<String> keys) {
+        AtomicInteger requestCount = new AtomicInteger();
+        bucket.setFaultScript(request -> {
+            if (request.operation() != Operation.GET || !keys.contains(request.key())) {
+                return Fault.NONE;
+            }
+            requestCount.incrementAndGet();
+            return Fault.FAIL;
+        });
+        return requestCount;
+    }
+
+    /** A failing read proves no damage, even if the slot's other object is missing. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leaderEndsItsTermIfRecoveryCannotReadSlot(boolean isCopyMissing) {
+        String key = crashWithUnflushedRows(Duration.ZERO).getLast();
+        String copyKey = LogDamage.getCopyKey(key);
+        deleteObjects(isCopyMissing ? List.of(copyKey) : List.of());
+        failReads(isCopyMissing ? List.of(key) : List.of(key, copyKey));
+        CompletableFuture<Void> acquisition = startTakeover();
+
+        simulator.advanceTime(Duration.ofSeconds(30));
+
+        assertThat(readRecord().getTerm()).isGreaterThan(2);
+        assertThat(acquisition).isNotDone();
+        bucket.releaseHeldRequests();
+        simulator.waitForResult(acquisition);
+        script.verifyRows();
+    }
+
+    @Test
+    void unreadableSlotBlocksOnlyShardsThatReplayIt() {
+        ShardId otherShard = SHARD.toBuilder().setShardIndex(1).build();
+        script.createShard(otherShard, "tenant");
+        List<String> keys = crashWithUnflushedRows(() -> simulator.waitForResult(
+                script.owner.host.write(otherShard, BatchCodec.encode(script.createUpserts(1, 1)), null)));
+        AtomicInteger requestCount = failReads(List.of(keys.get(1), LogDamage.getCopyKey(keys.get(1))));
+        CompletableFuture<Void> acquisition = startTakeover();
+        script.waitUntil(() -> requestCount.get() > 0);
+
+        simulator.waitForResult(script.owner.host.acquireShard(otherShard));
+        requestCount.set(0);
+        simulator.advanceTime(Duration.ofSeconds(30));
+
+        assertThat(TestTable.readRows(simulator, script.owner.host.acquireSnapshot(otherShard)))
+                .containsOnlyKeys(1L);
+        // Two objects every 2 s, each with up to two hedges.
+        assertThat(requestCount.get()).isBetween(2, 90);
+        assertThat(readRecord().getTerm()).isEqualTo(2);
+        assertThat(acquisition).isNotDone();
+        bucket.releaseHeldRequests();
+        simulator.waitForResult(acquisition);
+        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
+    }
+
+    private CompletableFuture<Void> startTakeover() {
+        String ownerId = script.getManifest().getOwnerId();
+        script.owner = script.startNode("second");
+        script.waitUntil(() -> script.cluster.bucketChecker.isRevoked(ownerId));
+        return script.owner.host.acquireShard(SHARD);
     }
 
     @ParameterizedTest

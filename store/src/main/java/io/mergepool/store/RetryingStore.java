@@ -8,6 +8,7 @@ import io.mergepool.store.ObjectStore.ObjectAttributes;
 import io.mergepool.store.ObjectStore.ObjectSummary;
 import io.mergepool.store.ObjectStore.StoredObject;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Repeats store requests until their outcome is known. Call it on the event loop; futures complete there. A future
- * fails only after {@link #close}, with UNAVAILABLE.
+ * without a timeout fails only after {@link #close}, with UNAVAILABLE.
  */
 public final class RetryingStore implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RetryingStore.class);
@@ -39,6 +40,16 @@ public final class RetryingStore implements AutoCloseable {
 
     /** @param sendTime the store did not apply the write before this time */
     record LeaseWrite(WriteResult result, SendTime sendTime) {}
+
+    private record ReadResult(
+            Optional<StoredObject> object, @Nullable MergepoolException error) {
+        Optional<StoredObject> getObjectOrThrow() {
+            if (error != null) {
+                throw new MergepoolException(ErrorCode.UNAVAILABLE, String.valueOf(error.getMessage()), error);
+            }
+            return object;
+        }
+    }
 
     private final ObjectStore store;
     private final EventLoop loop;
@@ -73,8 +84,22 @@ public final class RetryingStore implements AutoCloseable {
                 .sendRequest();
     }
 
+    /** Like {@link #get(String)}, but fails with UNAVAILABLE if an attempt fails after {@code retryTimeout}. */
+    public CompletableFuture<Optional<StoredObject>> get(String key, Duration retryTimeout) {
+        long startNanos = loop.getNanoTime();
+        return retries.createRequest(() -> store.get(key)
+                        .thenApply(object -> new ReadResult(object, null))
+                        .exceptionallyCompose(error -> loop.getNanoTime() - startNanos < retryTimeout.toNanos()
+                                ? CompletableFuture.failedFuture(error)
+                                : CompletableFuture.completedFuture(
+                                        new ReadResult(Optional.empty(), GrpcErrors.toMergepoolException(error)))))
+                .setHedging(readHedging, 0)
+                .sendRequest()
+                .thenApply(ReadResult::getObjectOrThrow);
+    }
+
     /**
-     * Like {@link #get}, but can also end if the store has lost the body and kept the metadata, which it reports as a server error.
+     * Like {@link #get(String)}, but can also end if the store has lost the body and kept the metadata, which it reports as a server error.
      *
      * @param fallback after each failed attempt from the third on, may return a body for the object's attributes. Runs on any thread
      */

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.hc.client5.http.utils.DateUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -22,13 +23,19 @@ public final class StoreHealth {
     /** Longer than a blob server's failover and than two attempts that time out. */
     private static final Duration MAX_HEALTHY_FAILURE_DURATION = Duration.ofSeconds(10);
 
+    /** Longer than a change of log leader and its next failed read, so that a lasting failure leaves no gap. */
+    private static final Duration FAILED_READ_WINDOW = Duration.ofSeconds(20);
+
     private record Failure(long requestStartNanos, FailureKind kind, String message) {}
+
+    private record FailedRead(Failure failure, long endNanos) {}
 
     /** The latest failure of each request that is being repeated. */
     private final Map<Object, Failure> failuresByRequest = new LinkedHashMap<>();
 
     private final AtomicLong repeatedAttemptCount = new AtomicLong();
     private volatile @Nullable Long lastThrottlingNanos;
+    private @Nullable FailedRead lastFailedRead;
     private volatile @Nullable String lastDateHeader;
 
     /** Returns the store's clock as of its latest response, if it sends one. */
@@ -54,8 +61,20 @@ public final class StoreHealth {
     /** Returns the cause for which this process is unhealthy. A full store is none, because queries still work. */
     public Optional<String> findProblem(long nowNanos) {
         return findFailure(failure -> failure.kind() == FailureKind.PERMANENT
-                || (failure.kind() == FailureKind.TRANSIENT
-                        && nowNanos - failure.requestStartNanos() > MAX_HEALTHY_FAILURE_DURATION.toNanos()));
+                        || (failure.kind() == FailureKind.TRANSIENT
+                                && nowNanos - failure.requestStartNanos() > MAX_HEALTHY_FAILURE_DURATION.toNanos()))
+                .or(() -> findFailedRead(nowNanos).map(Failure::message));
+    }
+
+    /** Makes this process unhealthy for a while, because data that it needs has been unreadable since {@code startNanos}. */
+    public synchronized void recordFailedRead(long startNanos, String message, long nowNanos) {
+        lastFailedRead = new FailedRead(new Failure(startNanos, FailureKind.TRANSIENT, message), nowNanos);
+    }
+
+    private synchronized Optional<Failure> findFailedRead(long nowNanos) {
+        return Optional.ofNullable(lastFailedRead)
+                .filter(read -> nowNanos - read.endNanos() < FAILED_READ_WINDOW.toNanos())
+                .map(FailedRead::failure);
     }
 
     private synchronized Optional<String> findFailure(Predicate<Failure> predicate) {
@@ -67,7 +86,7 @@ public final class StoreHealth {
 
     /** Returns the age of the oldest unfinished request whose latest failure is of {@code kind}, or 0. */
     private synchronized double getFailingSeconds(FailureKind kind, long nowNanos) {
-        return failuresByRequest.values().stream()
+        return Stream.concat(failuresByRequest.values().stream(), findFailedRead(nowNanos).stream())
                 .filter(failure -> failure.kind() == kind)
                 .mapToDouble(failure -> (nowNanos - failure.requestStartNanos()) / 1e9)
                 .max()

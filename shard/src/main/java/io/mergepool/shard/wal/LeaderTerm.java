@@ -3,11 +3,9 @@ package io.mergepool.shard.wal;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.EventLoop;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.protocol.LogSlot;
 import io.mergepool.protocol.StreamRecord;
 import io.mergepool.shard.HostContext;
 import io.mergepool.store.RetryingStore;
-import io.mergepool.store.StoredMessages;
 import io.mergepool.store.TransferClass;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -25,13 +23,11 @@ import org.slf4j.LoggerFactory;
 final class LeaderTerm {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeaderTerm.class);
 
-    /** A store that finds an object damaged answers with a server error, and such a read is repeated without a limit. */
-    private static final Duration COPY_READ_DELAY = Duration.ofSeconds(1);
-
     final HostContext host;
     final LogConfiguration configuration;
     final EventLoop loop;
     final RetryingStore store;
+    final SlotReader slots = new SlotReader(this);
     final int streamIndex;
     final long number;
     /** Completes when the term ends. No callback or timer runs afterwards. */
@@ -88,59 +84,6 @@ final class LeaderTerm {
                             .thenCompose(_ -> store.delete(List.of(key))),
                     _ -> {});
         }
-    }
-
-    /** Fails with CORRUPT_DATA if both the slot and its copy are damaged or missing. A later leader may have trimmed them. */
-    CompletableFuture<LogSlot> readSlot(long slot) {
-        List<String> keys = stream.getObjectKeys(slot);
-        CompletableFuture<LogSlot> result = new CompletableFuture<>();
-        CompletableFuture<LogSlot> slotRead = readObject(keys.getFirst(), slot);
-        CompletableFuture<Void> isCopyNeeded = new CompletableFuture<>();
-        CompletableFuture<LogSlot> copyRead = isCopyNeeded.thenCompose(_ -> readObject(keys.getLast(), slot));
-        EventLoop.Timer hedge = loop.schedule(COPY_READ_DELAY, () -> isCopyNeeded.complete(null));
-        var _ = copyRead.thenAccept(content -> {
-            if (result.complete(content)) {
-                // A crash between the two PUTs leaves only a copy too.
-                LOGGER.info("Read the copy {} in place of its slot", keys.getLast());
-            }
-        });
-        var _ = slotRead.whenComplete((content, error) -> {
-            hedge.cancel();
-            if (error == null) {
-                result.complete(content);
-                return;
-            }
-            isCopyNeeded.complete(null);
-            var _ = copyRead.whenComplete((_, copyError) -> {
-                if (copyError != null) {
-                    result.completeExceptionally(createSlotError(error, keys.getLast(), copyError));
-                }
-            });
-        });
-        return result;
-    }
-
-    private MergepoolException createSlotError(Throwable slotError, String copyKey, Throwable copyError) {
-        return MergepoolException.hasCode(copyError, ErrorCode.CORRUPT_DATA)
-                ? new MergepoolException(
-                        ErrorCode.CORRUPT_DATA,
-                        "%s, and its copy %s is not readable either"
-                                .formatted(HostContext.unwrapError(slotError).getMessage(), copyKey))
-                : createEndedError();
-    }
-
-    private CompletableFuture<LogSlot> readObject(String key, long slot) {
-        return store.get(key).thenApply(object -> {
-            LogSlot content = object.map(stored -> StoredMessages.decodeMessage(key, stored.body(), LogSlot.parser()))
-                    .orElseThrow(
-                            () -> new MergepoolException(ErrorCode.CORRUPT_DATA, "Log slot " + key + " is missing"));
-            if (content.equals(LogSlot.getDefaultInstance())
-                    || content.getSectionsList().stream().anyMatch(section -> section.getSlot() != slot)) {
-                throw new MergepoolException(
-                        ErrorCode.CORRUPT_DATA, "Log slot " + key + " holds a fence or another slot");
-            }
-            return content;
-        });
     }
 
     /**

@@ -2,6 +2,8 @@ package io.mergepool.shard.wal;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.FetchPosition;
 import io.mergepool.protocol.LogFetch;
 import io.mergepool.protocol.LogResponse;
@@ -162,6 +164,7 @@ final class SectionDelivery {
                     replaySlot == null ? mayReadAhead && mayReplaySoon : mayReadAhead || missingSlot == startSlot;
             if (isDue
                     && missingSlot < committedEndSlot
+                    && term.slots.isReadDue(missingSlot)
                     && shard.findSlotError(missingSlot).isEmpty()) {
                 missingSlots.put(shard, missingSlot);
             }
@@ -178,7 +181,7 @@ final class SectionDelivery {
         long firstSlot = Collections.min(missingSlots.values());
         List<CompletableFuture<LogSlot>> reads = LongStream.range(
                         firstSlot, Math.min(committedEndSlot, firstSlot + readSlotCount))
-                .mapToObj(term::readSlot)
+                .mapToObj(term.slots::readSlot)
                 .toList();
         term.handleResult(HostContext.combineFutures(reads).exceptionally(_ -> null), _ -> {
             long sizeBytes = 1;
@@ -192,7 +195,9 @@ final class SectionDelivery {
                     TARGET_READ_BYTES * reads.size() / sizeBytes, 1, Math.min(MAX_READ_SLOT_COUNT, 4 * readSlotCount));
             long endSlot = firstSlot + index;
             // A slow owner may report a flush, and the slot be trimmed, while it is being read ahead.
-            if (index == reads.size() || endSlot < term.getStream().record().getStartSlot()) {
+            if (index == reads.size()
+                    || endSlot < term.getStream().record().getStartSlot()
+                    || !MergepoolException.hasCode(reads.get(index).exceptionNow(), ErrorCode.CORRUPT_DATA)) {
                 continueReading();
             } else {
                 String message = String.valueOf(reads.get(index).exceptionNow().getMessage());

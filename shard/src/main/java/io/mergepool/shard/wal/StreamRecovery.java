@@ -100,7 +100,8 @@ final class StreamRecovery {
         long lastSlot = sizesBySlot.lastKey();
         // A slot of format version 2 has no committed_end_slot.
         long firstInFlightSlot = lastSlot + 1 - term.configuration.maxInFlightSlotCount();
-        return term.readSlot(lastSlot)
+        return term.slots
+                .readSlot(lastSlot)
                 .thenApply(content -> Longs.max(emptySlot, firstInFlightSlot, content.getCommittedEndSlot()));
     }
 
@@ -134,7 +135,7 @@ final class StreamRecovery {
                         && reads.size() < MAX_READ_SLOT_COUNT
                         && sizeBytes < TARGET_READ_BYTES;
                 slot--) {
-            reads.add(term.readSlot(slot));
+            reads.add(term.slots.readSlot(slot));
             sizeBytes += sizesBySlot.getOrDefault(slot, 0L);
         }
         if (reads.isEmpty()) {
@@ -172,7 +173,8 @@ final class StreamRecovery {
 
     /** Does not replace a fence. An unreadable slot is reported to the shards that replay it. */
     private CompletableFuture<Void> createMissingObject(String key, long slot) {
-        return term.readSlot(slot)
+        return term.slots
+                .readSlot(slot)
                 .thenCompose(content -> term.store.createUnlessRefused(key, StoredMessages.encodeMessage(content)))
                 .handle((_, _) -> null);
     }

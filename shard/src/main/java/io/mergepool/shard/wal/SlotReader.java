@@ -1,0 +1,115 @@
+package io.mergepool.shard.wal;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.EventLoop;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.LogSlot;
+import io.mergepool.shard.HostContext;
+import io.mergepool.store.StoredMessages;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads a stream's slots, or their copies, during one term. Leader loop only. */
+final class SlotReader {
+    /** The period from the start of a slot's first failed read to the end of its last. */
+    private record Failure(long startNanos, long endNanos) {}
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(SlotReader.class);
+
+    // A store that finds an object damaged answers each attempt with a server error.
+    private static final Duration COPY_READ_DELAY = Duration.ofSeconds(1);
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration FAILED_SLOT_READ_INTERVAL = Duration.ofSeconds(2);
+
+    private final LeaderTerm term;
+    private final Map<Long, Failure> failuresBySlot = new HashMap<>();
+
+    SlotReader(LeaderTerm term) {
+        this.term = term;
+    }
+
+    /** Returns false shortly after a read of {@code slot} has failed with UNAVAILABLE. */
+    boolean isReadDue(long slot) {
+        Failure failure = failuresBySlot.get(slot);
+        return failure == null || term.loop.getNanoTime() - failure.endNanos() >= FAILED_SLOT_READ_INTERVAL.toNanos();
+    }
+
+    /**
+     * Fails with CORRUPT_DATA if both the slot and its copy are damaged or missing. A later leader may have trimmed them. Fails with
+     * UNAVAILABLE if the store keeps failing instead. The next reads of that slot then repeat no attempt.
+     */
+    CompletableFuture<LogSlot> readSlot(long slot) {
+        Failure failure = failuresBySlot.remove(slot);
+        long startNanos = failure == null ? term.loop.getNanoTime() : failure.startNanos();
+        Duration retryTimeout = failure == null ? RETRY_TIMEOUT : Duration.ZERO;
+        List<String> keys = term.getStream().getObjectKeys(slot);
+        CompletableFuture<LogSlot> result = new CompletableFuture<>();
+        CompletableFuture<LogSlot> slotRead = readObject(keys.getFirst(), slot, retryTimeout);
+        CompletableFuture<Void> isCopyNeeded = new CompletableFuture<>();
+        CompletableFuture<LogSlot> copyRead =
+                isCopyNeeded.thenCompose(_ -> readObject(keys.getLast(), slot, retryTimeout));
+        EventLoop.Timer hedge = term.loop.schedule(COPY_READ_DELAY, () -> isCopyNeeded.complete(null));
+        var _ = copyRead.thenAccept(content -> {
+            if (result.complete(content)) {
+                // A crash between the two PUTs leaves only a copy too.
+                LOGGER.info("Read the copy {} in place of its slot", keys.getLast());
+            }
+        });
+        var _ = slotRead.whenComplete((content, error) -> {
+            hedge.cancel();
+            if (error == null) {
+                result.complete(content);
+                return;
+            }
+            isCopyNeeded.complete(null);
+            var _ = copyRead.whenComplete((_, copyError) -> {
+                if (copyError != null) {
+                    MergepoolException slotError = createSlotError(error, keys.getLast(), copyError);
+                    recordFailure(slot, startNanos, slotError);
+                    result.completeExceptionally(slotError);
+                }
+            });
+        });
+        return result;
+    }
+
+    private static MergepoolException createSlotError(Throwable slotError, String copyKey, Throwable copyError) {
+        boolean isDamaged = MergepoolException.hasCode(slotError, ErrorCode.CORRUPT_DATA)
+                && MergepoolException.hasCode(copyError, ErrorCode.CORRUPT_DATA);
+        return new MergepoolException(
+                isDamaged ? ErrorCode.CORRUPT_DATA : ErrorCode.UNAVAILABLE,
+                "%s, and its copy %s is not readable either"
+                        .formatted(HostContext.unwrapError(slotError).getMessage(), copyKey));
+    }
+
+    private void recordFailure(long slot, long startNanos, MergepoolException error) {
+        if (error.getCode() == ErrorCode.UNAVAILABLE && !term.termination.isDone()) {
+            long nowNanos = term.loop.getNanoTime();
+            failuresBySlot.put(slot, new Failure(startNanos, nowNanos));
+            term.host
+                    .environment
+                    .store()
+                    .getHealth()
+                    .recordFailedRead(startNanos, String.valueOf(error.getMessage()), nowNanos);
+        }
+    }
+
+    private CompletableFuture<LogSlot> readObject(String key, long slot, Duration retryTimeout) {
+        return term.store.get(key, retryTimeout).thenApply(object -> {
+            LogSlot content = object.map(stored -> StoredMessages.decodeMessage(key, stored.body(), LogSlot.parser()))
+                    .orElseThrow(
+                            () -> new MergepoolException(ErrorCode.CORRUPT_DATA, "Log slot " + key + " is missing"));
+            if (content.equals(LogSlot.getDefaultInstance())
+                    || content.getSectionsList().stream().anyMatch(section -> section.getSlot() != slot)) {
+                throw new MergepoolException(
+                        ErrorCode.CORRUPT_DATA, "Log slot " + key + " holds a fence or another slot");
+            }
+            return content;
+        });
+    }
+}
