@@ -282,6 +282,23 @@ final class ReplicaTest {
                 .succeedsWithin(Duration.ofMinutes(1));
     }
 
+    /** Earlier releases let small writes take that half. */
+    @Test
+    void acceptsNewLeaseWhileHalfOfReserveIsUsed() throws IOException {
+        try (TestCluster singleCluster = new TestCluster(directory, 1)) {
+            singleCluster.spaceLimits = new BlobServerConfig.SpaceLimits(1_125_000, 0);
+            fillService(singleCluster.startAll().createClient(), "slots/", 100, TransferClass.CRITICAL);
+            long usedBytes = singleCluster.getMetric(0, "disk.bytes");
+            singleCluster.stopAll();
+            singleCluster.spaceLimits = new BlobServerConfig.SpaceLimits(usedBytes * 8 / 9, 0);
+
+            ObjectStore store = singleCluster.startAll().createClient();
+
+            assertThat(store.putIfAbsent("lease", ByteBuffer.allocate(100)).join())
+                    .isPresent();
+        }
+    }
+
     /** The receiver has space. It streams the body to one full peer, and then asks both to fetch it. */
     @Test
     void appliesUploadClassOnPeers() throws IOException {

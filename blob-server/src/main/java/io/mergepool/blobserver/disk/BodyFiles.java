@@ -214,7 +214,8 @@ public final class BodyFiles {
         return switch (transferClass) {
             case BULK, CRITICAL -> 0;
             case MAINTENANCE -> reserveBytes / 4;
-            case CONTROL -> reserveBytes / 2;
+            // Above half, which the small writes of an earlier release may have taken.
+            case CONTROL -> reserveBytes / 4 * 3;
             case REPLACEMENT -> reserveBytes;
         };
     }
