@@ -9,13 +9,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.primitives.Longs;
+import io.mergepool.blobserver.disk.DataDirectory;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.store.ObjectStore;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Properties;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -92,6 +97,40 @@ final class ServiceIdentityTest {
         cluster.startAll();
         cluster.stopServer(0);
         assertThat(listKeys(2)).containsExactly("key", "later");
+    }
+
+    @Test
+    @ExpectedFailure("A copy of all directories has the original's identity, so its log is elected for its higher term")
+    void refusesDiskOfServiceThatWasStartedFromCopy() throws IOException {
+        cluster.stopAll();
+        try (TestCluster copy = new TestCluster(Files.createDirectory(directory.resolve("copy")), 3)) {
+            for (int index = 0; index < 3; index++) {
+                TestCluster.copyDirectory(cluster.getDataDirectory(index), copy.getDataDirectory(index));
+            }
+            cluster.startAll().createClient().put("later", encodeText("value")).join();
+            cluster.stopAll();
+            long maxTerm = Longs.max(readTerm(cluster, 0), readTerm(cluster, 1), readTerm(cluster, 2));
+            // Each start adds an entry of a higher term than startTerm.
+            for (long startTerm = 0; startTerm < maxTerm; ) {
+                startTerm = readTerm(copy, 2);
+                copy.startAll().stopAll();
+            }
+            cluster.deleteDisk(2);
+            Files.move(copy.getDataDirectory(2), cluster.getDataDirectory(2));
+        }
+
+        for (int index = 0; index < 3; index++) {
+            cluster.startServer(index);
+        }
+
+        assertThat(listKeys(0)).containsExactly("key", "later");
+    }
+
+    private static long readTerm(TestCluster service, int index) throws IOException {
+        Properties properties = new Properties();
+        properties.load(new StringReader(Files.readString(service.getDataDirectory(index)
+                .resolve("raft/" + DataDirectory.RAFT_GROUP_UUID + "/current/raft-meta"))));
+        return Long.parseLong(properties.getProperty("term"));
     }
 
     @Test
