@@ -13,18 +13,28 @@ import io.mergepool.common.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Servers that start with their bodies but without their Raft log. */
+/** Servers that start with their bodies but without their Raft log, or without its end. */
 @Timeout(180)
 final class MissingLogTest {
+    enum SegmentDamage {
+        MISSING,
+        TRUNCATED,
+        ZEROED_HEADER
+    }
+
     private static final String GROUP_DIRECTORY = "raft/" + DataDirectory.RAFT_GROUP_UUID;
     /** Long enough for the elections that must not succeed. */
     private static final Duration ELECTION_PERIOD = Duration.ofSeconds(5);
@@ -141,14 +151,63 @@ final class MissingLogTest {
         startAndAssertObjects(1);
     }
 
+    /** The first segment is intact, so the log is not empty. */
+    @ParameterizedTest
+    @EnumSource(SegmentDamage.class)
+    void refusesSingleServerThatLacksAcknowledgedEntries(SegmentDamage damage) throws IOException {
+        createService(1);
+        cluster.startAll().createClient().put("later", encodeText("value")).join();
+        cluster.stopAll();
+        Path segment = findOpenSegment();
+        byte[] bytes = Files.readAllBytes(segment);
+        switch (damage) {
+            case MISSING -> Files.delete(segment);
+            case TRUNCATED -> Files.write(segment, Arrays.copyOf(bytes, bytes.length - 10));
+            case ZEROED_HEADER -> Files.write(segment, new byte[16], StandardOpenOption.WRITE);
+        }
+
+        for (boolean isDirectoryTrusted : List.of(false, true)) {
+            cluster.isRecoveryGateDisabled = isDirectoryTrusted;
+            assertThatThrownBy(() -> cluster.startServer(0))
+                    .hasMessageContaining("Acknowledged log entries are missing");
+        }
+
+        Files.delete(cluster.getDataDirectory(0).resolve("commit-index"));
+        startAndAssertObjects(1);
+    }
+
+    @Test
+    void startsSingleServerWithDamagedCommitIndex() throws IOException {
+        createService(1);
+        Files.write(cluster.getDataDirectory(0).resolve("commit-index"), new byte[] {1}, StandardOpenOption.WRITE);
+
+        startAndAssertObjects(1);
+    }
+
+    @Test
+    void truncatesTornEntryOfTrustedSingleServer() throws IOException {
+        createService(1);
+        Files.write(findOpenSegment(), Arrays.copyOf(new byte[] {100, 8, 1, 16, 9}, 4096), StandardOpenOption.APPEND);
+        cluster.isRecoveryGateDisabled = true;
+
+        startAndAssertObjects(1);
+    }
+
+    private Path findOpenSegment() throws IOException {
+        return cluster.listFiles(0, "raft").stream()
+                .filter(file -> file.getFileName().toString().startsWith("log_inprogress"))
+                .findFirst()
+                .orElseThrow();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
     void completesFirstStartThatStoredNoEntry(int serverCount) throws IOException {
         cluster = new TestCluster(directory, serverCount).startAll();
         cluster.stopAll();
         for (int index = 0; index < serverCount; index++) {
-            for (Path file : cluster.listFiles(index, "raft")) {
-                if (file.getFileName().toString().matches("log_.*|raft-meta\\.conf")) {
+            for (Path file : cluster.listFiles(index, "")) {
+                if (file.getFileName().toString().matches("log_.*|commit-index|raft-meta\\.conf")) {
                     Files.delete(file);
                 }
             }

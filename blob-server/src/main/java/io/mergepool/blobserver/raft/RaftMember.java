@@ -50,6 +50,7 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,6 +68,9 @@ public final class RaftMember implements Closeable {
     private final Peers peers;
     private final boolean hasInitialBodies;
     private final MissingLogCheck missingLogCheck;
+    /** Null if there are several servers. */
+    private final @Nullable CommitIndexFile commitIndexFile;
+
     private final Duration uploadTimeout;
     private final RaftServer server;
     private final RaftServer.Division division;
@@ -89,6 +93,7 @@ public final class RaftMember implements Closeable {
         this.hasInitialBodies = hasInitialBodies;
         this.uploadTimeout = config.timing().uploadTimeout();
         List<String> names = config.getServerNames();
+        commitIndexFile = names.size() == 1 ? new CommitIndexFile(config.dataDirectory()) : null;
         missingLogCheck = new MissingLogCheck(names.size(), config.isRecoveryGateDisabled(), this::listLatestStatuses);
         RecoveryGate gate = new RecoveryGate(
                 names.size(),
@@ -135,8 +140,8 @@ public final class RaftMember implements Closeable {
             server.start();
             division = server.getDivision(GROUP_ID);
             checkLogStart();
-            if (names.size() == 1 && hasInitialBodies) {
-                checkIndexExists();
+            if (commitIndexFile != null) {
+                checkSingleServerLog(commitIndexFile);
             }
             checkMembership(names);
             raftDirectory.syncAll();
@@ -169,8 +174,7 @@ public final class RaftMember implements Closeable {
 
     /** Ratis drops a segment whose first entry is damaged. The server would then vote and lead, but apply nothing. */
     private void checkLogStart() throws IOException {
-        SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
-        long snapshotIndex = snapshot == null ? RaftLog.INVALID_LOG_INDEX : snapshot.getIndex();
+        long snapshotIndex = getSnapshotIndex();
         long startIndex = division.getRaftLog().getStartIndex();
         if (startIndex > snapshotIndex + 1) {
             throw new IOException(
@@ -178,21 +182,30 @@ public final class RaftMember implements Closeable {
         }
     }
 
-    /**
-     * A single server elects itself without a {@link MissingLogCheck}. It accepts no body before it has committed a
-     * command, whereas an election adds only other entries.
-     */
-    private void checkIndexExists() throws IOException {
-        if (stateMachine.getLatestSnapshot() != null) {
-            return;
+    /** A single server elects itself without a {@link MissingLogCheck}. It accepts no body before it has committed a command. */
+    private void checkSingleServerLog(CommitIndexFile indexFile) throws IOException {
+        long lastCommandIndex = findLastCommandIndex();
+        if (lastCommandIndex < 0 && hasInitialBodies) {
+            throw new IOException("Bodies are stored, but the log is empty. Mount or restore the directory");
         }
+        indexFile.checkLogEnd(lastCommandIndex);
+    }
+
+    /** Returns at least the snapshot's index. Skips the entries of elections, which a refused start may have added. */
+    private long findLastCommandIndex() throws IOException {
         RaftLog log = division.getRaftLog();
-        for (long entryIndex = 0; entryIndex < log.getNextIndex(); entryIndex++) {
+        long snapshotIndex = getSnapshotIndex();
+        for (long entryIndex = log.getNextIndex() - 1; entryIndex > snapshotIndex; entryIndex--) {
             if (log.get(entryIndex).hasStateMachineLogEntry()) {
-                return;
+                return entryIndex;
             }
         }
-        throw new IOException("Bodies are stored, but the log is empty. Mount or restore the directory");
+        return snapshotIndex;
+    }
+
+    private long getSnapshotIndex() {
+        SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
+        return snapshot == null ? RaftLog.INVALID_LOG_INDEX : snapshot.getIndex();
     }
 
     private List<RaftStatus> listLatestStatuses() {
@@ -293,6 +306,9 @@ public final class RaftMember implements Closeable {
             throw new IOException("The entry was not confirmed", reply.getException());
         }
         raftDirectory.syncLogDirectory();
+        if (commitIndexFile != null) {
+            commitIndexFile.writeIndex(reply.getLogIndex());
+        }
         return CommandBatchResult.parseFrom(reply.getMessage().getContent().toByteArray());
     }
 
