@@ -6,12 +6,12 @@
 
 **Cause:** `TransferClass.classifyUpload` took every new object of up to 4 KiB for a lease, fence or marker, so small log slots, statement records and files used their reserve. So did every small replica that a server fetched.
 
-**Fix:** The writer names the class of a small object in a header, and the servers pass it on with each replica. Rows get none of the reserve, nor do the log's space check and delayed replicas. Small files and statement records without rows get a quarter, so that `TRUNCATE` and a small flush can still free space. The second quarter is left for what queries, restarts and `DROP TABLE` need.
+**Fix:** The writer names the class of a small object in a header, and the servers pass it on with each replica. Rows get none of the reserve, nor do the log's space check and delayed replicas. Small files and statement records without rows get a quarter, so that `TRUNCATE` and a small flush can still free space. What queries, restarts and `DROP TABLE` need gets three quarters instead of half, so a node also starts on a store whose half an earlier release has exhausted.
 
 **Rejected:** Classifying by key: slots with rows, fences and the slots of a takeover have the same keys. Padding beyond 4 KiB, which every small write would pay for on every store.
 
-**Cost:** One header on most PUTs. A full store refuses small writes as it does large ones. Nodes of an earlier release send no header, and use the reserve as before.
+**Cost:** One header on most PUTs. A full store refuses small writes as it does large ones. A quarter of the reserve, instead of half, is exclusive to `If-Match` writes. Nodes of an earlier release send no header, so all their small objects count as `CONTROL`.
 
-**Left:** By the code, the manifests of new tables and the records of `DROP TABLE` still share that quarter, at 8 KiB each of 32 MiB by default.
+**Left:** By the code, the manifests of new tables and the records of `DROP TABLE` can still exhaust the share of `CONTROL`, at 8 KiB each of at least 64 MiB by default.
 
-**Tests:** `ReplicaTest.acceptsNewLeaseAfterSmallSlotsHaveFilledService`, `appliesUploadClassOnPeers` and `keepsDelayedReplicasOutOfReserve`, `FullStoreTest.refusesSmallWriteAndNeedsOnlyControlObjectsForTakeoverAndDrop` and `StatementStoreTest.limitsReserveOfFullStoreForAllRecordsButDropTable`.
+**Tests:** `ReplicaTest.acceptsNewLeaseAfterSmallSlotsHaveFilledService`, `acceptsNewLeaseWhileHalfOfReserveIsUsed`, `appliesUploadClassOnPeers` and `keepsDelayedReplicasOutOfReserve`, `FullStoreTest.refusesSmallWriteAndNeedsOnlyControlObjectsForTakeoverAndDrop` and `StatementStoreTest.limitsReserveOfFullStoreForAllRecordsButDropTable`. On real processes, one-row `INSERT`s filled one server with a limit of 48 MiB, and three with disks of 384 MiB. Queries, a node's restart and `DROP TABLE` succeeded, and writes resumed. They also did after the upgrade of a full 0.2.0 store, which created `catalog-version`.
