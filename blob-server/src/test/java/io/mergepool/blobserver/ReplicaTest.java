@@ -286,7 +286,7 @@ final class ReplicaTest {
     @Test
     void acceptsNewLeaseWhileHalfOfReserveIsUsed() throws IOException {
         try (TestCluster singleCluster = new TestCluster(directory, 1)) {
-            singleCluster.spaceLimits = new BlobServerConfig.SpaceLimits(1_125_000, 0);
+            singleCluster.spaceLimits = new BlobServerConfig.SpaceLimits(1_000_000, 0);
             fillService(singleCluster.startAll().createClient(), "slots/", 100, TransferClass.CRITICAL);
             long usedBytes = singleCluster.getMetric(0, "disk.bytes");
             singleCluster.stopAll();
