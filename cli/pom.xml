@@ -94,6 +94,10 @@
       <artifactId>mergepool-jdbc</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.mergepool</groupId>
+      <artifactId>mergepool-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -3,6 +3,7 @@ package io.mergepool.cli;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.mergepool.cli.load.FileStager;
 import io.mergepool.cli.load.InputOptions;
+import io.mergepool.cli.load.ProducerIds;
 import io.mergepool.cli.load.StagedRows;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.ErrorCode;
@@ -46,8 +47,8 @@ final class LoadCommand implements Callable<Integer> {
             paramLabel = "ID",
             showDefaultValue = CommandLine.Help.Visibility.NEVER,
             description =
-                    "With the same ID, a second run within 24 hours skips the rows that the first loaded. Default: a new one.")
-    private String producerId = UUID.randomUUID().toString();
+                    "With the same ID, a second run of an unchanged file within 24 hours skips the rows that the first loaded. Default: a new one.")
+    private @Nullable String producerId;
 
     @Mixin
     private ConnectionOptions connection;
@@ -91,14 +92,18 @@ final class LoadCommand implements Callable<Integer> {
 
     /** Sends one batch at a time, so that the rows apply in the file's order and a failure leaves a known prefix. */
     private void sendRows(MergepoolClient client, StagedRows rows, ProgressBar bar) throws IOException {
-
+        String batchProducerId = producerId == null ? UUID.randomUUID().toString() : producerId;
         long sentRowCount = 0;
         for (long batchNumber = 1; rows.loadNextBatch(); batchNumber++) {
             int batchRowCount = rows.getBatch().getRowCount();
+            if (producerId != null && batchNumber == 1 && batchRowCount < rows.getRowCount()) {
+                batchProducerId =
+                        ProducerIds.selectProducerId(client, tableName, producerId, rows.computeContentHash());
+            }
             partialOutcome =
                     "The first %d of %d rows were loaded, and some of the next %d may have been. Loading the file again is safe."
                             .formatted(sentRowCount, rows.getRowCount(), batchRowCount);
-            sendBatch(client, rows, producerId, batchNumber);
+            sendBatch(client, rows, batchProducerId, batchNumber);
             sentRowCount += batchRowCount;
             bar.showProgress(
                     (double) sentRowCount / rows.getRowCount(),

@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.mergepool.cli.load.FileStager;
+import io.mergepool.cli.load.InputOptions;
+import io.mergepool.cli.load.StagedRows;
+import io.mergepool.client.MergepoolClient;
 import io.mergepool.cluster.Role;
 import io.mergepool.common.PrivateFiles;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,10 +22,13 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @ExtendWith(TestCluster.Shared.class)
 class UserCommandsTest {
@@ -138,6 +146,85 @@ class UserCommandsTest {
         } finally {
             System.setIn(originalInput);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void loadsEditedFileWhollyAndSkipsUnchangedOne(boolean isIdSharedWithStatement) throws IOException {
+        String tenantName = cluster.createTenantWithOrders();
+        if (isIdSharedWithStatement) {
+            cluster.runCommand(
+                            "sql", "--tenant", tenantName, "--producer-id=job", "DELETE FROM orders WHERE order_id = 1")
+                    .requireOutput();
+        }
+        loadTwoBatches(tenantName, "typo", "2026-11-11,0,shipped,\n");
+        cluster.runCommand("sql", "--tenant", tenantName, "UPDATE orders SET status = 'updated' WHERE order_id = 1")
+                .requireOutput();
+
+        assertThat(loadTwoBatches(tenantName, "typo", "2026-11-11,0,shipped,\n"))
+                .isEqualTo("status\nshipped\nupdated\n");
+        assertThat(loadTwoBatches(tenantName, "fixed", "2026-11-11,0,shipped,\n"))
+                .isEqualTo("status\nshipped\nfixed\n");
+        assertThat(loadTwoBatches(tenantName, "fixed", "")).isEqualTo("status\nplaced\nfixed\n");
+
+        cluster.runCommand("sql", "--tenant", tenantName, "--producer-id=job", "DELETE FROM orders WHERE order_id = 0")
+                .requireOutput();
+        assertThat(loadTwoBatches(tenantName, "fixed", "")).isEqualTo("status\nfixed\n");
+    }
+
+    @Test
+    void recognizesRepeatOfLoadByPreviousRelease() throws IOException {
+        String tenantName = cluster.createTenantWithOrders();
+        loadAsPreviousRelease(tenantName, writeTwoBatches("new", "2026-11-11,0,shipped,\n"));
+        cluster.runCommand("sql", "--tenant", tenantName, "UPDATE orders SET status = 'updated' WHERE order_id < 2")
+                .requireOutput();
+
+        assertThat(loadTwoBatches(tenantName, "new", "2026-11-11,0,shipped,\n"))
+                .isEqualTo("status\nupdated\nupdated\n");
+    }
+
+    @Test
+    @ExpectedFailure("The first rerun after a load by 0.2.0 skips the unchanged batches of an edited file")
+    void loadsEditedFileWhollyAfterLoadByPreviousRelease() throws IOException {
+        String tenantName = cluster.createTenantWithOrders();
+        loadAsPreviousRelease(tenantName, writeTwoBatches("typo", "2026-11-11,0,shipped,\n"));
+
+        assertThat(loadTwoBatches(tenantName, "fixed", "2026-11-11,0,shipped,\n"))
+                .isEqualTo("status\nshipped\nfixed\n");
+    }
+
+    /** Sends the batches as 0.2.0 does, under the value of --producer-id itself. */
+    private void loadAsPreviousRelease(String tenantName, Path file) throws IOException {
+        try (MergepoolClient client = cluster.getLocalCluster()
+                        .connect(cluster.getLocalCluster().loadTenantToken(tenantName));
+                StagedRows rows = new FileStager(
+                                new InputOptions(), client.getTableSchema("orders"), List.of(), _ -> {})
+                        .stageFile(file, client.getAllocator())) {
+            for (long batchNumber = 1; rows.loadNextBatch(); batchNumber++) {
+                client.ingest("orders", rows.getBatch(), "job", batchNumber);
+            }
+        }
+    }
+
+    private Path writeTwoBatches(String secondStatus, String lastRow) throws IOException {
+        return Files.writeString(
+                directory.resolve("orders.csv"),
+                HEADER + "2026-11-11,0,placed,\n2026-11-11,1," + secondStatus + ",\n"
+                        + "2026-11-11,2,,\n".repeat(120_000) + lastRow);
+    }
+
+    /** Returns the statuses of orders 0 and 1 after the load. */
+    private String loadTwoBatches(String tenantName, String secondStatus, String lastRow) throws IOException {
+        Path file = writeTwoBatches(secondStatus, lastRow);
+        cluster.runCommand("load", "--tenant", tenantName, "--table=orders", "--producer-id=job", file.toString())
+                .requireOutput();
+        return cluster.runCommand(
+                        "sql",
+                        "--tenant",
+                        tenantName,
+                        "--format=csv",
+                        "SELECT status FROM orders WHERE order_id < 2 ORDER BY order_id")
+                .requireOutput();
     }
 
     @Test

@@ -1,5 +1,9 @@
 package io.mergepool.cli.load;
 
+import com.google.common.hash.Funnels;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -79,6 +83,13 @@ public final class StagedRows implements AutoCloseable {
     void discardRows() throws IOException {
         file.truncate(0);
         rowCount = 0;
+    }
+
+    /** Returns a hash of all rows, in order. It does not depend on the column names. */
+    public HashCode computeContentHash() throws IOException {
+        Hasher hasher = Hashing.sha256().newHasher();
+        Channels.newInputStream(file.position(0)).transferTo(Funnels.asOutputStream(hasher));
+        return hasher.hash();
     }
 
     public boolean loadNextBatch() throws IOException {
