@@ -6,18 +6,23 @@ import java.lang.reflect.Method;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Set;
 import org.apache.arrow.driver.jdbc.ArrowFlightJdbcFlightStreamResultSet;
 import org.apache.arrow.driver.jdbc.ArrowFlightJdbcVectorSchemaRootResultSet;
 import org.apache.arrow.driver.jdbc.ArrowFlightMetaImpl;
 import org.apache.arrow.driver.jdbc.ArrowFlightPreparedStatement;
 import org.apache.arrow.driver.jdbc.client.ArrowFlightSqlClientHandler;
+import org.apache.arrow.driver.jdbc.client.CloseableEndpointStreamPair;
 import org.apache.arrow.driver.jdbc.shaded.org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.driver.jdbc.shaded.org.apache.calcite.avatica.Meta;
+import org.apache.arrow.driver.jdbc.utils.FlightEndpointDataQueue;
 
 /** The non-public members of the Arrow driver that this one uses. Another version of it may lack them. */
 final class ArrowInternals {
     private static final Field BATCH_FIELD;
     private static final Field ANNOUNCED_SCHEMA_FIELD;
+    private static final Field STREAM_QUEUE_FIELD;
+    private static final Field OPEN_STREAMS_FIELD;
     private static final Method LOAD_BATCH_METHOD;
     private static final Method GET_FLIGHT_STATEMENT_METHOD;
 
@@ -25,13 +30,20 @@ final class ArrowInternals {
         try {
             BATCH_FIELD = ArrowFlightJdbcVectorSchemaRootResultSet.class.getDeclaredField("vectorSchemaRoot");
             ANNOUNCED_SCHEMA_FIELD = ArrowFlightJdbcFlightStreamResultSet.class.getDeclaredField("schema");
+            STREAM_QUEUE_FIELD = ArrowFlightJdbcFlightStreamResultSet.class.getDeclaredField("flightEndpointDataQueue");
+            OPEN_STREAMS_FIELD = FlightEndpointDataQueue.class.getDeclaredField("endpointsToClose");
             LOAD_BATCH_METHOD = ArrowFlightJdbcVectorSchemaRootResultSet.class.getDeclaredMethod(
                     "populateData", VectorSchemaRoot.class);
             GET_FLIGHT_STATEMENT_METHOD =
                     ArrowFlightMetaImpl.class.getDeclaredMethod("getPreparedStatement", Meta.StatementHandle.class);
             AccessibleObject.setAccessible(
                     new AccessibleObject[] {
-                        BATCH_FIELD, ANNOUNCED_SCHEMA_FIELD, LOAD_BATCH_METHOD, GET_FLIGHT_STATEMENT_METHOD
+                        BATCH_FIELD,
+                        ANNOUNCED_SCHEMA_FIELD,
+                        STREAM_QUEUE_FIELD,
+                        OPEN_STREAMS_FIELD,
+                        LOAD_BATCH_METHOD,
+                        GET_FLIGHT_STATEMENT_METHOD
                     },
                     true);
         } catch (ReflectiveOperationException error) {
@@ -47,11 +59,17 @@ final class ArrowInternals {
     }
 
     /**
-     * Gives the unread {@code result} the columns of its batches. The Arrow driver uses those that the node announced in
+     * Gives the unread {@code result} the columns of its stream. The Arrow driver uses those that the node announced in
      * an earlier request, which an ALTER TABLE may have outdated.
      */
     static void useStreamSchema(ResultSet result) throws ReflectiveOperationException {
         VectorSchemaRoot batch = getBatch(result);
+        if (batch == null && STREAM_QUEUE_FIELD.get(result) instanceof FlightEndpointDataQueue queue) {
+            // The Arrow driver skips a stream without rows, but keeps it open. A node sends one stream for a result.
+            for (Object stream : (Set<?>) OPEN_STREAMS_FIELD.get(queue)) {
+                batch = ((CloseableEndpointStreamPair) stream).getStream().getRoot();
+            }
+        }
         if (batch != null) {
             ANNOUNCED_SCHEMA_FIELD.set(result, null);
             LOAD_BATCH_METHOD.invoke(result, batch);

@@ -40,21 +40,22 @@ enum ServerType {
 
     /** Returns a query for the result of DatabaseMetaData.getTypeInfo, which the Arrow driver leaves empty. */
     static String createTypeInfoQuery() {
+        // Unlike %d, %s writes ASCII digits in every locale.
         return """
     SELECT name AS TYPE_NAME, code AS DATA_TYPE, digits AS PRECISION,
       CASE WHEN name = 'VARCHAR' THEN '''' WHEN name IN ('DATE', 'TIMESTAMP') THEN name || ' ''' END AS LITERAL_PREFIX,
       CASE WHEN name IN ('VARCHAR', 'DATE', 'TIMESTAMP') THEN '''' END AS LITERAL_SUFFIX,
-      CASE WHEN name = 'DECIMAL' THEN 'precision,scale' END AS CREATE_PARAMS, %d AS NULLABLE,
-      name = 'VARCHAR' AS CASE_SENSITIVE, %d AS SEARCHABLE, FALSE AS UNSIGNED_ATTRIBUTE,
+      CASE WHEN name = 'DECIMAL' THEN 'precision,scale' END AS CREATE_PARAMS, %s AS NULLABLE,
+      name = 'VARCHAR' AS CASE_SENSITIVE, %s AS SEARCHABLE, FALSE AS UNSIGNED_ATTRIBUTE,
       name = 'DECIMAL' AS FIXED_PREC_SCALE, FALSE AS AUTO_INCREMENT, name AS LOCAL_TYPE_NAME, 0 AS MINIMUM_SCALE,
-      CASE name WHEN 'DECIMAL' THEN digits WHEN 'TIMESTAMP' THEN %d ELSE 0 END AS MAXIMUM_SCALE,
+      CASE name WHEN 'DECIMAL' THEN digits WHEN 'TIMESTAMP' THEN %s ELSE 0 END AS MAXIMUM_SCALE,
       NULL::INT AS SQL_DATA_TYPE, NULL::INT AS SQL_DATETIME_SUB, 10 AS NUM_PREC_RADIX
     FROM (VALUES %s) types (name, code, digits) ORDER BY code""".formatted(
                         DatabaseMetaData.typeNullable,
                         DatabaseMetaData.typeSearchable,
                         TIMESTAMP_SCALE,
                         Stream.of(values())
-                                .map(type -> "('%s', %d, %d)".formatted(type, type.code, type.maxPrecision))
+                                .map(type -> "('%s', %s, %s)".formatted(type, type.code, type.maxPrecision))
                                 .collect(Collectors.joining(", ")));
     }
 }

@@ -48,6 +48,9 @@ final class FakeNode extends FlightServiceGrpc.FlightServiceImplBase implements 
     /** Ends each write while {@code silentCall} is another one. */
     volatile StatusRuntimeException writeError;
 
+    /** Whether the stream of a query ends after its schema. */
+    volatile boolean isResultEmpty;
+
     private final Server server;
 
     FakeNode() throws IOException {
@@ -104,6 +107,10 @@ final class FakeNode extends FlightServiceGrpc.FlightServiceImplBase implements 
                     .setDataHeader(ByteString.copyFrom(
                             MessageSerializer.serializeMetadata(root.getSchema(), IpcOption.DEFAULT)))
                     .build());
+            if (isResultEmpty) {
+                responses.onCompleted();
+                return;
+            }
             try (ArrowRecordBatch batch = new VectorUnloader(root).getRecordBatch()) {
                 ByteString.Output body = ByteString.newOutput();
                 MessageSerializer.writeBatchBuffers(new WriteChannel(Channels.newChannel(body)), batch);

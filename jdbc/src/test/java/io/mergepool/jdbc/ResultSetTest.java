@@ -40,6 +40,17 @@ class ResultSetTest {
     }
 
     @Test
+    void takesColumnsFromStreamWithoutRows() throws SQLException {
+        node.isResultEmpty = true;
+
+        try (ResultSet emptyResult = statement.executeQuery("SELECT * FROM payments")) {
+            assertThat(emptyResult.getMetaData().getColumnCount()).isEqualTo(2);
+            assertThat(emptyResult.findColumn("payer")).isEqualTo(1);
+            assertThat(emptyResult.next()).isFalse();
+        }
+    }
+
+    @Test
     void appliesQueryTimeoutToNextBatchAndKeepsReportingIt() throws SQLException {
         statement.setQueryTimeout(1);
 
