@@ -61,7 +61,7 @@ class TlsClusterTest {
                     "--token-file=" + tokenFile,
                     "--address=" + processes.listAddresses(Role.STORAGE_NODE).getFirst());
             runWithFlag(arguments, "--tls-ca=" + tls.caFile()).requireOutput();
-            runWithFlag(arguments, "--tls").requireError();
+            assertThat(runWithFlag(arguments, "--tls").requireError()).contains("certification path");
             CommandResult.runCommand(arguments.toArray(String[]::new)).requireError();
         }
     }

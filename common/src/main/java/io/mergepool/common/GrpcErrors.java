@@ -1,6 +1,7 @@
 package io.mergepool.common;
 
 import com.google.common.base.Enums;
+import com.google.common.base.Throwables;
 import com.google.common.primitives.Longs;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between MergepoolException and a gRPC status with trailers for the code and the retry-after. */
@@ -83,11 +85,15 @@ public final class GrpcErrors {
         String message = Objects.requireNonNullElse(
                 status.getDescription(), status.getCode().name());
         Throwable cause = status.getCause();
+        // OpenSSL reports every rejected certificate as "General OpenSslEngine problem".
+        Throwable reportedCause = cause instanceof SSLException ? Throwables.getRootCause(cause) : cause;
         return new MergepoolException(
                 codeName == null
                         ? inferredCode
                         : Enums.getIfPresent(ErrorCode.class, codeName).or(inferredCode),
-                cause == null || cause.getMessage() == null ? message : message + ": " + cause.getMessage(),
+                reportedCause == null || reportedCause.getMessage() == null
+                        ? message
+                        : message + ": " + reportedCause.getMessage(),
                 cause,
                 retryAfterMillis == null ? Duration.ZERO : Duration.ofMillis(retryAfterMillis));
     }
