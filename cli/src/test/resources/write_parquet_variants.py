@@ -38,3 +38,5 @@ parquet.write_table(pyarrow.table({"order_id": pyarrow.array([2**64 - 1], pyarro
 for float_type in [pyarrow.float32(), pyarrow.float64()]:
     numbers = {"order_id": pyarrow.array([2.0**60, 1], float_type), "amount": pyarrow.array([2.0**33, 0.1], float_type)}
     parquet.write_table(pyarrow.table(numbers), f"large-{float_type}.parquet")
+fractions = pyarrow.array([1234567.25, 0.1, 12345.67], pyarrow.float32())
+parquet.write_table(pyarrow.table({"k": fractions, "v": fractions}), "float-fractions.parquet")

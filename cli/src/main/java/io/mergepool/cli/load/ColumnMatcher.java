@@ -5,6 +5,7 @@ import java.text.Normalizer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -18,11 +19,15 @@ final class ColumnMatcher {
     /** The name that pandas gives an unnamed index in a Parquet file. */
     private static final Pattern PANDAS_INDEX_NAME = Pattern.compile("__index_level_\\d+__");
 
+    private static final Pattern NAME_STEM = Pattern.compile("(?s)[\\p{L}\\p{N}](.*[\\p{L}\\p{N}\\p{M}])?");
+
     private final List<Field> columns;
+    private final Consumer<String> noteSink;
     private final boolean ignoresExtraColumns;
     private final BitSet matchedColumns = new BitSet();
 
-    ColumnMatcher(List<Field> columns, boolean ignoresExtraColumns) {
+    ColumnMatcher(List<Field> columns, boolean ignoresExtraColumns, Consumer<String> noteSink) {
+        this.noteSink = noteSink;
         this.columns = columns;
         this.ignoresExtraColumns = ignoresExtraColumns;
     }
@@ -56,12 +61,49 @@ final class ColumnMatcher {
         return columnIndex;
     }
 
+    /** Returns whether {@code name} differs from its column's in leading or trailing punctuation, as _id does from id. */
+    boolean hasDifferentAffixes(String name, int columnIndex) {
+        return !extractAffixes(name)
+                .equals(extractAffixes(columns.get(columnIndex).getName()));
+    }
+
+    private static String extractAffixes(String name) {
+        return NAME_STEM.matcher(name.strip()).replaceFirst("x");
+    }
+
+    /** Skips or refuses {@code name}, because another name in the file matches its column more closely. */
+    void skipSimilarName(String name, int columnIndex) {
+        String columnName = columns.get(columnIndex).getName();
+        if (!ignoresExtraColumns) {
+            throw new InvalidInputException(
+                    "column %s appears twice, once as %s; rename that or pass --ignore-extra-columns"
+                            .formatted(columnName, InvalidInputException.quoteValue(name)));
+        }
+        noteSink.accept("Skipped %s, because the file also has column %s."
+                .formatted(InvalidInputException.quoteValue(name), columnName));
+    }
+
+    private boolean isExactName(String name, int columnIndex) {
+        return Identifiers.isSameName(name.strip(), columns.get(columnIndex).getName());
+    }
+
+    private int matchHeaderName(String name, List<String> names) {
+        int columnIndex = name.isBlank() ? NO_COLUMN : matchColumn(name);
+        if (columnIndex != NO_COLUMN
+                && !isExactName(name, columnIndex)
+                && names.stream().anyMatch(otherName -> isExactName(otherName, columnIndex))) {
+            skipSimilarName(name, columnIndex);
+            return NO_COLUMN;
+        }
+        return columnIndex;
+    }
+
     /** Returns the table column of each of a header's {@code names}. A blank name has none. */
     int[] matchHeader(List<String> names) {
         int[] columnIndexes = new int[names.size()];
         BitSet headerColumns = new BitSet();
         for (int index = 0; index < columnIndexes.length; index++) {
-            int columnIndex = names.get(index).isBlank() ? NO_COLUMN : matchColumn(names.get(index));
+            int columnIndex = matchHeaderName(names.get(index), names);
             if (columnIndex != NO_COLUMN) {
                 markColumnOnce(headerColumns, columnIndex);
             }

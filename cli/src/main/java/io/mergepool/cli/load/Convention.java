@@ -67,6 +67,10 @@ final class Convention<T> {
         return assumedValue;
     }
 
+    synchronized boolean isAssumptionUnverified() {
+        return value == null && assumedValue != null;
+    }
+
     synchronized boolean isAssumptionRefuted() {
         return value != null && assumedValue != null && !value.equals(assumedValue);
     }

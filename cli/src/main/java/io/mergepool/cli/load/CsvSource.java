@@ -43,6 +43,8 @@ final class CsvSource implements RowSource {
      */
     private record Layout(char delimiter, int recordIndex, long score, boolean isPadded) {}
 
+    private record RowWidth(long lineNumber, int fieldCount) {}
+
     private final TextFile file;
     private final InputOptions options;
     private final ColumnMatcher matcher;
@@ -53,6 +55,10 @@ final class CsvSource implements RowSource {
     private final BitSet paddedFields = new BitSet();
     private int @Nullable [] columnIndexes;
     private long lineNumber = 1;
+    private RowWidth narrowestRow = new RowWidth(0, Integer.MAX_VALUE);
+
+    /** The widest row that has more fields than the header, and a value that an unquoted delimiter may have shifted. */
+    private RowWidth widestRow = new RowWidth(0, 0);
 
     /** Whether an unquoted field has started with a space and a quote, also in a record that then failed to parse. */
     private boolean hasReadPaddedQuote;
@@ -198,6 +204,7 @@ final class CsvSource implements RowSource {
         if (record.getFieldCount() != indexes.length) {
             checkFieldCount(record, indexes);
         }
+        checkTrailingDelimiters(record, indexes.length);
         for (int index = 0; index < Math.min(indexes.length, record.getFieldCount()); index++) {
             String field = record.getField(index);
             if (indexes[index] == ColumnMatcher.NO_COLUMN) {
@@ -234,6 +241,28 @@ final class CsvSource implements RowSource {
                                 record.getFieldCount(),
                                 InvalidInputException.quoteValue(record.getField(0))));
             }
+        }
+    }
+
+    /**
+     * An unquoted delimiter in a row whose last value is empty looks like a trailing delimiter. Fields beyond {@code
+     * expectedCount} are therefore accepted only if every row has them.
+     */
+    private void checkTrailingDelimiters(CsvRecord record, int expectedCount) {
+        int fieldCount = record.getFieldCount();
+        if (fieldCount < narrowestRow.fieldCount()) {
+            narrowestRow = new RowWidth(lineNumber, fieldCount);
+        }
+        if (fieldCount > Math.max(expectedCount, widestRow.fieldCount())
+                && !record.getFields().stream().skip(1).allMatch(String::isBlank)) {
+            widestRow = new RowWidth(lineNumber, fieldCount);
+            noteSink.accept("Skipped the empty fields after field " + expectedCount + " of each row.");
+        }
+        if (widestRow.fieldCount() > narrowestRow.fieldCount()) {
+            lineNumber = widestRow.lineNumber();
+            throw new InvalidInputException(
+                    "expected %d fields, as on line %d, but found %d; quote the value that contains the delimiter, or remove the trailing delimiter"
+                            .formatted(narrowestRow.fieldCount(), narrowestRow.lineNumber(), widestRow.fieldCount()));
         }
     }
 

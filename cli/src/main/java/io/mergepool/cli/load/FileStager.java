@@ -54,7 +54,7 @@ public final class FileStager {
         this.schema = schema;
         this.keyColumnNames = keyColumnNames;
         this.progressListener = progressListener;
-        this.matcher = new ColumnMatcher(schema.getFields(), options.ignoresExtraColumns);
+        this.matcher = new ColumnMatcher(schema.getFields(), options.ignoresExtraColumns, notes::add);
         this.dateOrder = new Convention<>("--date-order", "dmy or mdy", options.dateOrder);
         this.decimalMark = new Convention<>("--decimal-mark", "point or comma", options.decimalMark);
         this.epochUnit = new Convention<>("--epoch-unit", "s, ms, us or ns", options.epochUnit);
@@ -92,7 +92,7 @@ public final class FileStager {
     private StagedRows stageRegularFile(Path file, Path name, BufferAllocator allocator) throws IOException {
         StagedRows rows = new StagedRows(schema, allocator, options.temporaryDirectory);
         try {
-            while (!readRows(file, rows, allocator)) {
+            while (!tryReadRows(file, rows, allocator)) {
                 rows.discardRows();
                 dateOrder.discardAssumption();
                 epochUnit.discardAssumption();
@@ -113,6 +113,39 @@ public final class FileStager {
                     + String.join(", ", matcher.listUnmatchedColumns()) + ".");
         }
         return rows;
+    }
+
+    /** Like {@link #readRows}, but reports a defect only if no later value refutes an assumption that may have caused it. */
+    private boolean tryReadRows(Path file, StagedRows rows, BufferAllocator allocator) throws IOException {
+        try {
+            return readRows(file, rows, allocator);
+        } catch (InvalidInputException error) {
+            if (needsEvidence()) {
+                scanForEvidence(file);
+            }
+            if (isAssumptionRefuted()) {
+                return false;
+            }
+            throw error;
+        }
+    }
+
+    private void scanForEvidence(Path file) throws IOException {
+        try (RowSource source = openSource(file)) {
+            RowChunk chunk;
+            do {
+                chunk = new RowChunk(source, schema.getFields().size());
+                chunk.observeConventions(schema, dateOrder, decimalMark, epochUnit);
+                progressListener.accept(source.getProgress());
+            } while (!chunk.isLast() && needsEvidence());
+        }
+    }
+
+    private boolean needsEvidence() {
+        return !isAssumptionRefuted()
+                && (dateOrder.isAssumptionUnverified()
+                        || decimalMark.isAssumptionUnverified()
+                        || epochUnit.isAssumptionUnverified());
     }
 
     /** Returns false if a value shows that earlier ones were read under a wrong assumption. */

@@ -6,10 +6,12 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a sequence of flat JSON objects, or an array of them. An absent key is NULL. */
@@ -24,6 +26,8 @@ final class JsonSource implements RowSource {
 
     private static final int MAX_CACHED_KEY_COUNT = 10_000;
 
+    private final Path path;
+    private final InputOptions options;
     private final TextFile file;
     private final JsonParser parser;
     private final ColumnMatcher matcher;
@@ -31,7 +35,12 @@ final class JsonSource implements RowSource {
     private final BitSet seenColumns = new BitSet();
     private int lineNumber = 1;
 
+    /** The result of {@link #scanKeys} for the whole file, once a key needs it. */
+    private @Nullable BitSet closelyMatchedColumns;
+
     JsonSource(Path path, InputOptions options, ColumnMatcher matcher) throws IOException {
+        this.path = path;
+        this.options = options;
         this.file = TextFile.open(path, options.encoding);
         this.parser = JsonFactory.builder()
                 .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
@@ -71,10 +80,7 @@ final class JsonSource implements RowSource {
     private void readFields(@Nullable Object[] values) throws IOException {
         seenColumns.clear();
         for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
-            if (columnIndexesByKey.size() == MAX_CACHED_KEY_COUNT) {
-                columnIndexesByKey.clear();
-            }
-            int columnIndex = columnIndexesByKey.computeIfAbsent(key, matcher::matchColumn);
+            int columnIndex = getColumnIndex(key, this::matchKey);
             JsonToken token = parser.nextToken();
             if (columnIndex == ColumnMatcher.NO_COLUMN) {
                 parser.skipChildren();
@@ -92,6 +98,60 @@ final class JsonSource implements RowSource {
                                     .formatted(InvalidInputException.quoteValue(key)));
             };
         }
+    }
+
+    private int getColumnIndex(String key, Function<String, Integer> keyMatcher) {
+        if (columnIndexesByKey.size() == MAX_CACHED_KEY_COUNT) {
+            columnIndexesByKey.clear();
+        }
+        return columnIndexesByKey.computeIfAbsent(key, keyMatcher);
+    }
+
+    /** A key such as _id matches the column id only if no row of the file has the key id. */
+    private int matchKey(String key) {
+        int columnIndex = matcher.matchColumn(key);
+        if (columnIndex == ColumnMatcher.NO_COLUMN || !matcher.hasDifferentAffixes(key, columnIndex)) {
+            return columnIndex;
+        }
+        if (closelyMatchedColumns == null) {
+            try (JsonSource scan = new JsonSource(path, options, matcher)) {
+                closelyMatchedColumns = scan.scanKeys();
+            } catch (IOException error) {
+                throw new UncheckedIOException(error.getMessage(), error);
+            }
+        }
+        if (!closelyMatchedColumns.get(columnIndex)) {
+            return columnIndex;
+        }
+        matcher.skipSimilarName(key, columnIndex);
+        return ColumnMatcher.NO_COLUMN;
+    }
+
+    /** Reads all rows, and returns the columns that a key matches with the same leading and trailing punctuation. */
+    private BitSet scanKeys() throws IOException {
+        BitSet columns = new BitSet();
+        try {
+            for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+                if (token == JsonToken.FIELD_NAME) {
+                    int columnIndex = getColumnIndex(parser.currentName(), this::findCloseMatch);
+                    if (columnIndex != ColumnMatcher.NO_COLUMN) {
+                        columns.set(columnIndex);
+                    }
+                    parser.nextToken();
+                    parser.skipChildren();
+                }
+            }
+        } catch (JacksonException _) {
+            // readRow reports the syntax error with its position.
+        }
+        return columns;
+    }
+
+    private int findCloseMatch(String key) {
+        int columnIndex = matcher.findColumn(key);
+        return columnIndex == ColumnMatcher.NO_COLUMN || matcher.hasDifferentAffixes(key, columnIndex)
+                ? ColumnMatcher.NO_COLUMN
+                : columnIndex;
     }
 
     @Override

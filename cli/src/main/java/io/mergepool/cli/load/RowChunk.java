@@ -12,7 +12,10 @@ import java.util.List;
 import org.apache.arrow.vector.DecimalVector;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.types.Types;
 import org.apache.arrow.vector.types.Types.MinorType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** Consecutive rows as the file spells them. One thread reads them and another converts them to their columns' types. */
@@ -61,10 +64,7 @@ final class RowChunk {
             Convention<DateOrder> dateOrder,
             Convention<DecimalMark> decimalMark,
             Convention<EpochUnit> epochUnit) {
-        ValueConverter converter = new ValueConverter(
-                new NumberParser(decimalMark, source.suggestsDecimalComma(), this::describeValuePosition),
-                new DateTimeParser(dateOrder, this::describeValuePosition),
-                new EpochParser(epochUnit, this::describeValuePosition));
+        ValueConverter converter = createConverter(dateOrder, decimalMark, epochUnit);
         FieldVector[] vectors = batch.getFieldVectors().toArray(FieldVector[]::new);
         MinorType[] types =
                 batch.getFieldVectors().stream().map(FieldVector::getMinorType).toArray(MinorType[]::new);
@@ -88,6 +88,11 @@ final class RowChunk {
                             && Double.isFinite(number.doubleValue())) {
                         value = ValueConverter.removeBinaryError(number);
                     }
+                    if (rawValue instanceof Float number
+                            && value != null
+                            && vectors[index] instanceof DecimalVector decimals) {
+                        value = ValueConverter.convertFloatToDecimal(number, decimals.getScale());
+                    }
                     JavaValues.checkSize(vectors[index], value, keyColumnNames);
                     JavaValues.setValue(vectors[index], rowIndex, value);
                 }
@@ -101,6 +106,38 @@ final class RowChunk {
             throw readError;
         }
         batch.setRowCount(rows.size());
+    }
+
+    /** Parses every value only to settle the conventions, and skips the invalid ones. */
+    void observeConventions(
+            Schema schema,
+            Convention<DateOrder> dateOrder,
+            Convention<DecimalMark> decimalMark,
+            Convention<EpochUnit> epochUnit) {
+        ValueConverter converter = createConverter(dateOrder, decimalMark, epochUnit);
+        for (rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
+            @Nullable Object[] values = rows.get(rowIndex);
+            for (int index = 0; index < values.length; index++) {
+                Field column = schema.getFields().get(index);
+                columnName = column.getName();
+                Object value = values[index];
+                try {
+                    if (value != null) {
+                        converter.convertValue(value, Types.getMinorTypeForArrowType(column.getType()));
+                    }
+                } catch (InvalidInputException _) {
+                    // convertRows reports the first defect.
+                }
+            }
+        }
+    }
+
+    private ValueConverter createConverter(
+            Convention<DateOrder> dateOrder, Convention<DecimalMark> decimalMark, Convention<EpochUnit> epochUnit) {
+        return new ValueConverter(
+                new NumberParser(decimalMark, source.suggestsDecimalComma(), this::describeValuePosition),
+                new DateTimeParser(dateOrder, this::describeValuePosition),
+                new EpochParser(epochUnit, this::describeValuePosition));
     }
 
     private String describeValuePosition() {

@@ -34,6 +34,8 @@ record ValueConverter(NumberParser numbers, DateTimeParser dateTimes, EpochParse
     /** Every decimal number of this many digits is the shortest form of a double. */
     private static final int MAX_EXACT_DOUBLE_DIGIT_COUNT = 15;
 
+    private static final int MAX_EXACT_FLOAT_DIGIT_COUNT = 6;
+
     private static final int NANOS_PER_MICROSECOND = 1_000;
 
     @Nullable
@@ -86,6 +88,17 @@ record ValueConverter(NumberParser numbers, DateTimeParser dateTimes, EpochParse
                                 .equals(number)
                 ? shortestNumber
                 : number;
+    }
+
+    /**
+     * Returns the exact value of the finite {@code number} if it fits {@code scale}, and otherwise its shortest digits.
+     * A fraction of so few digits that a float always preserves them, such as 0.1, keeps these at any scale.
+     */
+    static BigDecimal convertFloatToDecimal(float number, int scale) {
+        BigDecimal exactNumber = new BigDecimal(number);
+        BigDecimal shortestNumber = new BigDecimal(Float.toString(number)).stripTrailingZeros();
+        boolean isShortFraction = exactNumber.scale() > 0 && shortestNumber.precision() <= MAX_EXACT_FLOAT_DIGIT_COUNT;
+        return exactNumber.scale() > scale || isShortFraction ? shortestNumber : exactNumber;
     }
 
     private static String convertToText(Object value) {

@@ -206,6 +206,73 @@ class FileStagerTest {
     }
 
     @Test
+    void refusesTrailingDelimiterThatOtherRowsLack() throws IOException {
+        String header = "order_id,amount,rate\n";
+        assertThatThrownBy(() -> stageText(header + "1,10.00,\n2,1,234.50,\n"))
+                .hasMessageContaining("line 3: expected 3 fields, as on line 2, but found 4");
+        assertThatThrownBy(() -> stageText(header + "2,1,234.50,\n1,,\n"))
+                .hasMessageContaining("line 2: expected 3 fields, as on line 3, but found 4");
+        assertThatThrownBy(() -> stageText(header + "1,10.00,,\n2,1,234.50,,\n"))
+                .hasMessageContaining("line 3: expected 4 fields, as on line 2, but found 5");
+        assertThatThrownBy(() -> stageText(TEXT_SCHEMA, "Lee,\nSmith,John,\n", "--no-header"))
+                .hasMessageContaining("line 2: expected 2 fields");
+        assertThat(stageText(header + "1,10.00,,\n2,1,0.5,\n3,,,,,\n"))
+                .isEqualTo(stageText(header + "1,10.00,\n2,1,0.5\n3,,\n"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"k": "a", "v": "x"}~{"k": "b", "_v": "y"}
+            {"k": "b", "_v": "y"}~{"k": "a", "v": "x"}
+            {"_k": {"oid": 1}, "k": "a", "v": "x"}~{"k": "b"}
+            k,v %,v~a,y,x~b,y,
+            """)
+    void treatsSimilarNameAsExtraColumnIfFileHasExactName(String lines) throws IOException {
+        String content = lines.replace('~', '\n');
+
+        assertThat(stageText(TEXT_SCHEMA, content, "--ignore-extra-columns"))
+                .containsExactlyInAnyOrder(List.of("a", "x"), Arrays.asList("b", null));
+        assertThatThrownBy(() -> stageText(TEXT_SCHEMA, content))
+                .hasMessageContainingAll("appears twice", "--ignore-extra-columns");
+    }
+
+    @Test
+    void matchesJsonKeysOfDifferentSpellings() throws IOException {
+        String content = """
+                {"order_id": 1, "_note": "a", "extra": {"note": "nested"}}
+                {"orderId": 2, "_note": "b"}
+                """;
+
+        assertThat(stageText(content, "--ignore-extra-columns")).isEqualTo(stageText("order_id,note\n1,a\n2,b"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0", "50000"})
+    void usesEvidenceAfterValueThatIsInvalidUnderAssumption(int fillerRowCount) throws IOException {
+        String numbers = "order_id\tquantity\tamount\n1\t1.234\t\n" + "2\t\t\n".repeat(fillerRowCount);
+        assertThat(stageText(numbers + "3\t1\t0,5\n").getFirst().get(7)).isEqualTo(1234);
+        assertThatThrownBy(() -> stageText(numbers)).hasMessageContaining("line 2, column quantity");
+        assertThatThrownBy(() -> stageText(numbers + "3\t1\t0.5\n")).hasMessageContaining("line 2, column quantity");
+        assertThatThrownBy(() -> stageText(numbers + "3\tx\t0,5\n")).hasMessageContaining("'x' is not a number");
+
+        String dates = "{\"order_id\": 1, \"day\": 478569600}" + "{\"order_id\": 2}".repeat(fillerRowCount)
+                + "{\"order_id\": 3, \"day\": 978652800}";
+        assertThat(stageText(dates).getFirst().get(1)).isEqualTo(LocalDate.of(1985, 3, 2));
+    }
+
+    @Test
+    void keepsExactValueOfFloatThatFitsDecimalColumn() throws Exception {
+        TestPrograms.runPythonResource("write_parquet_variants.py", directory.toString());
+        Schema schema = new Schema(List.of(
+                Field.notNullable("k", new ArrowType.Decimal(12, 2, 128)),
+                Field.nullable("v", new ArrowType.Decimal(38, 30, 128))));
+
+        assertThat(stageFile(schema, directory.resolve("float-fractions.parquet")))
+                .map(row -> row.getFirst() + " " + ((BigDecimal) row.getLast()).stripTrailingZeros())
+                .containsExactly("1234567.25 1234567.25", "0.10 0.1", "12345.67 12345.669921875");
+    }
+
+    @Test
     void keepsTextExactly() throws IOException {
         assertThat(stageText("order_id,note\n1, NULL \n2,\"a\r\n\"\"b\"\"\"\n3,007\n4,=1+1"))
                 .extracting(row -> row.get(2))
