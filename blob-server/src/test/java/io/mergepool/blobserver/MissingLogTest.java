@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Servers that start with their bodies but without their Raft log, or without its end. */
+/** Servers that start without their Raft log, its end, or the bodies that it references. */
 @Timeout(180)
 final class MissingLogTest {
     enum SegmentDamage {
@@ -173,6 +173,21 @@ final class MissingLogTest {
         }
 
         Files.delete(cluster.getDataDirectory(0).resolve("commit-index"));
+        startAndAssertObjects(1);
+    }
+
+    @Test
+    void stopsSingleServerWithLogButWithoutBodies() throws IOException {
+        createService(1);
+        unmountDirectory(0, "bodies");
+
+        cluster.startServer(0);
+
+        TestCluster.waitUntil("the start has ended", () -> cluster.getFailure(0).isDone() || cluster.isReady(0));
+        assertThat(cluster.getFailure(0).getNow("")).contains("bodies/ has none");
+        assertFails(cluster.createClient(Duration.ZERO, 0).put("later", encodeText("value")), ErrorCode.UNAVAILABLE);
+        cluster.stopAll();
+        mountDirectory(0, "bodies");
         startAndAssertObjects(1);
     }
 

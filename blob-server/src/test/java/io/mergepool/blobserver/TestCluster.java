@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -224,6 +225,10 @@ final class TestCluster implements AutoCloseable {
 
     boolean isReady(int index) {
         return servers.get(index).isReady();
+    }
+
+    CompletableFuture<String> getFailure(int index) {
+        return servers.get(index).getFailure();
     }
 
     Optional<Integer> findLeader() {

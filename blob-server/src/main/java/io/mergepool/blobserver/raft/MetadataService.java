@@ -38,6 +38,7 @@ public final class MetadataService implements Closeable {
 
     private final String name;
     private final RaftMember raft;
+    private final ObjectIndex index;
     private final Peers peers;
     private final RequestBatcher batcher;
     private final Duration leaderTimeout;
@@ -48,6 +49,7 @@ public final class MetadataService implements Closeable {
             BlobServerConfig config, RaftMember raft, ObjectIndex index, Peers peers, MeterRegistry registry) {
         this.name = config.name();
         this.raft = raft;
+        this.index = index;
         this.peers = peers;
         this.batcher = new RequestBatcher(raft, index, config.timing().uploadTimeout(), registry);
         this.leaderTimeout = config.timing().electionTimeout().multipliedBy(2);
@@ -61,7 +63,11 @@ public final class MetadataService implements Closeable {
     private void requestCatchUpIndex(int attemptNumber) {
         var _ = sendToLeader(BARRIER).whenComplete((response, error) -> {
             if (error == null && response.getOutcome() == Outcome.SUCCEEDED) {
-                catchUpIndex = response.getLogIndex();
+                if (hasLostAllBodies()) {
+                    getFailure().complete("The index lists objects, but bodies/ has none. Mount or restore it");
+                } else {
+                    catchUpIndex = response.getLogIndex();
+                }
                 return;
             }
             if (attemptNumber % ATTEMPTS_PER_LOG_MESSAGE == 0) {
@@ -70,6 +76,11 @@ public final class MetadataService implements Closeable {
             }
             scheduleRetry(() -> requestCatchUpIndex(attemptNumber + 1));
         });
+    }
+
+    /** A single server cannot fetch them, and a later mount of bodies/ would hide the writes that it accepted meanwhile. */
+    private boolean hasLostAllBodies() {
+        return peers.getPeers().isEmpty() && !raft.getStatus().getHasInitialBodies() && index.getStoredBytes() > 0;
     }
 
     private List<String> describePeers() {
