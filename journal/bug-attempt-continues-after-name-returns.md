@@ -9,8 +9,7 @@ column's name, and for `INSERT` and `TRUNCATE`.
 **Cause.** An attempt reads the record once, and afterwards checks only names.
 
 **Fix.** An attempt that finds a part incomplete adds the part's request hash to the table's catalog entry, waits until no node runs that request, and
-reads the ledgers again. Senders, owners and log leaders refuse a listed request. A table keeps its last 256, so an attempt escapes
-only if it is paused while 256 other statements of its table end in this way.
+reads the ledgers again. Senders, owners and log leaders refuse a listed request. A table keeps [its last 256](bug-evicted-fence-admits-attempt.md).
 
 Stopping every statement whose table was ever renamed was rejected: one that nobody has reported as failed can still complete.
 

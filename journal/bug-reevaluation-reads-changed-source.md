@@ -24,3 +24,5 @@ therefore needs those shards even if its query reads only some. A row conflict t
 unrelated row, now gives `PARTLY_APPLIED` if other rows are changed already.
 
 **Test.** `ConcurrentMutationsTest.skippedRowIsNotEvaluatedAfterSourceChange` and `repeatDoesNotEvaluateSkippedRowAfterSourceChange`.
+13 of their 14 cases fail without the comparison. On two real nodes, a swap of tables, a swap of columns and an `UPDATE` of the source each
+lost the row before the fix, and kept it afterwards.

@@ -22,6 +22,7 @@ import io.mergepool.storage.ShardTable;
 import io.mergepool.storage.cache.CachedFile;
 import io.mergepool.storage.cache.FileCache;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -127,6 +128,14 @@ final class InMemoryQueryRunner implements QueryRunner, QueryCluster {
                 })
                 .toList();
     }
+
+    @Override
+    public long checkNames(Collection<PlanNode.Scan> scans) {
+        return 0;
+    }
+
+    @Override
+    public void checkNamesUnchanged(List<ShardId> shards, long catalogVersion) {}
 
     @Override
     public QueryLink getLink(QueryNode node, boolean isBulk) {

@@ -4,6 +4,7 @@ import static io.mergepool.node.TestGroup.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.ErrorCode;
@@ -29,12 +30,15 @@ import io.mergepool.shard.wal.GroupLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -269,6 +273,36 @@ class NameChangeTest {
     }
 
     @Test
+    void runningAttemptChangesNothingAfterItsFenceIsEvicted() {
+        String sql = "UPDATE t SET n = n + 1";
+        first.execute("CREATE TABLE t (k INT PRIMARY KEY, n INT)");
+        first.execute("INSERT INTO t VALUES (1, 0)");
+        group.runAfterNextStatementRecord(() -> {
+            second.execute("ALTER TABLE t RENAME TO u");
+            assertFails(ErrorCode.PARTLY_APPLIED, () -> second.executeWithId("p", 1, sql));
+            try (ThreadEventLoop loop = new ThreadEventLoop("catalog", Throwable::printStackTrace);
+                    Catalog catalog = new Catalog("default", group.store, loop)) {
+                // The state after 256 other statements have ended with PARTLY_APPLIED.
+                catalog.applyUpdate(
+                        null,
+                        (_, builder) -> builder.getTablesBuilder(0)
+                                .clearFencedRequestHashes()
+                                .addAllFencedRequestHashes(
+                                        LongStream.range(0, 256).boxed().toList()));
+            }
+            second.execute("ALTER TABLE u RENAME TO t");
+        });
+
+        assertThatThrownBy(() -> first.executeWithId("p", 1, sql))
+                .matches(error -> MergepoolException.hasCode(error, ErrorCode.UNAVAILABLE))
+                .hasMessageContaining("At least 256 statements");
+
+        assertFails(ErrorCode.PARTLY_APPLIED, () -> first.executeWithId("p", 1, sql));
+        assertThat(first.queryRows("SELECT n FROM t")).containsExactly(List.of(0));
+        assertThat(first.executeWithId("p", 2, sql)).isOne();
+    }
+
+    @Test
     void statementCompletesAfterNamesReturn() {
         first.execute("CREATE TABLE t (k INT PRIMARY KEY, n INT)");
         first.execute("INSERT INTO t VALUES (1, 0)");
@@ -304,6 +338,57 @@ class NameChangeTest {
 
         assertThat(pendingNames).containsExactly("old_d", "k", "body");
         assertThat(first.queryRows("SELECT old_d, d FROM t")).isEmpty();
+    }
+
+    /** Under either meaning of its names, the query reads 20 prices. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE items RENAME TO retired; ALTER TABLE staging RENAME TO items; DELETE FROM retired",
+                "ALTER TABLE items RENAME price TO old; ALTER TABLE items RENAME next_price TO price; UPDATE items SET old = NULL"
+            })
+    void waitingQueryDoesNotFollowRename(String script) {
+        String rows = IntStream.range(0, 20).mapToObj("(%d, 1, 1)"::formatted).collect(Collectors.joining(", "));
+        for (String tableName : List.of("items", "staging", "copied")) {
+            first.execute("CREATE TABLE %s (k INT PRIMARY KEY, price INT, next_price INT)".formatted(tableName));
+            first.queryRows("SELECT * FROM " + tableName);
+        }
+        first.execute("INSERT INTO items VALUES " + rows);
+        first.execute("INSERT INTO staging VALUES " + rows);
+        first.execute("CREATE TABLE blocked (k INT PRIMARY KEY) WITH (shard_count = 1)");
+        first.queryRows("SELECT * FROM blocked");
+        // The owner of that shard takes no snapshot for the query until the TRUNCATE ends.
+        StoreGate gate = group.holdRequests("putIfMatch", "manifest");
+        CompletableFuture<Void> truncation = startStatement(first, "TRUNCATE blocked");
+        gate.arrival().join();
+        String sql = "SELECT k FROM items WHERE price = 1 UNION ALL SELECT k FROM blocked";
+        List<CompletableFuture<Integer>> rowCounts = Stream.of(first, second)
+                .map(client -> CompletableFuture.supplyAsync(
+                        () -> client.queryRows(sql).size(), Thread::startVirtualThread))
+                .toList();
+        CompletableFuture<Void> insertion = startStatement(first, "INSERT INTO copied (k) " + sql);
+        assertPending(insertion);
+
+        Splitter.on("; ").split(script).forEach(second::execute);
+        gate.release().complete(null);
+        CompletableFuture.allOf(truncation, insertion).join();
+
+        assertThat(rowCounts).extracting(CompletableFuture::join).containsExactly(20, 20);
+        assertThat(first.queryRows("SELECT k FROM copied")).hasSize(20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DELETE FROM t WHERE legacy IS NULL", "UPDATE t SET n = legacy"})
+    void mutationStopsAfterUsedColumnIsDropped(String sql) {
+        first.execute("CREATE TABLE t (k INT PRIMARY KEY, n INT, legacy INT)");
+        group.runBeforeNextStatementRecord(() -> {
+            second.execute("ALTER TABLE t DROP COLUMN legacy");
+            second.execute("INSERT INTO t VALUES (1, 7)");
+        });
+
+        assertFails(ErrorCode.PARTLY_APPLIED, () -> first.executeWithId("p", 1, sql));
+
+        assertThat(first.queryRows("SELECT * FROM t")).containsExactly(List.of(1, 7));
     }
 
     @Test
@@ -467,6 +552,28 @@ class NameChangeTest {
 
             assertThat(second.queryRows("SELECT body FROM live")).containsExactly(List.of("ingested"));
             assertThat(second.queryRows("SELECT body FROM retired")).isEmpty();
+        }
+    }
+
+    /** An ingest above 64 MiB does not retain its batches, so it cannot resolve its names again. */
+    @Test
+    void ingestInPartsDependsOnlyOnNamesOfItsColumns() throws Exception {
+        first.execute("CREATE TABLE t (k INT PRIMARY KEY, body VARCHAR, note VARCHAR)");
+
+        ingestWhileReplacingColumn("note");
+        assertThat(second.queryRows("SELECT body FROM t WHERE note IS NULL")).containsExactly(List.of("last"));
+
+        assertThatThrownBy(() -> ingestWhileReplacingColumn("body"))
+                .hasMessageContaining("Column body of table t was replaced");
+    }
+
+    private void ingestWhileReplacingColumn(String columnName) throws Exception {
+        try (OpenIngest ingest = new OpenIngest(firstNode, token, "t")) {
+            second.execute("ALTER TABLE t DROP COLUMN " + columnName);
+            second.execute("ALTER TABLE t ADD COLUMN %s VARCHAR".formatted(columnName));
+            Collections.nCopies(64, "x".repeat(1 << 20)).forEach(ingest::sendRow);
+            ingest.sendRow("last");
+            ingest.finishIngest();
         }
     }
 

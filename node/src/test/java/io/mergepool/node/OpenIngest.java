@@ -48,6 +48,13 @@ final class OpenIngest implements AutoCloseable {
         client.listActions(credentials).forEach(_ -> {});
     }
 
+    /** Sends another batch with the row (k = 1, body = {@code body}). */
+    void sendRow(String body) {
+        ((VarCharVector) rows.getVector("body")).setSafe(0, body.getBytes(StandardCharsets.UTF_8));
+        rows.setRowCount(1);
+        stream.putNext();
+    }
+
     void finishIngest() {
         stream.completed();
         stream.getResult();

@@ -29,6 +29,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -248,6 +249,14 @@ final class EngineGroup implements AutoCloseable {
             snapshotListener.run();
             return snapshots;
         }
+
+        @Override
+        public long checkNames(Collection<PlanNode.Scan> scans) {
+            return 0;
+        }
+
+        @Override
+        public void checkNamesUnchanged(List<ShardId> shards, long catalogVersion) {}
 
         @Override
         public QueryLink getLink(QueryNode target, boolean isBulk) {

@@ -143,7 +143,7 @@ final class IngestHandler implements PutHandler {
                         Batches.computeColumn(columns.get(columnIndex).type(), rowCount, rowIndex -> null);
             }
         }
-        writer.addBatch(new RowBatch(rowCount, List.of(vectors), tombstones), (columnIndex, type) -> {
+        writer.addBatch(new RowBatch(rowCount, List.of(vectors), tombstones), columnIndexes, (columnIndex, type) -> {
             int index = columnIndexes.indexOf(columnIndex);
             // NULL has the same hash in every type.
             return index < 0 ? vectors[columnIndex] : convertColumn(batch, sourceIndexes.get(index), type);

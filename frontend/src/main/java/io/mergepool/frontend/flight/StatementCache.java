@@ -184,7 +184,7 @@ public final class StatementCache {
         }
     }
 
-    /** Applies {@code action} to the plan, and once more to a new plan if a table turns out to have been dropped. */
+    /** Applies {@code action} to the plan, and once more to a new plan if a table turns out to have been dropped or altered. */
     <T> T runQuery(
             Session session, String sql, @Nullable Object[] parameters, Function<StatementPlan.Query, T> action) {
         Supplier<T> attempt =

@@ -16,6 +16,7 @@ import io.mergepool.query.SqlLimits;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.value.SqlErrors;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +35,7 @@ public final class IngestWriter implements AutoCloseable {
     private final MemoryReservation memory;
     private final FormerTypeHashes formerTypeHashes;
     private final List<RowBatch> pendingBatches = new ArrayList<>();
+    private final BitSet usedColumnIndexes = new BitSet();
     private @Nullable PartApplier partApplier;
     private long rowCount;
     private long sentRowCount;
@@ -62,9 +64,11 @@ public final class IngestWriter implements AutoCloseable {
     /**
      * Blocks only if it has to write the earlier batches to make room.
      *
+     * @param columnIndexes the columns that the client has named. Only the reuse of their names stops the ingest
      * @param converter converts the received values from which {@code rows} was computed
      */
-    public void addBatch(RowBatch rows, FormerTypeHashes.ColumnConverter converter) {
+    public void addBatch(RowBatch rows, List<Integer> columnIndexes, FormerTypeHashes.ColumnConverter converter) {
+        columnIndexes.forEach(usedColumnIndexes::set);
         RowValidator.checkRows(table.schema(), rows, rowIndex -> "Row " + (rowCount + rowIndex + 1));
         long sizeBytes = RowBatches.estimateSizeBytes(rows);
         long totalBytes = memory.getUsedBytes() + sizeBytes;
@@ -97,7 +101,7 @@ public final class IngestWriter implements AutoCloseable {
         }
         RowBatch rows = takePendingRows();
         return session.writeRows(
-                table,
+                table.retainNames(usedColumnIndexes),
                 rows,
                 requestId == null
                         ? null
@@ -120,7 +124,7 @@ public final class IngestWriter implements AutoCloseable {
 
     private void writePart() {
         if (partApplier == null) {
-            partApplier = new PartApplier(session, table, producers, null);
+            partApplier = new PartApplier(session, table.retainNames(usedColumnIndexes), producers, null);
         }
         RowBatch rows = takePendingRows();
         sentRowCount = rowCount;

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * certainly not changed is evaluated again.
  */
 public final class UpdateExecution {
-    /** A plan is made again if one of its tables turns out to be dropped, since the name may have a new table. */
+    /** A plan is made again if one of its tables turns out to be dropped or altered, since the name may have a new table. */
     private static final int MAX_PLAN_COUNT = 3;
 
     /** Later evaluations change the rows that they can, so that constant writes to some rows cannot starve the others. */

@@ -1,5 +1,6 @@
 package io.mergepool.node.catalog;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
@@ -18,7 +19,10 @@ import io.mergepool.protocol.GroupMember;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.query.StaleNameException;
 import io.mergepool.query.TableDefinition;
+import io.mergepool.query.expression.Expressions;
+import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.value.ColumnNames;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,11 +68,13 @@ public final class CatalogSnapshot {
                                 && Identifiers.isSameName(columns.get(index).name(), name))) {
                     continue;
                 }
-                Map<Integer, ColumnNameReservation> matches = Maps.filterValues(
-                        reservations, reservation -> Identifiers.isSameName(reservation.getName(), name));
+                int columnIndex = index;
+                Map<Integer, ColumnNameReservation> matches = Maps.filterEntries(
+                        reservations,
+                        reservation -> reservation.getKey() != columnIndex
+                                && Identifiers.isSameName(reservation.getValue().getName(), name));
                 if (ColumnNames.findColumn(columns, name) >= 0
-                        || (!matches.containsKey(index)
-                                && matches.values().stream().anyMatch(isEffective))) {
+                        || matches.values().stream().anyMatch(isEffective)) {
                     return Optional.of(
                             StaleNameException.createError("Column %s of table %s was replaced by another of that name"
                                     .formatted(name, definition.name())));
@@ -77,12 +83,67 @@ public final class CatalogSnapshot {
             return Optional.empty();
         }
 
+        /** Throws NOT_FOUND unless the table and the columns that {@code scan} reads have the names under which it was planned. */
+        public void checkScannedNames(PlanNode.Scan scan) {
+            if (scan.table().equals(definition)) {
+                return;
+            }
+            if (!Identifiers.isSameName(scan.table().name(), definition.name())) {
+                throw StaleNameException.createRenamedError(scan.table().name());
+            }
+            BitSet columnIndexes = new BitSet();
+            scan.columnIndexes().forEach(columnIndexes::set);
+            Expressions.collectColumns(scan.filter(), columnIndexes);
+            if (!ColumnNames.containsNames(
+                    definition.listColumnNames(),
+                    scan.table().retainNames(columnIndexes).listColumnNames())) {
+                throw StaleNameException.createError(
+                        "A column of table %s was dropped or renamed".formatted(definition.name()));
+            }
+        }
+
+        /**
+         * Returns an error if one of {@code columnNames}, which an UPDATE or DELETE has resolved by index, is dropped. The statement would
+         * read it as NULL in the rows that are written after the drop.
+         */
+        public Optional<MergepoolException> findDroppedColumn(List<String> columnNames) {
+            return IntStream.range(0, Math.min(columnNames.size(), entry.getColumnNamesCount()))
+                    .filter(index -> Column.isVisibleName(columnNames.get(index))
+                            && entry.getColumnNames(index).isEmpty()
+                            && !entry.getReservedColumnIndexesMap().containsValue(index))
+                    .mapToObj(index -> StaleNameException.createError(
+                            "Column %s of table %s was dropped".formatted(columnNames.get(index), definition.name())))
+                    .findFirst();
+        }
+
         /** Returns an error if an attempt has reported how much of the request with {@code requestHash} is applied. */
         public Optional<MergepoolException> findRequestFence(long requestHash) {
-            return entry.getFencedRequestHashesList().contains(requestHash)
+            return findRequestFence(requestHash, entry.getFencedRequestHashesList());
+        }
+
+        private Optional<MergepoolException> findRequestFence(long requestHash, List<Long> fencedHashes) {
+            return fencedHashes.contains(requestHash)
                     ? Optional.of(StaleNameException.createError(
                             "Table %s or one of its columns lost its name".formatted(definition.name())))
                     : Optional.empty();
+        }
+
+        /**
+         * Throws if a fence of {@code requestHash} may have been evicted during a call.
+         *
+         * @param initialHashes the table's fenced requests at the start of the call, before it read the statement's record
+         */
+        public void checkNoEvictedFence(long requestHash, List<Long> initialHashes) {
+            findRequestFence(requestHash, initialHashes).ifPresent(error -> {
+                throw error;
+            });
+            if (LatestIds.mayHaveEvictedNewId(
+                    initialHashes, entry.getFencedRequestHashesList(), Tables.RETAINED_REQUEST_FENCE_COUNT)) {
+                throw new MergepoolException(
+                        ErrorCode.UNAVAILABLE,
+                        "At least %d statements on table %s ended with PARTLY_APPLIED during this request; repeat it"
+                                .formatted(Tables.RETAINED_REQUEST_FENCE_COUNT, definition.name()));
+            }
         }
 
         public List<ShardId> listShards() {
@@ -102,12 +163,17 @@ public final class CatalogSnapshot {
     private final Map<Long, Table> tablesById = new HashMap<>();
     private final Map<TableName, Table> tablesByName = new HashMap<>();
     private final Map<String, GroupMember> membersByName = new HashMap<>();
+    private final ImmutableMap<Long, List<Long>> requestFencesByTableId;
 
     /** @param etag null if the group has no stored catalog yet */
     CatalogSnapshot(GroupCatalog message, @Nullable String etag) {
         this.message = message;
         this.etag = etag;
         this.brokenLinks = new BrokenLinks(message);
+        this.requestFencesByTableId = message.getTablesList().stream()
+                .filter(entry -> entry.getFencedRequestHashesCount() > 0)
+                .collect(ImmutableMap.toImmutableMap(
+                        CatalogTable::getTableId, CatalogTable::getFencedRequestHashesList));
         for (CatalogTenant tenant : message.getTenantsList()) {
             String tenantName = tenant.getPolicy().getTenantName();
             tenantsByName.put(tenantName, tenant);
@@ -205,6 +271,11 @@ public final class CatalogSnapshot {
             throw new MergepoolException(ErrorCode.NOT_FOUND, "Table " + definition.name() + " was dropped");
         }
         return table;
+    }
+
+    /** Omits the tables without a fenced request. The result does not retain this snapshot. */
+    public ImmutableMap<Long, List<Long>> getRequestFencesByTableId() {
+        return requestFencesByTableId;
     }
 
     public boolean hasPendingRename(long tableId) {

@@ -30,7 +30,7 @@ public record DefinitionRequest(TenantCredential caller, long definitionId, List
                     ErrorCode.INVALID_ARGUMENT,
                     "The catalog refused an earlier attempt of the statement, which changed nothing. Send it again");
         }
-        if (fenceIds.size() == RETAINED_FENCE_COUNT && !initialFenceIds.contains(fenceIds.getFirst())) {
+        if (LatestIds.mayHaveEvictedNewId(initialFenceIds, fenceIds, RETAINED_FENCE_COUNT)) {
             // A fence of this definition may have been added and evicted during the call. A repeat reads the record
             // again.
             throw new MergepoolException(

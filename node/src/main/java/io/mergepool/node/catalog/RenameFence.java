@@ -1,5 +1,6 @@
 package io.mergepool.node.catalog;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
@@ -29,7 +30,8 @@ import java.util.function.Supplier;
  */
 public record RenameFence(ShardOwner owner, Catalog catalog, RunningOperations operations) implements ShardOwner {
     /** A change of rows, with the names that its sender has resolved. */
-    private record Change(long tableId, String tableName, List<String> columnNames, long requestHash) {
+    private record Change(
+            long tableId, String tableName, List<String> columnNames, long requestHash, boolean isMutation) {
         /** No change starts under a new name before every node has seen it coming, so any other name is an old one. */
         Optional<MergepoolException> findRefusal(CatalogSnapshot snapshot) {
             return snapshot.findTable(tableId)
@@ -37,6 +39,7 @@ public record RenameFence(ShardOwner owner, Catalog catalog, RunningOperations o
                                     || Identifiers.isSameName(table.entry().getPreviousName(), tableName)
                             ? table.findReplacedColumn(columnNames, ColumnNameReservation::getIsFenced)
                                     .or(() -> table.findRequestFence(requestHash))
+                                    .or(() -> isMutation ? table.findDroppedColumn(columnNames) : Optional.empty())
                             : Optional.of(StaleNameException.createRenamedError(tableName)));
         }
     }
@@ -54,7 +57,10 @@ public record RenameFence(ShardOwner owner, Catalog catalog, RunningOperations o
                         request.getTableId(),
                         request.getTableName(),
                         request.getColumnNamesList(),
-                        LedgerStates.createRequest(request.getRequestId()).getRequestHash()),
+                        LedgerStates.createRequest(request.getRequestId()).getRequestHash(),
+                        Iterables.any(
+                                request.getOperationsList(),
+                                operation -> operation.hasMutation() || operation.hasCheckedMutation())),
                 () -> owner.executeOperations(request),
                 error -> refuseOperations(request, error));
     }
@@ -71,7 +77,8 @@ public record RenameFence(ShardOwner owner, Catalog catalog, RunningOperations o
                         append.getTableId(),
                         append.getTableName(),
                         append.getColumnNamesList(),
-                        append.getProducer().getRequestHash()),
+                        append.getProducer().getRequestHash(),
+                        false),
                 () -> leader.apply(request),
                 _ -> LogResponse.newBuilder()
                         .addAllDeclinedShardIndexes(Lists.transform(append.getPiecesList(), BatchPiece::getShardIndex))

@@ -78,44 +78,63 @@ final class TableAlterations {
      */
     static void reserveName(
             CatalogSnapshot catalog, CatalogTable.Builder entry, TableAlteration alteration, boolean isFenced) {
-        int columnIndex = alteration.hasAddedColumn()
-                ? entry.getReservedColumnIndexesOrThrow(alteration.getAlterationId())
-                : alteration.getRenamedColumnIndex();
+        int columnIndex = getNamedColumnIndex(entry, alteration);
         CatalogTable.Builder altered = entry.clone();
         applyAlteration(catalog, altered, alteration);
         ColumnNameReservation previous =
                 entry.getColumnNameReservationsOrDefault(columnIndex, ColumnNameReservation.getDefaultInstance());
-        if (columnIndex < altered.getColumnNamesCount()
-                && altered.getColumnNames(columnIndex).equals(alteration.getNewName())
-                && (isFenced || !previous.getName().equals(alteration.getNewName()))) {
-            if (isFenced) {
-                removeCompetingRenames(entry, alteration.getNewName());
-            }
+        if (columnIndex >= altered.getColumnNamesCount()
+                || !altered.getColumnNames(columnIndex).equals(alteration.getNewName())) {
+            return;
+        }
+        if (isFenced) {
+            removeCompetingRenames(entry, alteration.getNewName(), columnIndex);
+        }
+        if (!previous.getName().equals(alteration.getNewName()) || (isFenced && !previous.getIsFenced())) {
             entry.putColumnNameReservations(
                     columnIndex,
                     ColumnNameReservation.newBuilder()
                             .setName(alteration.getNewName())
                             .setIsFenced(isFenced)
+                            .setCatalogVersion(catalog.getMessage().getVersion())
                             .build());
         }
     }
 
-    /** A column's own reservation admits the changes that use {@code name} for it. None uses a column that is being added. */
-    private static void removeCompetingRenames(CatalogTable.Builder entry, String name) {
+    private static int getNamedColumnIndex(CatalogTable.Builder entry, TableAlteration alteration) {
+        return alteration.hasAddedColumn()
+                ? entry.getReservedColumnIndexesOrThrow(alteration.getAlterationId())
+                : alteration.getRenamedColumnIndex();
+    }
+
+    /** Reservations of ADD COLUMN stay, so that concurrent ones with IF NOT EXISTS do not fail each other. */
+    private static void removeCompetingRenames(CatalogTable.Builder entry, String name, int ownColumnIndex) {
         Map.copyOf(entry.getColumnNameReservationsMap()).forEach((columnIndex, reservation) -> {
-            if (Identifiers.isSameName(reservation.getName(), name)
+            if (columnIndex != ownColumnIndex
+                    && Identifiers.isSameName(reservation.getName(), name)
                     && !entry.getReservedColumnIndexesMap().containsValue(columnIndex)) {
                 entry.removeColumnNameReservations(columnIndex);
             }
         });
     }
 
-    /** Like {@link #applyAlteration}, but throws UNAVAILABLE if another alteration has interfered with its fenced reservation. */
-    static void completeAlteration(CatalogSnapshot catalog, CatalogTable.Builder entry, TableAlteration alteration) {
+    /**
+     * Like {@link #applyAlteration}, but throws UNAVAILABLE if another alteration has interfered with its fenced reservation.
+     *
+     * @param confirmedVersion a catalog version that every node has confirmed. It must contain that reservation
+     */
+    static void completeAlteration(
+            CatalogSnapshot catalog, CatalogTable.Builder entry, TableAlteration alteration, long confirmedVersion) {
         if (alteration.hasAddedColumn() || alteration.hasRenamedColumnIndex()) {
             CatalogTable.Builder expected = entry.clone();
             reserveName(catalog, expected, alteration, true);
-            if (!expected.getColumnNameReservationsMap().equals(entry.getColumnNameReservationsMap())) {
+            ColumnNameReservation reservation =
+                    entry.getColumnNameReservationsMap().get(getNamedColumnIndex(entry, alteration));
+            boolean isUnconfirmed = reservation != null
+                    && reservation.getName().equals(alteration.getNewName())
+                    && reservation.getCatalogVersion() >= confirmedVersion;
+            if (isUnconfirmed
+                    || !expected.getColumnNameReservationsMap().equals(entry.getColumnNameReservationsMap())) {
                 throw new MergepoolException(
                         ErrorCode.UNAVAILABLE,
                         "A concurrent change of table %s conflicts with the column name %s; repeat the statement"

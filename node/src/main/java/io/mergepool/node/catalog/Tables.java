@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -45,7 +46,7 @@ public final class Tables {
     /** A column in the catalog, in the manifests and in the decoded schema. */
     private static final long COLUMN_BYTES = 512;
 
-    private static final int RETAINED_REQUEST_FENCE_COUNT = 256;
+    static final int RETAINED_REQUEST_FENCE_COUNT = 256;
 
     private static final Duration DROP_POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -267,6 +268,7 @@ public final class Tables {
         Function<BiConsumer<CatalogSnapshot, CatalogTable.Builder>, CatalogSnapshot.Table> updateEntry =
                 change -> alterEntry(request, tableId, tableName, alteration, change);
         OperationScope scope = RunningOperations.selectTable(tableId);
+        AtomicLong confirmedVersion = new AtomicLong();
         if (alteration.hasAddedColumn()) {
             CatalogSnapshot.Table table = updateEntry.apply((current, entry) -> {
                 int otherColumnCount = countColumns(current, entry.getTenantName())
@@ -286,26 +288,35 @@ public final class Tables {
                 shardExtender.accept(table);
                 var _ = updateEntry.apply(
                         (current, entry) -> TableAlterations.reserveName(current, entry, alteration, true));
-                barrier.awaitConfirmations(scope);
+                confirmedVersion.set(confirmCurrentVersion(scope));
             }
         } else if (alteration.hasRenamedColumnIndex()) {
             for (boolean isFenced : List.of(false, true)) {
                 var _ = updateEntry.apply(
                         (current, entry) -> TableAlterations.reserveName(current, entry, alteration, isFenced));
-                barrier.awaitConfirmations(scope);
+                confirmedVersion.set(confirmCurrentVersion(scope));
             }
         } else if (alteration.getRenamesTable()) {
             // A rename that cannot finish blocks the table, so it does not start while a node is unreachable.
             barrier.awaitConfirmations(scope);
         }
         CatalogTable altered = updateEntry
-                .apply((current, entry) -> TableAlterations.completeAlteration(current, entry, alteration))
+                .apply((current, entry) -> {
+                    TableAlterations.completeAlteration(current, entry, alteration, confirmedVersion.get());
+                    entry.setNamesVersion(current.getMessage().getVersion() + 1);
+                })
                 .entry();
         if (altered.hasPendingRenameId()) {
             renames.finishRename(altered);
         } else {
             barrier.awaitConfirmations(scope);
         }
+    }
+
+    private long confirmCurrentVersion(OperationScope scope) {
+        long version = catalog.getSnapshot().getMessage().getVersion();
+        barrier.awaitConfirmations(scope);
+        return version;
     }
 
     private CatalogSnapshot.Table alterEntry(

@@ -16,10 +16,12 @@ import io.mergepool.query.TableDefinition;
 import io.mergepool.query.exchange.QueryLink;
 import io.mergepool.query.execution.QueryCluster;
 import io.mergepool.query.execution.QueryEngine;
+import io.mergepool.query.plan.PlanNode;
 import io.mergepool.shard.ShardHost;
 import io.mergepool.storage.ShardSnapshot;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -144,6 +146,26 @@ public final class GroupQueryCluster implements QueryCluster {
         } catch (RuntimeException error) {
             snapshots.forEach(ShardSnapshot::close);
             throw error;
+        }
+    }
+
+    @Override
+    public long checkNames(Collection<PlanNode.Scan> scans) {
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+        scans.forEach(scan -> snapshot.getActiveTable(scan.table()).checkScannedNames(scan));
+        return snapshot.getMessage().getVersion();
+    }
+
+    @Override
+    public void checkNamesUnchanged(List<ShardId> shards, long catalogVersion) {
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+        if (snapshot.getMessage().getVersion() > catalogVersion
+                && shards.stream()
+                        .flatMap(shard -> snapshot.findTable(shard.getTableId()).stream())
+                        .anyMatch(table -> table.entry().getNamesVersion() > catalogVersion)) {
+            // The coordinator repeats the query after this error, and so checks its names again.
+            throw new MergepoolException(
+                    ErrorCode.NOT_OWNER, "A table of the query was altered after catalog_version=" + catalogVersion);
         }
     }
 

@@ -60,6 +60,7 @@ public final class GroupWarehouse implements Warehouse {
     private final ProducerPool producers;
     private final TenantCredential caller;
     private final List<Long> initialFenceIds;
+    private final Map<Long, List<Long>> initialRequestFences;
 
     /** Creates a warehouse without a caller, which only authenticates. */
     public GroupWarehouse(
@@ -78,6 +79,7 @@ public final class GroupWarehouse implements Warehouse {
         this.producers = new ProducerPool();
         this.caller = TenantCredential.NONE;
         this.initialFenceIds = List.of();
+        this.initialRequestFences = Map.of();
     }
 
     private GroupWarehouse(GroupWarehouse shared, TenantCredential caller) {
@@ -90,6 +92,7 @@ public final class GroupWarehouse implements Warehouse {
         this.producers = shared.producers;
         this.caller = caller;
         this.initialFenceIds = DefinitionRequest.listFenceIds(catalog.getSnapshot(), caller.tenantName());
+        this.initialRequestFences = catalog.getSnapshot().getRequestFencesByTableId();
     }
 
     @Override
@@ -134,6 +137,12 @@ public final class GroupWarehouse implements Warehouse {
                     if (snapshot.hasPendingRename(table.tableId())) {
                         // The name is back after two renames, or a lookup has overtaken one.
                         throw StaleNameException.createRenamedError(table.name());
+                    }
+                    if (requestId != null) {
+                        snapshot.getActiveTable(table)
+                                .checkNoEvictedFence(
+                                        hashRequest(requestId),
+                                        initialRequestFences.getOrDefault(table.tableId(), List.of()));
                     }
                     return change.get();
                 });

@@ -3,6 +3,7 @@ package io.mergepool.node.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.format.Column;
@@ -18,6 +19,7 @@ import io.mergepool.protocol.ShardOperations;
 import io.mergepool.protocol.ShardResult;
 import io.mergepool.protocol.ShardResults;
 import io.mergepool.protocol.TableAlteration;
+import io.mergepool.query.TableDefinition;
 import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.sql.parse.SqlParser;
 import io.mergepool.sql.parse.StatementSyntax;
@@ -101,11 +103,60 @@ class RenameFenceTest {
         updateEntry(entry -> TableAlterations.reserveName(snapshot, entry, replacement, true));
 
         assertRefused(ErrorCode.PARTLY_APPLIED, createRequest("live", "k", "state"));
-        assertThatThrownBy(() -> updateEntry(entry -> TableAlterations.completeAlteration(snapshot, entry, reversal)))
+        assertThatThrownBy(() -> updateEntry(
+                        entry -> TableAlterations.completeAlteration(snapshot, entry, reversal, Long.MAX_VALUE)))
                 .hasMessageContaining("conflicts with the column name state");
         CatalogSnapshot altered =
-                updateEntry(entry -> TableAlterations.completeAlteration(snapshot, entry, replacement));
+                updateEntry(entry -> TableAlterations.completeAlteration(snapshot, entry, replacement, Long.MAX_VALUE));
         assertThat(altered.getMessage().getTables(0).getColumnNamesList()).containsExactly("k", "old_state", "state");
+    }
+
+    @Test
+    void ownReservationDoesNotOverrideReservationOfAnotherColumn() {
+        ownerResults.complete(ShardResults.getDefaultInstance());
+        TableDefinition resolved =
+                catalog.getSnapshot().findTable(1).orElseThrow().definition();
+        CatalogSnapshot snapshot =
+                updateEntry(entry -> entry.addAllColumnNames(List.of("k", "old_state", "new_state")));
+        updateEntry(entry -> TableAlterations.reserveName(snapshot, entry, createRename(1, "old_state"), false));
+        assertThat(catalog.getSnapshot().getActiveTable(resolved).findStaleName(resolved))
+                .isEmpty();
+
+        assertThat(reserveName(false).getActiveTable(resolved).findStaleName(resolved))
+                .isPresent();
+        reserveName(true);
+        assertRefused(ErrorCode.PARTLY_APPLIED, createRequest("live", "k", "state"));
+    }
+
+    @Test
+    void restoredReservationRequiresAnotherConfirmation() {
+        updateEntry(entry -> entry.addAllColumnNames(List.of("k", "old_state", "new_state")));
+        TableAlteration replacement = createRename(2, "new_state");
+        long firstVersion = fenceName(replacement);
+        fenceName(createRename(1, "old_state"));
+        long secondVersion = fenceName(replacement);
+
+        assertThatThrownBy(() -> completeAlteration(replacement, firstVersion))
+                .hasMessageContaining("conflicts with the column name state");
+        // A concurrent attempt keeps the existing reservation.
+        fenceName(replacement);
+        assertThat(completeAlteration(replacement, secondVersion)
+                        .getMessage()
+                        .getTables(0)
+                        .getColumnNamesList())
+                .containsExactly("k", "old_state", "state");
+    }
+
+    /** Returns the resulting version of the catalog. */
+    private long fenceName(TableAlteration alteration) {
+        return updateEntry(entry -> TableAlterations.reserveName(catalog.getSnapshot(), entry, alteration, true))
+                .getMessage()
+                .getVersion();
+    }
+
+    private CatalogSnapshot completeAlteration(TableAlteration alteration, long confirmedVersion) {
+        return updateEntry(entry ->
+                TableAlterations.completeAlteration(catalog.getSnapshot(), entry, alteration, confirmedVersion));
     }
 
     @Test
@@ -135,6 +186,21 @@ class RenameFenceTest {
                 fence.executeOperations(request), updateEntry(entry -> entry.addFencedRequestHashes(requestHash)));
 
         assertRefused(ErrorCode.PARTLY_APPLIED, request);
+    }
+
+    @Test
+    void awaitsAndRefusesMutationOfDroppedColumnButAcceptsWrite() {
+        ShardOperations write = createRequest("live", "k", "state");
+        ShardOperations mutation = write.toBuilder()
+                .setOperations(0, ShardOperation.newBuilder().setCheckedMutation(ByteString.EMPTY))
+                .build();
+
+        assertAwaited(
+                fence.executeOperations(mutation),
+                updateEntry(entry -> entry.addAllColumnNames(List.of("k", "", "new_state"))));
+
+        assertRefused(ErrorCode.PARTLY_APPLIED, mutation);
+        assertAccepted(write);
     }
 
     @Test

@@ -89,6 +89,9 @@ final class Fragment {
             snapshotsByTableId.put(message.getShards(index).getTableId(), snapshots.get(index));
             snapshots.get(index).setRevocationHandler(tasks::failGroup);
         }
+        if (message.hasCatalogVersion()) {
+            cluster.checkNamesUnchanged(message.getShardsList(), message.getCatalogVersion());
+        }
         Relation result = message.getReadsStatistics()
                 ? StatisticsRows.measureTable(plan.getColumnTypes(), snapshots)
                 : new PlanExecutor(this).executeNode(plan, List.of());

@@ -4,7 +4,9 @@ import io.mergepool.protocol.QueryNode;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.exchange.QueryLink;
+import io.mergepool.query.plan.PlanNode;
 import io.mergepool.storage.ShardSnapshot;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -24,6 +26,16 @@ public interface QueryCluster {
 
     /** Throws NOT_OWNER if this node lacks a shard. */
     List<ShardSnapshot> acquireSnapshots(List<ShardId> shards);
+
+    /**
+     * Throws NOT_FOUND if a table or column that {@code scans} read has lost the name under which it was planned.
+     *
+     * @return the version of the catalog that was checked
+     */
+    long checkNames(Collection<PlanNode.Scan> scans);
+
+    /** Call after taking snapshots of {@code shards}. Throws NOT_OWNER if their tables' names have changed after {@code catalogVersion}. */
+    void checkNamesUnchanged(List<ShardId> shards, long catalogVersion);
 
     /** Does not block. Queries that move many rows have a link of their own, so that they do not delay lookups. */
     QueryLink getLink(QueryNode node, boolean isBulk);

@@ -174,6 +174,9 @@ public final class QueryEngine implements AutoCloseable {
         try {
             reservation.reserveBytes(cost.estimateHeapBytes());
             shardsByNode = scanPlans.assignShards(plan, cluster);
+            if (!message.getReadsStatistics()) {
+                message.setCatalogVersion(cluster.checkNames(scanPlans.getScans()));
+            }
         } catch (RuntimeException error) {
             reservation.close();
             metrics.recordQuery(

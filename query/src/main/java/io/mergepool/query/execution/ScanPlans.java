@@ -49,6 +49,11 @@ final class ScanPlans {
         return shardsByNode;
     }
 
+    /** Call after {@link #assignShards}. */
+    Set<PlanNode.Scan> getScans() {
+        return plans.keySet();
+    }
+
     /** Returns the owners of each table that has a scan plan, given the values of {@link #assignShards}. */
     Map<Long, PlanFragment.ShardOwners> listShardOwners(List<List<ShardId>> shardsOfNodes) {
         Map<Long, PlanFragment.ShardOwners.Builder> owners = new HashMap<>();
