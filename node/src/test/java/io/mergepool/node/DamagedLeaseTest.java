@@ -1,0 +1,74 @@
+package io.mergepool.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.mergepool.client.MergepoolClient;
+import io.mergepool.common.ListenerOptions;
+import io.mergepool.shard.BucketLayout;
+import io.mergepool.testsupport.ExpectedFailure;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The lease of a stopped process has a flipped bit. */
+@Timeout(120)
+class DamagedLeaseTest {
+    @TempDir
+    private Path directory;
+
+    private TestGroup group;
+    private String token;
+    private String leaseKey;
+
+    @BeforeEach
+    void damageLease() throws Exception {
+        group = new TestGroup(directory);
+        StorageNode node = group.startNode("first");
+        token = group.createTenant("shop");
+        MergepoolClient client = group.connect(node, token);
+        client.execute("CREATE TABLE items (id BIGINT PRIMARY KEY) WITH (shard_count = 1)");
+        client.execute("INSERT INTO items VALUES (1)");
+        node.stopGracefully(Duration.ZERO);
+        node.close();
+        leaseKey = group.store
+                .list(BucketLayout.getLeasePrefix("default"))
+                .join()
+                .getFirst()
+                .key();
+        byte[] body = group.store.get(leaseKey).join().orElseThrow().body().clone();
+        body[body.length / 2] ^= 1;
+        group.store.put(leaseKey, ByteBuffer.wrap(body)).join();
+    }
+
+    @AfterEach
+    void stopGroup() throws Exception {
+        group.close();
+    }
+
+    @Test
+    @ExpectedFailure("A starting node cannot tell that the lease's holder has stopped")
+    void startsWithoutAnOperator() {
+        assertThatCode(() -> group.startNode("second")).doesNotThrowAnyException();
+    }
+
+    /** The procedure of "Lost objects" in docs/operations.md. */
+    @Test
+    void namesTheLeaseAndStartsOnceItIsDeleted() throws Exception {
+        StorageNode refusedNode = group.createNode("second", new ListenerOptions(), 1_000_000);
+        assertThatThrownBy(() -> refusedNode.start(false)).hasMessageContaining(leaseKey);
+        refusedNode.close();
+
+        group.deleteKeys(leaseKey::equals);
+
+        assertThat(group.connect(group.startNode("third"), token).queryRows("SELECT id FROM items"))
+                .containsExactly(List.of(1L));
+    }
+}
