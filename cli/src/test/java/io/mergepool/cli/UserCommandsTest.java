@@ -24,6 +24,8 @@ import java.sql.ResultSet;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.util.VectorSchemaRootAppender;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -193,13 +195,44 @@ class UserCommandsTest {
                 .isEqualTo("status\nshipped\nfixed\n");
     }
 
+    @Test
+    @ExpectedFailure("0.2.0 sent wide rows in larger batches, so the rerun of its load is not a repeat")
+    void recognizesRepeatOfWideRowsFromPreviousRelease() throws IOException {
+        String tenantName = cluster.createTenantWithOrders();
+        Path file = Files.writeString(
+                directory.resolve("orders.csv"), HEADER + ("2026-11-11,0," + "x".repeat(1000) + ",\n").repeat(10_000));
+        try (MergepoolClient client = connectClient(tenantName);
+                StagedRows rows = stageOrders(client, file);
+                VectorSchemaRoot batch = VectorSchemaRoot.create(rows.getBatch().getSchema(), client.getAllocator())) {
+            // 0.2.0 sent up to 16 MiB as one batch.
+            batch.allocateNew();
+            while (rows.loadNextBatch()) {
+                VectorSchemaRootAppender.append(false, batch, rows.getBatch());
+            }
+            client.ingest("orders", batch, "job", 1);
+        }
+        cluster.runCommand("sql", "--tenant", tenantName, "DELETE FROM orders WHERE order_id = 0")
+                .requireOutput();
+
+        cluster.runCommand("load", "--tenant", tenantName, "--table=orders", "--producer-id=job", file.toString())
+                .requireOutput();
+
+        assertThat(cluster.readOrders(tenantName)).isEqualTo(HEADER);
+    }
+
+    private MergepoolClient connectClient(String tenantName) throws IOException {
+        return cluster.getLocalCluster().connect(cluster.getLocalCluster().loadTenantToken(tenantName));
+    }
+
+    private static StagedRows stageOrders(MergepoolClient client, Path file) throws IOException {
+        return new FileStager(new InputOptions(), client.getTableSchema("orders"), List.of(), _ -> {})
+                .stageFile(file, client.getAllocator());
+    }
+
     /** Sends the batches as 0.2.0 does, under the value of --producer-id itself. */
     private void loadAsPreviousRelease(String tenantName, Path file) throws IOException {
-        try (MergepoolClient client = cluster.getLocalCluster()
-                        .connect(cluster.getLocalCluster().loadTenantToken(tenantName));
-                StagedRows rows = new FileStager(
-                                new InputOptions(), client.getTableSchema("orders"), List.of(), _ -> {})
-                        .stageFile(file, client.getAllocator())) {
+        try (MergepoolClient client = connectClient(tenantName);
+                StagedRows rows = stageOrders(client, file)) {
             for (long batchNumber = 1; rows.loadNextBatch(); batchNumber++) {
                 client.ingest("orders", rows.getBatch(), "job", batchNumber);
             }
