@@ -17,7 +17,7 @@ counts. A record of an earlier build has no versions, so it ends in the same way
 Keeping the first snapshots was rejected on paper: they survive neither a move of a shard nor a repeat on another node.
 
 **Not changed.** The first evaluation applies the results of its subqueries to the current version of each row, as
-[sql.md](../docs/sql.md#atomicity-and-isolation) says. Preventing that needs locks across tables.
+[sql.md](../docs/sql.md#atomicity-and-isolation) says. That is [an open bug](bug-subquery-result-applies-to-newer-row.md).
 
 **Cost.** One call to the owners of all shards of each source, unless the statement reads its own table; not measured. The statement
 therefore needs those shards even if its query reads only some. A row conflict together with any change of a source, also of an

@@ -8,6 +8,7 @@ import com.google.common.base.Splitter;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -151,6 +152,18 @@ class ConcurrentMutationsTest {
         executeScript(script);
 
         assertRowStaysSkipped(sql);
+    }
+
+    @Test
+    @ExpectedFailure("An owner applies the result of a subquery to the current version of each row")
+    void subqueryResultDoesNotApplyToRowWrittenAfterSourceChange() {
+        createTable(1);
+        group.runBeforeNextStatementRecord(
+                () -> executeScript("INSERT INTO bonuses VALUES (99, 50); INSERT INTO t VALUES (3, 50)"));
+
+        client.executeWithId("p", 1, "DELETE FROM t WHERE n NOT IN (SELECT amount FROM bonuses)");
+
+        assertThat(client.queryRows("SELECT k, n FROM t")).containsExactly(List.of(3L, 50));
     }
 
     @Test
