@@ -8,8 +8,10 @@ import com.google.protobuf.Any;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.format.vector.LongVector;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.TableDefinition;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,7 +20,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import javax.management.JMException;
+import javax.management.ObjectName;
 import org.apache.arrow.flight.FlightClient;
 import org.apache.arrow.flight.FlightDescriptor;
 import org.apache.arrow.flight.FlightRuntimeException;
@@ -263,6 +269,57 @@ class IngestTest {
         ingestBatches(Map.of(), List.of(List.of(createColumn("k", INT64, 1L), createColumn("s", TEXT, "a"))));
         server.warehouse.staleTable = droppedTable;
         assertThat(server.queryText("SELECT * FROM t")).isEqualTo("a|1");
+    }
+
+    @Test
+    void repeatsSingleRowBatchesOnTableThatWasCreatedAgain() throws Exception {
+        TableDefinition droppedTable = server.warehouse.findTable("acme", "t").orElseThrow();
+        server.executeUpdate("DROP TABLE t");
+        server.executeUpdate("CREATE TABLE t (i VARCHAR, k INT PRIMARY KEY)");
+        server.warehouse.staleTable = droppedTable;
+        List<List<ArrowColumn>> batches = LongStream.range(0, 1000)
+                .mapToObj(index -> List.of(createColumn("k", INT64, index % 900), createColumn("i", TEXT, "0" + index)))
+                .toList();
+        assertThat(ingestBatches(Map.of(), batches)).isEqualTo(1000);
+        assertThat(server.queryText("SELECT count(*), min(CAST(i AS INT)), max(i) FROM t"))
+                .isEqualTo("900|100|0999");
+    }
+
+    @Test
+    void retainsFewVectorsOfSingleRowBatches() throws Exception {
+        int batchCount = 20_000;
+        long initialVectorCount = countLiveVectors();
+        try (VectorSchemaRoot root = VectorSchemaRoot.of(
+                        createVector(createColumn("k", INT64, 1L), null),
+                        createVector(createColumn("s", TEXT, ""), null));
+                SyncPutListener responses = new SyncPutListener()) {
+            FlightClient.ClientStreamListener stream = server.flightClient.startPut(
+                    createDescriptor(Map.of()), root, responses, SqlServerFixture.createHeaders("acme"));
+            for (int index = 0; index < batchCount; index++) {
+                stream.putNext();
+            }
+            // A row of t has 56 bytes.
+            SqlServerFixture.waitUntil(() -> server.getReservedBytes() >= 56L * batchCount);
+            long vectorCount = countLiveVectors() - initialVectorCount;
+            stream.completed();
+            stream.getResult();
+            assertThat(vectorCount).isLessThan(batchCount / 4);
+        }
+        assertThat(server.warehouse.writeCount).hasValue(1);
+    }
+
+    private static long countLiveVectors() throws JMException {
+        String histogram = (String) ManagementFactory.getPlatformMBeanServer()
+                .invoke(
+                        new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                        "gcClassHistogram",
+                        new Object[] {new String[0]},
+                        new String[] {String[].class.getName()});
+        return Pattern.compile("(\\d+) +\\d+ +" + Pattern.quote(LongVector.class.getName()))
+                .matcher(histogram)
+                .results()
+                .mapToLong(match -> Long.parseLong(match.group(1)))
+                .sum();
     }
 
     @Test

@@ -65,6 +65,10 @@ public final class ArrowStreamDecoder {
 
     /** A record batch. Each column has our type that holds every value of its Arrow type. */
     public record DecodedBatch(List<String> names, List<ColumnType> types, List<ArrowType> arrowTypes, RowBatch rows) {
+        public DecodedBatch replaceRows(RowBatch newRows) {
+            return new DecodedBatch(names, types, arrowTypes, newRows);
+        }
+
         /**
          * Returns a row whose values act as literals: a uint64 is an integer, and a DECIMAL only where BIGINT ends. A float32
          * is a Float.

@@ -2,6 +2,7 @@ package io.mergepool.frontend.flight;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 import static io.mergepool.query.value.SqlErrors.createUnsupported;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
@@ -17,6 +18,7 @@ import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.frontend.arrow.ArrowStreamDecoder;
+import io.mergepool.frontend.statement.BatchBuffer;
 import io.mergepool.frontend.statement.IngestWriter;
 import io.mergepool.frontend.statement.ProducerPool;
 import io.mergepool.memory.MemoryReservation;
@@ -54,12 +56,16 @@ final class IngestHandler implements PutHandler {
     private final CommandStatementIngest command;
     private final @Nullable RequestId requestId;
 
-    /** The batches as received, for another attempt if a name changes its meaning meanwhile. */
-    private final List<ArrowStreamDecoder.DecodedBatch> receivedBatches = new ArrayList<>();
+    /** The rows as received, for another attempt if a name changes its meaning meanwhile. */
+    private final BatchBuffer receivedBatches;
 
-    /** Holds the received columns that were converted. The writer has reserved the others. */
+    /** The names and types of {@link #receivedBatches}, without rows. */
+    private ArrowStreamDecoder.@Nullable DecodedBatch sourceSchema;
+
+    /** Holds the received columns that were converted or may be copied. The writer has reserved the others. */
     private final MemoryReservation sourceMemory;
 
+    private long convertedSourceBytes;
     private boolean hasAllBatches = true;
 
     IngestHandler(
@@ -90,6 +96,7 @@ final class IngestHandler implements PutHandler {
         }
         this.writer = new IngestWriter(session, producers, table, requestId);
         this.sourceMemory = session.createReservation(MemoryUse.INGEST);
+        this.receivedBatches = new BatchBuffer(sourceMemory.createChild());
     }
 
     private static void checkCommand(CommandStatementIngest command) {
@@ -159,13 +166,16 @@ final class IngestHandler implements PutHandler {
         Arrays.stream(writtenVectors).forEach(sources::remove);
         long sizeBytes =
                 RowBatches.estimateSizeBytes(new RowBatch(batch.rows().rowCount(), List.copyOf(sources), null));
-        hasAllBatches =
-                !writer.hasWrittenRows() && sourceMemory.getUsedBytes() + sizeBytes <= MAX_RETAINED_SOURCE_BYTES;
+        convertedSourceBytes += sizeBytes;
+        hasAllBatches = !writer.hasWrittenRows() && convertedSourceBytes <= MAX_RETAINED_SOURCE_BYTES;
         if (hasAllBatches) {
-            sourceMemory.reserveBytes(sizeBytes);
-            receivedBatches.add(batch);
+            boolean mayBeCopied = BatchBuffer.isSmallBatch(batch.rows())
+                    || BatchBuffer.isSmallBatch(new RowBatch(batch.rows().rowCount(), List.of(writtenVectors), null));
+            sourceMemory.reserveBytes(mayBeCopied ? RowBatches.estimateSizeBytes(batch.rows()) : sizeBytes);
+            receivedBatches.addBatch(batch.rows());
+            sourceSchema = batch.replaceRows(new RowBatch(0, List.of(), null));
         } else {
-            receivedBatches.clear();
+            receivedBatches.clearBatches();
             sourceMemory.setBytes(0);
         }
     }
@@ -274,7 +284,10 @@ final class IngestHandler implements PutHandler {
                     if (retry.table.equals(table)) {
                         return CompletableFuture.failedFuture(error);
                     }
-                    receivedBatches.forEach(retry::addBatch);
+                    receivedBatches
+                            .getBatches()
+                            .forEach(rows ->
+                                    retry.addBatch(requireNonNull(sourceSchema).replaceRows(rows)));
                     return retry.finishRequest();
                 })
                 .whenComplete((_, _) -> retry.close());

@@ -15,7 +15,6 @@ import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.value.SqlErrors;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -34,9 +33,10 @@ public final class IngestWriter implements AutoCloseable {
     private final @Nullable RequestId requestId;
     private final MemoryReservation memory;
     private final FormerTypeHashes formerTypeHashes;
-    private final List<RowBatch> pendingBatches = new ArrayList<>();
     private final BitSet usedColumnIndexes = new BitSet();
+    private final BatchBuffer pendingBatches;
     private @Nullable PartApplier partApplier;
+    private long pendingBytes;
     private long rowCount;
     private long sentRowCount;
     private long writtenRowCount;
@@ -47,6 +47,7 @@ public final class IngestWriter implements AutoCloseable {
         this.table = table;
         this.requestId = requestId;
         this.memory = session.memory().createReservation(session.tenantName(), MemoryUse.INGEST);
+        this.pendingBatches = new BatchBuffer(memory.createChild());
         this.formerTypeHashes = new FormerTypeHashes(
                 table.schema().columns(),
                 requestId == null ? List.of() : session.warehouse().listFormerColumns(table));
@@ -71,7 +72,7 @@ public final class IngestWriter implements AutoCloseable {
         columnIndexes.forEach(usedColumnIndexes::set);
         RowValidator.checkRows(table.schema(), rows, rowIndex -> "Row " + (rowCount + rowIndex + 1));
         long sizeBytes = RowBatches.estimateSizeBytes(rows);
-        long totalBytes = memory.getUsedBytes() + sizeBytes;
+        long totalBytes = pendingBytes + sizeBytes;
         if (totalBytes > SqlLimits.MAX_WRITE_BYTES) {
             if (requestId != null || sizeBytes > SqlLimits.MAX_WRITE_BYTES) {
                 throw createInvalidArgument(
@@ -86,7 +87,8 @@ public final class IngestWriter implements AutoCloseable {
         if (rows.rowCount() > 0) {
             memory.reserveBytes(sizeBytes);
             formerTypeHashes.addBatch(rows.rowCount(), converter);
-            pendingBatches.add(rows);
+            pendingBatches.addBatch(rows);
+            pendingBytes += sizeBytes;
             rowCount += rows.rowCount();
         }
     }
@@ -117,8 +119,9 @@ public final class IngestWriter implements AutoCloseable {
     }
 
     private RowBatch takePendingRows() {
-        RowBatch rows = RowBatches.concatenate(pendingBatches);
-        pendingBatches.clear();
+        RowBatch rows = RowBatches.concatenate(pendingBatches.getBatches());
+        pendingBatches.clearBatches();
+        pendingBytes = 0;
         return rows;
     }
 
