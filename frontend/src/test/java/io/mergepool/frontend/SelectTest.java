@@ -248,6 +248,10 @@ class SelectTest {
             id + 1 AS p, id + 1 AS q, id + 1 AS r => ROLLUP (r, q, p) => 5|5|5;null|5|5;null|null|5;null|null|null
             7 AS p, 7 AS q, sum(id) => GROUPING SETS (p, q) => 7|null|4;null|7|4
             id AS p, id AS q, sum(id) => ROLLUP (q, 2) => 4|4|4;4|4|4;null|null|4
+            id, id AS q, count(*) => ROLLUP (id, q) => 4|4|1;4|null|1;null|null|1
+            id + 1, id + 1 AS q, count(*) => ROLLUP (q, id + 1) => 5|5|1;null|5|1;null|null|1
+            id AS p, id, count(*) => ROLLUP (id, p) => 4|4|1;4|4|1;null|null|1
+            id, id AS q, count(*) => GROUPING SETS (id, (q, (SELECT 1))) => 4|null|1;null|4|1
             """)
     void equalOutputColumnsAreSeparateGroupingKeys(String outputs, String grouping, String expectedRows)
             throws Exception {

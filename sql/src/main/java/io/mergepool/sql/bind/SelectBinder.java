@@ -145,7 +145,8 @@ final class SelectBinder {
         Set<Operand> keys = new HashSet<>();
         int[] outputIndexes = groupingSets.stream()
                 .flatMap(List::stream)
-                .mapToInt(this::findGroupOutput)
+                .distinct()
+                .mapToInt(this::findKeyOutput)
                 .filter(index -> index >= 0)
                 .sorted()
                 .distinct()
@@ -157,6 +158,12 @@ final class SelectBinder {
                 scope.setOutputs(names, List.copyOf(outputs));
             }
         }
+    }
+
+    /** As in PostgreSQL, a key that is an expression over input columns stands for the first output with that expression. */
+    private int findKeyOutput(ExpressionSyntax syntax) {
+        int outputIndex = findGroupOutput(syntax);
+        return outputIndex >= 0 ? outputIndex : outputs.indexOf(expressions.bindOperand(syntax));
     }
 
     private Expression bindGroupKey(ExpressionSyntax syntax) {
