@@ -185,12 +185,12 @@ final class StorageNode implements Incarnation {
                 .setNodeId(host.getNodeId())
                 .setAddress(address)
                 .build();
-        membership = new Membership(self, catalog, peers, host);
 
         RunningOperations operations = new RunningOperations();
         CatalogBarrier barrier =
                 new CatalogBarrier(catalog, peers, host, operations, this::cancelQueriesOfDeletedTenant);
         catalog.addChangeListener(barrier::confirmInLease);
+        membership = new Membership(self, catalog, peers, host, barrier);
         Tenants tenants = new Tenants(catalog, peers, barrier);
         Tables tables = new Tables(catalog, peers, host, barrier);
         tables.reserveSchemas(memory);

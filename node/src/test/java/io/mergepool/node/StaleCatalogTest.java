@@ -4,11 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.client.MergepoolClient;
+import io.mergepool.client.TenantChanges;
 import io.mergepool.common.ErrorCode;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StaleCatalogTest {
     @Test
@@ -27,6 +33,55 @@ class StaleCatalogTest {
                     })
                     .hasMessageContaining("AccessDenied")
                     .hasMessageNotContaining("30 s");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void dropWaitsForNodeThatHasNotReadIt(boolean isDrained, @TempDir Path directory) throws Exception {
+        try (TestGroup group = new TestGroup(directory)) {
+            StorageNode owner = group.startNode("a");
+            String token = group.createTenant("shop");
+            MergepoolClient client = group.connect(owner, token);
+            client.execute("CREATE TABLE t (id INT PRIMARY KEY) WITH (shard_count = 1)");
+            MergepoolClient staleClient = group.connect(group.startNode("b"), token);
+            if (isDrained) {
+                group.drainNode("b");
+            }
+
+            StoreGate gate = group.holdRequests("b"::equals, "get", "/catalog");
+            CompletableFuture<Void> drop =
+                    CompletableFuture.runAsync(() -> client.execute("DROP TABLE t"), Thread::startVirtualThread);
+            try {
+                assertThatThrownBy(() -> drop.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+            } finally {
+                gate.release().complete(null);
+            }
+            drop.join();
+            client.execute("CREATE TABLE t (id BIGINT PRIMARY KEY, amount INT)");
+            client.execute("INSERT INTO t VALUES (5000000000, 7)");
+
+            assertThat(staleClient.queryRows("SELECT count(amount) FROM t WHERE id = 5000000000"))
+                    .containsExactly(List.of(1L));
+        }
+    }
+
+    @Test
+    void drainedNodeRefusesRotatedToken(@TempDir Path directory) throws Exception {
+        try (TestGroup group = new TestGroup(directory)) {
+            group.startNode("a");
+            StorageNode drainedNode = group.startNode("b");
+            group.drainNode("b");
+            String token = group.createTenant("shop");
+            // The node's poll of the catalog could hide a missing notification once.
+            for (int index = 0; index < 5; index++) {
+                MergepoolClient client = group.connect(drainedNode, token);
+                assertThat(client.queryRows("SELECT 1")).hasSize(1);
+
+                token = new TenantChanges(group.getAdmin()).rotateToken("shop");
+
+                TestGroup.assertFails(ErrorCode.UNAUTHENTICATED, () -> client.queryRows("SELECT 1"));
+            }
         }
     }
 

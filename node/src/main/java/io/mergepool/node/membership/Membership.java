@@ -3,7 +3,9 @@ package io.mergepool.node.membership;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.node.catalog.Catalog;
+import io.mergepool.node.catalog.CatalogBarrier;
 import io.mergepool.node.catalog.CatalogSnapshot;
+import io.mergepool.node.catalog.DropConfirmations;
 import io.mergepool.node.routing.Peers;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.GroupCatalog;
@@ -59,12 +61,12 @@ public final class Membership implements AutoCloseable {
     private boolean hasTakeoverReserve;
     private long nextProbeNanos = System.nanoTime();
 
-    public Membership(GroupMember self, Catalog catalog, Peers peers, ShardHost host) {
+    public Membership(GroupMember self, Catalog catalog, Peers peers, ShardHost host, CatalogBarrier barrier) {
         this.self = self;
         this.catalog = catalog;
         this.peers = peers;
         this.host = host;
-        this.reconciler = new ShardReconciler(catalog, peers, host);
+        this.reconciler = new ShardReconciler(catalog, peers, host, new DropConfirmations(barrier));
         this.balancer = new ShardBalancer(self, catalog, peers, host, wakeUps::release);
         this.linkMonitor = new LinkMonitor(peers::sendProbe);
         this.failureMonitor = new FailureMonitor(catalog, peers, host, linkMonitor);

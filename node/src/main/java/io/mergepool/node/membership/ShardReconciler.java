@@ -4,6 +4,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogSnapshot;
+import io.mergepool.node.catalog.DropConfirmations;
 import io.mergepool.node.routing.Peers;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.Manifest;
@@ -25,15 +26,17 @@ final class ShardReconciler {
     private final Catalog catalog;
     private final Peers peers;
     private final ShardHost host;
+    private final DropConfirmations dropConfirmations;
     private final Set<ShardId> busyShards = ConcurrentHashMap.newKeySet();
     private final Set<ShardId> droppedShards = ConcurrentHashMap.newKeySet();
     private final Set<ShardId> failingShards = ConcurrentHashMap.newKeySet();
     private final Set<ShardId> missingShards = new HashSet<>();
 
-    ShardReconciler(Catalog catalog, Peers peers, ShardHost host) {
+    ShardReconciler(Catalog catalog, Peers peers, ShardHost host, DropConfirmations dropConfirmations) {
         this.catalog = catalog;
         this.peers = peers;
         this.host = host;
+        this.dropConfirmations = dropConfirmations;
     }
 
     /** Starts the missing transitions, and returns whether none was missing. One thread calls it. */
@@ -55,7 +58,7 @@ final class ShardReconciler {
                 assignedShards.add(shard);
                 if (table.entry().getIsDropping()) {
                     isReconciled = false;
-                    advanceDrop(table, shard);
+                    advanceDrop(snapshot, table, shard);
                 } else if (!ownedShards.contains(shard)) {
                     // A shard that cannot be opened must not keep the node from becoming ready.
                     if (!failingShards.contains(shard)) {
@@ -82,11 +85,13 @@ final class ShardReconciler {
         return missingShards;
     }
 
-    /** Each owner drops its shards. The owner of shard 0 then removes the table from the catalog. */
-    private void advanceDrop(CatalogSnapshot.Table table, ShardId shard) {
+    /** Each owner drops its shards. The owner of shard 0 then removes the table from the catalog, once every node has read the drop. */
+    private void advanceDrop(CatalogSnapshot snapshot, CatalogSnapshot.Table table, ShardId shard) {
+        boolean mayRemoveTable =
+                shard.getShardIndex() == 0 && dropConfirmations.pollConfirmation(snapshot, shard.getTableId());
         if (!droppedShards.contains(shard)) {
             startTransition(shard, "drop", _ -> host.dropShard(shard).thenRun(() -> droppedShards.add(shard)));
-        } else if (shard.getShardIndex() == 0 && isDropped(table)) {
+        } else if (mayRemoveTable && isDropped(table)) {
             peers.publishUpdate((current, builder) -> builder.clearTables()
                     .addAllTables(current.getMessage().getTablesList().stream()
                             .filter(entry -> entry.getTableId() != shard.getTableId())

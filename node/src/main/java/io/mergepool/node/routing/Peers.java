@@ -88,9 +88,15 @@ public final class Peers implements AutoCloseable {
     }
 
     private CompletableFuture<CatalogSnapshot> notifyMembers(CatalogSnapshot updated) {
-        return Futures.collectResults(updated.getMessage().getMembersList().stream()
-                        .filter(member -> !member.getNodeId().equals(host.getNodeId()))
-                        .map(member -> notifyNode(member.getNodeId(), member.getAddress()))
+        Map<String, String> addressesByNodeId = new TreeMap<>();
+        // A drained node is no member, but serves clients.
+        host.getLiveNodes().forEach(node -> addressesByNodeId.put(node.nodeId(), node.address()));
+        updated.getMessage()
+                .getMembersList()
+                .forEach(member -> addressesByNodeId.put(member.getNodeId(), member.getAddress()));
+        addressesByNodeId.remove(host.getNodeId());
+        return Futures.collectResults(addressesByNodeId.entrySet().stream()
+                        .map(entry -> notifyNode(entry.getKey(), entry.getValue()))
                         .toList())
                 .thenApply(_ -> updated);
     }
