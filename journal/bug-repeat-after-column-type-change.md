@@ -8,6 +8,9 @@ by a `DECIMAL(18, 4)` column of the same name. The repeat revived a deleted row 
 **Fix.** The catalog records the name and type of each dropped or renamed column. `FormerTypeHashes` hashes a column in the
 first type of its name that accepts all of the ingest's values. A table without such a history has the fingerprints that it had.
 
+**Failed attempt.** The first fix did not hash the selected type. Another tester showed that a new request with the `DECIMAL` 1.50 was
+then taken for the repeat of one with the `INT` 150. Every type but a name's first is now part of the hash.
+
 **Rejected.** A hash of the received values would not match the fingerprints in stored ledgers, so every shard would have to look
 up two hashes for each request.
 

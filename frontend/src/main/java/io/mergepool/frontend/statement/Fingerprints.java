@@ -4,6 +4,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.mergepool.common.Identifiers;
 import io.mergepool.format.Column;
+import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.encoding.Bytes;
@@ -79,6 +80,11 @@ public final class Fingerprints {
     static long hashColumnName(String columnName) {
         byte[] name = Identifiers.normalizeName(columnName).getBytes(StandardCharsets.UTF_8);
         return addBytes(SEED, name, 0, name.length);
+    }
+
+    /** Distinguishes values with the same representation, such as INT 150 and DECIMAL 1.50. */
+    static long addType(long columnHash, ColumnType type) {
+        return addWord(addWord(addWord(columnHash, type.kind().getNumber()), type.precision()), type.scale());
     }
 
     /** Returns the hash of a column after {@code rowCount} further rows. */

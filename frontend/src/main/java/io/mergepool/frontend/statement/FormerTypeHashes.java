@@ -1,5 +1,8 @@
 package io.mergepool.frontend.statement;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.Column;
@@ -32,18 +35,24 @@ public final class FormerTypeHashes {
         if (formerColumns.isEmpty()) {
             return;
         }
-        Map<String, Integer> columnIndexes = new HashMap<>();
+        ListMultimap<String, Column> columnsByName =
+                Multimaps.index(formerColumns, former -> Identifiers.normalizeName(former.name()));
         for (int index = 0; index < columns.size(); index++) {
-            columnIndexes.put(Identifiers.normalizeName(columns.get(index).name()), index);
-        }
-        for (Column former : formerColumns) {
-            String name = Identifiers.normalizeName(former.name());
-            Integer index = columnIndexes.get(name);
-            if (index != null && columns.get(index).type().equals(former.type())) {
-                // The current type accepts every valid attempt, so no later one is selected.
-                columnIndexes.remove(name);
-            } else if (index != null) {
-                hashes.put(new Candidate(index, former.type()), Fingerprints.hashColumnName(name));
+            Column column = columns.get(index);
+            List<ColumnType> earlierTypes = columnsByName.get(Identifiers.normalizeName(column.name())).stream()
+                    .map(Column::type)
+                    // The current type accepts every valid attempt, so no later one is selected.
+                    .takeWhile(type -> !type.equals(column.type()))
+                    .toList();
+            if (earlierTypes.isEmpty()) {
+                continue;
+            }
+            long nameHash = Fingerprints.hashColumnName(column.name());
+            for (ColumnType type : Iterables.concat(earlierTypes, List.of(column.type()))) {
+                // The first type's hash is that of a column without former types.
+                hashes.put(
+                        new Candidate(index, type),
+                        type.equals(earlierTypes.getFirst()) ? nameHash : Fingerprints.addType(nameHash, type));
             }
         }
     }
@@ -59,7 +68,7 @@ public final class FormerTypeHashes {
         }
     }
 
-    /** Returns, by column index, the hashes of the columns that a former type accepts. */
+    /** Returns, by column index, the hashes of the columns whose name had another type first. */
     Map<Integer, Long> getColumnHashes() {
         Map<Integer, Long> columnHashes = new HashMap<>();
         hashes.forEach((candidate, hash) -> columnHashes.putIfAbsent(candidate.columnIndex(), hash));
