@@ -12,5 +12,5 @@ still run. An ingest or `INSERT` reads nothing when it is applied, so it continu
 
 **Cost.** Such a statement ends with `PARTLY_APPLIED` and its row count.
 
-**Test.** `NameChangeTest.mutationStopsAfterUsedColumnIsDropped` and
+**Test.** `NameChangeTest.mutationStopsAfterUsedColumnLosesItsName` and
 `RenameFenceTest.awaitsAndRefusesMutationOfDroppedColumnButAcceptsWrite`. Both fail without the fix.

@@ -378,17 +378,22 @@ class NameChangeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"DELETE FROM t WHERE legacy IS NULL", "UPDATE t SET n = legacy"})
-    void mutationStopsAfterUsedColumnIsDropped(String sql) {
+    @CsvSource({
+        "DELETE FROM t WHERE legacy IS NULL, DROP COLUMN legacy",
+        "UPDATE t SET n = legacy, DROP COLUMN legacy",
+        "DELETE FROM t WHERE legacy IS NULL, RENAME COLUMN legacy TO unused",
+        "UPDATE t SET n = legacy, RENAME COLUMN legacy TO unused"
+    })
+    void mutationStopsAfterUsedColumnLosesItsName(String sql, String alteration) {
         first.execute("CREATE TABLE t (k INT PRIMARY KEY, n INT, legacy INT)");
         group.runBeforeNextStatementRecord(() -> {
-            second.execute("ALTER TABLE t DROP COLUMN legacy");
-            second.execute("INSERT INTO t VALUES (1, 7)");
+            second.execute("ALTER TABLE t " + alteration);
+            second.execute("INSERT INTO t (k, n) VALUES (1, 7)");
         });
 
         assertFails(ErrorCode.PARTLY_APPLIED, () -> first.executeWithId("p", 1, sql));
 
-        assertThat(first.queryRows("SELECT * FROM t")).containsExactly(List.of(1, 7));
+        assertThat(first.queryRows("SELECT k, n FROM t")).containsExactly(List.of(1, 7));
     }
 
     @Test

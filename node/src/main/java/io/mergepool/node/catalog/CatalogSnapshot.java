@@ -65,7 +65,8 @@ public final class CatalogSnapshot {
                 String name = columnNames.get(index);
                 if (!Column.isVisibleName(name)
                         || (index < columns.size()
-                                && Identifiers.isSameName(columns.get(index).name(), name))) {
+                                && Identifiers.isSameName(columns.get(index).name(), name))
+                        || isBeingAdded(index)) {
                     continue;
                 }
                 int columnIndex = index;
@@ -103,17 +104,32 @@ public final class CatalogSnapshot {
         }
 
         /**
-         * Returns an error if one of {@code columnNames}, which an UPDATE or DELETE has resolved by index, is dropped. The statement would
-         * read it as NULL in the rows that are written after the drop.
+         * Returns an error if a column has lost its name in {@code columnNames}, which an UPDATE or DELETE has resolved by index. The
+         * statement would read values that are written after the drop or rename, which it must precede.
          */
-        public Optional<MergepoolException> findDroppedColumn(List<String> columnNames) {
+        public Optional<MergepoolException> findLostColumnName(List<String> columnNames) {
             return IntStream.range(0, Math.min(columnNames.size(), entry.getColumnNamesCount()))
                     .filter(index -> Column.isVisibleName(columnNames.get(index))
-                            && entry.getColumnNames(index).isEmpty()
-                            && !entry.getReservedColumnIndexesMap().containsValue(index))
-                    .mapToObj(index -> StaleNameException.createError(
-                            "Column %s of table %s was dropped".formatted(columnNames.get(index), definition.name())))
+                            && !Identifiers.isSameName(entry.getColumnNames(index), columnNames.get(index))
+                            && !isBeingAdded(index)
+                            && !isBeingRenamed(index, columnNames.get(index)))
+                    .mapToObj(index -> StaleNameException.createError("Column %s of table %s was dropped or renamed"
+                            .formatted(columnNames.get(index), definition.name())))
                     .findFirst();
+        }
+
+        /** A sender that has a name for such a column has a newer catalog. */
+        private boolean isBeingAdded(int columnIndex) {
+            return entry.getReservedColumnIndexesMap().containsValue(columnIndex);
+        }
+
+        /** Returns whether the column can have {@code name} in a newer catalog. */
+        private boolean isBeingRenamed(int columnIndex, String name) {
+            ColumnNameReservation reservation =
+                    entry.getColumnNameReservationsMap().get(columnIndex);
+            return reservation != null
+                    && reservation.getIsFenced()
+                    && Identifiers.isSameName(reservation.getName(), name);
         }
 
         /** Returns an error if an attempt has reported how much of the request with {@code requestHash} is applied. */

@@ -39,7 +39,7 @@ public record RenameFence(ShardOwner owner, Catalog catalog, RunningOperations o
                                     || Identifiers.isSameName(table.entry().getPreviousName(), tableName)
                             ? table.findReplacedColumn(columnNames, ColumnNameReservation::getIsFenced)
                                     .or(() -> table.findRequestFence(requestHash))
-                                    .or(() -> isMutation ? table.findDroppedColumn(columnNames) : Optional.empty())
+                                    .or(() -> isMutation ? table.findLostColumnName(columnNames) : Optional.empty())
                             : Optional.of(StaleNameException.createRenamedError(tableName)));
         }
     }

@@ -9,6 +9,7 @@ import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.format.Column;
 import io.mergepool.protocol.BatchPiece;
 import io.mergepool.protocol.CatalogTable;
+import io.mergepool.protocol.ColumnMessage;
 import io.mergepool.protocol.ColumnNameReservation;
 import io.mergepool.protocol.DirectAppend;
 import io.mergepool.protocol.LogRequest;
@@ -19,6 +20,7 @@ import io.mergepool.protocol.ShardOperations;
 import io.mergepool.protocol.ShardResult;
 import io.mergepool.protocol.ShardResults;
 import io.mergepool.protocol.TableAlteration;
+import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.sql.parse.SqlParser;
@@ -201,6 +203,41 @@ class RenameFenceTest {
 
         assertRefused(ErrorCode.PARTLY_APPLIED, mutation);
         assertAccepted(write);
+    }
+
+    @Test
+    void acceptsMutationWhoseSenderHasSeenRenameComplete() {
+        ownerResults.complete(ShardResults.getDefaultInstance());
+        ShardOperations mutation = createRequest("live", "k", "old_state", "state").toBuilder()
+                .setOperations(0, ShardOperation.newBuilder().setCheckedMutation(ByteString.EMPTY))
+                .build();
+        updateEntry(entry -> entry.addAllColumnNames(List.of("k", "old_state", "new_state")));
+        reserveName(false);
+        assertRefused(ErrorCode.PARTLY_APPLIED, mutation);
+
+        reserveName(true);
+
+        assertAccepted(mutation);
+    }
+
+    @Test
+    void acceptsWriteWhoseSenderHasSeenOneOfConcurrentAdditionsComplete() {
+        ownerResults.complete(ShardResults.getDefaultInstance());
+        for (int alterationId : List.of(1, 2)) {
+            TableAlteration addition = TableAlteration.newBuilder()
+                    .setAlterationId(alterationId)
+                    .setNewName("added")
+                    .setIgnoresExisting(true)
+                    .setAddedColumn(
+                            ColumnMessage.newBuilder().setKind(TypeKind.INT).setIsNullable(true))
+                    .build();
+            updateEntry(entry -> {
+                TableAlterations.reserveColumn(entry, addition);
+                TableAlterations.reserveName(catalog.getSnapshot(), entry, addition, true);
+            });
+        }
+
+        assertAccepted(createRequest("live", "k", "state", "new_state", "added"));
     }
 
     @Test
