@@ -103,13 +103,35 @@ final class StoredDirectoryTest {
                     .isEqualTo(createBody("in-log"));
             store.delete(List.of("new")).join();
 
-            assertThat(store.list("").join())
-                    .extracting(ObjectStore.ObjectSummary::key)
-                    .containsExactlyElementsOf(SIZES_BY_KEY.keySet());
-            for (String key : SIZES_BY_KEY.keySet()) {
-                assertThat(ByteBuffer.wrap(store.get(key).join().orElseThrow().body()))
-                        .isEqualTo(createBody(key));
-            }
+            assertHasArchivedObjects(store);
+        }
+    }
+
+    @Test
+    void readsBodiesThatWereNotMountedDuringUpgrade() throws IOException {
+        try (TestCluster cluster = extractArchive(2)) {
+            Path bodyDirectory = cluster.getDataDirectory(0).resolve("bodies");
+            Path volume = Files.move(bodyDirectory, directory.resolve("volume"));
+            cluster.startServer(0);
+            TestCluster.waitUntil("the start has failed", cluster.getFailure(0)::isDone);
+            cluster.stopAll();
+            Files.delete(bodyDirectory);
+            Files.move(volume, bodyDirectory);
+
+            cluster.startServer(0);
+
+            assertThat(cluster.getMetric(0, "replicas")).isPositive();
+            assertHasArchivedObjects(cluster.createClient());
+        }
+    }
+
+    private static void assertHasArchivedObjects(ObjectStore store) {
+        assertThat(store.list("").join())
+                .extracting(ObjectStore.ObjectSummary::key)
+                .containsExactlyElementsOf(SIZES_BY_KEY.keySet());
+        for (String key : SIZES_BY_KEY.keySet()) {
+            assertThat(ByteBuffer.wrap(store.get(key).join().orElseThrow().body()))
+                    .isEqualTo(createBody(key));
         }
     }
 

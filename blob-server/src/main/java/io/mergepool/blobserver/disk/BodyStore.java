@@ -103,7 +103,26 @@ public final class BodyStore implements Closeable {
             offset = replica.fileOffset()
                     + BodyHeader.computeRecordBytes(replica.header().getSizeBytes());
         }
+        if (offset == 0 && hasWrittenHeader(file)) {
+            // The header key may be wrong. A file that is not sealed is neither deleted nor reused.
+            LOG.warn(
+                    "Ignoring a body file without a valid header: file={}. It is damaged, or the identity file belongs"
+                            + " to another directory",
+                    files.getPath(file));
+            return;
+        }
         replicas.sealFile(sharedFile, offset == 0 || !files.getHeaderKey().coversFile(file.number()));
+    }
+
+    /** The first page of a new file is zero until its first record is complete. */
+    private boolean hasWrittenHeader(BodyFile file) throws IOException {
+        ByteBuf page = Chunks.allocateChunk(BodyHeader.LENGTH);
+        try {
+            files.readPages(file, 0, page);
+            return page.forEachByte(value -> value == 0) >= 0;
+        } finally {
+            page.release();
+        }
     }
 
     /** Returns the first record that starts within {@code length} bytes from {@code offset} and ends in the file. */

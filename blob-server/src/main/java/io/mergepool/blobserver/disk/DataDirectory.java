@@ -3,7 +3,6 @@ package io.mergepool.blobserver.disk;
 import static java.util.Objects.requireNonNull;
 
 import io.mergepool.blobserver.BlobServerConfig;
-import io.mergepool.blobserver.disk.BodyFiles.BodyFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -25,6 +24,11 @@ public final class DataDirectory implements Closeable {
     private static final int FORMAT_VERSION = 3;
     /** Differs only in that it has no {@link HeaderKey}. */
     private static final int PREVIOUS_FORMAT_VERSION = 2;
+    /**
+     * Above every body file number of the previous format, which counts from 0. The files that are present at the upgrade
+     * give no such bound, because bodies/ may be mounted or restored later.
+     */
+    private static final long FIRST_FILE_NUMBER_AFTER_UPGRADE = 1_000_000_000_000_000L;
 
     private final FileChannel lockChannel;
     private final HeaderKey headerKey;
@@ -83,15 +87,12 @@ public final class DataDirectory implements Closeable {
                 Files.exists(file) ? Files.readString(file).strip().lines().toList() : List.of();
         String expected = formatIdentity(config, FORMAT_VERSION);
         if (lines.isEmpty() || lines.equals(List.of(formatIdentity(config, PREVIOUS_FORMAT_VERSION)))) {
-            List<BodyFile> bodyFiles = BodyFiles.listFiles(directory.resolve("bodies"));
             BlobServerConfig.checkSetting(
-                    !lines.isEmpty() || bodyFiles.isEmpty(),
+                    !lines.isEmpty()
+                            || BodyFiles.listFiles(directory.resolve("bodies")).isEmpty(),
                     "%s is missing or empty, and the bodies cannot be read without it. Restore it, or replace the disk"
                             .formatted(file));
-            HeaderKey key = HeaderKey.generate(bodyFiles.stream()
-                    .mapToLong(bodyFile -> bodyFile.number() + 1)
-                    .max()
-                    .orElse(0));
+            HeaderKey key = HeaderKey.generate(lines.isEmpty() ? 0 : FIRST_FILE_NUMBER_AFTER_UPGRADE);
             Path temporaryFile =
                     Files.writeString(directory.resolve("identity.new"), expected + "\n" + key.format() + "\n");
             syncPath(temporaryFile);

@@ -246,6 +246,39 @@ public final class BodyStoreTest {
     }
 
     @Test
+    void keepsFilesWhenOpenedWithWrongHeaderKey() throws IOException {
+        HeaderKey originalKey = headerKey;
+        try (BodyStore store = openStore()) {
+            writeBody(store, 100);
+            startWrite(store, 300_000, 300_000, false).join();
+        }
+
+        headerKey = HeaderKey.generate(0);
+        try (BodyStore store = openStore()) {
+            assertThat(store.listBodyIds()).isEmpty();
+            writeBody(store, 101);
+            startWrite(store, 300_001, 300_001, false).join();
+        }
+
+        headerKey = originalKey;
+        try (BodyStore store = openStore()) {
+            List.of(100, 300_000).forEach(sizeBytes -> assertHasBody(store, sizeBytes));
+        }
+    }
+
+    @Test
+    void deletesFilesOfInterruptedUploads() throws IOException {
+        Files.createFile(directory.resolve("0"));
+        Files.write(
+                directory.resolve("1"),
+                Bytes.concat(new byte[BodyHeader.LENGTH], ObjectStoreContract.createBytes(Chunks.PAGE_BYTES)));
+
+        try (BodyStore _ = openStore()) {
+            assertThat(directory).isEmptyDirectory();
+        }
+    }
+
+    @Test
     void findsRecordsAfterDamagedHeader() throws IOException {
         try (BodyStore store = openStore()) {
             List.of(Chunks.MAX_CHUNK_BYTES, 10, 20).forEach(sizeBytes -> writeBody(store, sizeBytes));
