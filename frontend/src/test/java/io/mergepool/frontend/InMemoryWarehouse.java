@@ -212,11 +212,6 @@ final class InMemoryWarehouse implements Warehouse {
     }
 
     @Override
-    public CompletableFuture<Long> readDataVersion(TableDefinition table) {
-        return CompletableFuture.completedFuture((long) writeCount.get());
-    }
-
-    @Override
     public CompletableFuture<OptionalLong> findLastBatchNumber(TableDefinition table, String producerId) {
         throw new UnsupportedOperationException();
     }

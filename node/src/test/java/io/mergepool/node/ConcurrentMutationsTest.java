@@ -105,7 +105,7 @@ class ConcurrentMutationsTest {
         group.holdRequests("", "");
     }
 
-    /** Returns a statement that reads bonuses, and a script that changes that table. */
+    /** Returns a statement that reads bonuses, and a script that alters or replaces that table. */
     static Stream<Arguments> listSourceChanges() {
         String deletion = "DELETE FROM t WHERE NOT EXISTS (SELECT 1 FROM bonuses b WHERE b.amount = t.n)";
         String subquery = "UPDATE t SET n = n + (SELECT amount FROM bonuses b WHERE b.k = t.n)";
@@ -116,10 +116,26 @@ class ConcurrentMutationsTest {
                 Arguments.of(deletion, "ALTER TABLE bonuses RENAME TO old; " + creation),
                 Arguments.of(join, "ALTER TABLE bonuses RENAME TO old; " + creation),
                 Arguments.of(subquery, "DROP TABLE bonuses; " + creation),
-                Arguments.of(subquery, "ALTER TABLE bonuses RENAME amount TO old; ALTER TABLE bonuses ADD amount INT"),
-                Arguments.of(deletion, "INSERT INTO bonuses VALUES (99, 0)"),
-                Arguments.of(join, "UPDATE bonuses SET amount = 2 * amount"),
-                Arguments.of(subquery, "TRUNCATE bonuses"));
+                Arguments.of(subquery, "ALTER TABLE bonuses RENAME amount TO old; ALTER TABLE bonuses ADD amount INT"));
+    }
+
+    @Test
+    void skippedRowIsEvaluatedAfterUnrelatedWriteToSource() {
+        createTable(4);
+        group.runBeforeNextStatementRecord(
+                () -> executeScript("INSERT INTO bonuses VALUES (99, 0); INSERT INTO t VALUES (3, 50)"));
+
+        assertThat(client.executeWithId("p", 1, "UPDATE t SET n = n + amount FROM bonuses b WHERE b.k = t.n"))
+                .isEqualTo(20);
+
+        assertThat(client.queryRows("SELECT k, n FROM t WHERE n <> 1")).containsExactly(List.of(3L, 57));
+    }
+
+    @Test
+    @ExpectedFailure("A skipped row is evaluated on the current rows of the source")
+    void statementDoesNotCombineTwoStatesOfSource() {
+        skippedRowIsNotEvaluatedAfterSourceChange(
+                "UPDATE t SET n = n + amount FROM bonuses b WHERE b.k = t.n", "UPDATE bonuses SET amount = 2 * amount");
     }
 
     private void executeScript(String script) {

@@ -81,9 +81,6 @@ public interface TableChanges {
     CompletableFuture<Map<Integer, ShardOutcome>> findOutcomes(
             TableDefinition table, Set<Integer> shardIndexes, RequestId requestId);
 
-    /** Returns a number that rises with every change of the rows of {@code table}. Queries between two equal results read the same rows. */
-    CompletableFuture<Long> readDataVersion(TableDefinition table);
-
     /** Returns the highest batch number of {@code producerId} that any shard has applied. */
     CompletableFuture<OptionalLong> findLastBatchNumber(TableDefinition table, String producerId);
 }

@@ -141,9 +141,6 @@ public interface ShardHost {
     /** Returns the highest batch number of {@code producerId} that the shard has applied, or -1 if there is none. */
     CompletableFuture<Long> findLastBatchNumber(ShardId shard, String producerId);
 
-    /** Returns a number that rises with every change of the shard's rows, and covers all acknowledged ones. Merges and moves keep it. */
-    CompletableFuture<Long> readDataVersion(ShardId shard);
-
     /** Chooses the log stream into which this node moves its shards. */
     void setPreferredStream(int streamIndex);
 

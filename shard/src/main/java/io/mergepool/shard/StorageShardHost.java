@@ -397,18 +397,6 @@ public final class StorageShardHost implements ShardHost {
     }
 
     @Override
-    public CompletableFuture<Long> readDataVersion(ShardId shard) {
-        return callAfterAcknowledgedWrites(shard, () -> {
-            Manifest manifest = shards.getServingShard(shard).getManifest();
-            try (ShardSnapshot snapshot = acquireSnapshot(shard)) {
-                // The snapshot of a reopened shard lacks the last sequences if their files were dropped.
-                long lastSequence = Math.max(snapshot.getLastSequence(), manifest.getFlushedSequence());
-                return CompletableFuture.completedFuture(lastSequence + manifest.getPartitionDropCount());
-            }
-        });
-    }
-
-    @Override
     public ShardSnapshot acquireSnapshot(ShardId shard) {
         ShardSnapshot snapshot = shards.getServingShard(shard).acquireSnapshot();
         try {

@@ -252,11 +252,6 @@ record SimulatedWarehouse(SimulatedCluster cluster, Coroutine coroutine, Supplie
     }
 
     @Override
-    public CompletableFuture<Long> readDataVersion(TableDefinition table) {
-        throw createUnsupportedError();
-    }
-
-    @Override
     public CompletableFuture<OptionalLong> findLastBatchNumber(TableDefinition table, String producerId) {
         throw createUnsupportedError();
     }

@@ -35,7 +35,7 @@ record RecordEvaluator(
                 // A statement that reads its own table is never evaluated for skipped rows.
                 List<StatementRecord.SourceVersion> versions = mutation.readsOwnTable()
                         ? List.of()
-                        : mutation.sources().readVersions(session);
+                        : mutation.sources().listVersions();
                 StatementRecord.Builder record = evaluateMutation(mutation, prefersAtomic, UnaryOperator.identity());
                 record.getChangesBuilder().addAllSourceVersions(versions);
                 yield record;

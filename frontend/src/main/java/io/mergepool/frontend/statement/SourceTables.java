@@ -16,7 +16,7 @@ import java.util.TreeMap;
 
 /**
  * The other tables that the subqueries and joins of an UPDATE or DELETE read. All evaluations that change rows must read the same
- * state of them, or the statement's result would equal no serial order.
+ * tables and columns, under their current names.
  */
 public record SourceTables(List<TableDefinition> tables) {
     public static final SourceTables NONE = new SourceTables(List.of());
@@ -38,15 +38,12 @@ public record SourceTables(List<TableDefinition> tables) {
         return new SourceTables(List.copyOf(tablesById.values()));
     }
 
-    /** Call before the first evaluation takes its snapshots. */
-    List<SourceVersion> readVersions(Session session) {
+    List<SourceVersion> listVersions() {
         return tables.stream()
                 .map(table -> SourceVersion.newBuilder()
                         .setTableId(table.tableId())
                         .setTableName(table.name())
                         .addAllColumnNames(table.listColumnNames())
-                        .setDataVersion(
-                                session.warehouse().readDataVersion(table).join())
                         .build())
                 .toList();
     }
@@ -57,10 +54,10 @@ public record SourceTables(List<TableDefinition> tables) {
      */
     void checkVersions(Session session, List<SourceVersion> expectedVersions) {
         if (!tables.stream().allMatch(table -> hasCurrentNames(session, table))
-                || !readVersions(session).equals(expectedVersions)) {
+                || !listVersions().equals(expectedVersions)) {
             throw new MergepoolException(
                     ErrorCode.PARTLY_APPLIED,
-                    "a table that it reads has changed since its first evaluation: source_tables="
+                    "a table that it reads was altered or replaced after its first evaluation: source_tables="
                             + tables.stream()
                                     .map(TableDefinition::name)
                                     .sorted()

@@ -224,7 +224,7 @@ public final class UpdateExecution {
 
     /**
      * Commits another evaluation for the rows that {@code record} has skipped, or else the statement's failure. That evaluation
-     * needs the time and the source rows of the first one, and must not see the {@code rowCount} rows that are changed.
+     * needs the time and the source tables of the first one, and must not see the {@code rowCount} rows that are changed.
      */
     private StatementRecord decideSkippedRows(StatementRecord record, long rowCount, SkippedRows skippedRows) {
         if (!skippedRows.hasAllKeys() || hasReachedConflictLimit()) {

@@ -251,7 +251,8 @@ public final class GroupWarehouse implements Warehouse {
     @Override
     public CompletableFuture<Void> dropPartitions(
             TableDefinition table, PartitionRange range, @Nullable RequestId requestId) {
-        List<Integer> shardIndexes = listShardIndexes(table);
+        List<Integer> shardIndexes =
+                IntStream.range(0, table.shardCount()).boxed().toList();
         return runStatementOperation(
                         table,
                         requestId,
@@ -316,30 +317,15 @@ public final class GroupWarehouse implements Warehouse {
     }
 
     @Override
-    public CompletableFuture<Long> readDataVersion(TableDefinition table) {
-        return new OutageTimeout(LEASE_CHECK_INTERVAL, catalog::checkLease)
-                .limitWait(router.executeOperations(
-                        table,
-                        copyOperation(ShardOperation.newBuilder().setReadsDataVersion(true), listShardIndexes(table)),
-                        null))
-                .thenApply(results -> results.values().stream()
-                        .mapToLong(ShardResult::getDataVersion)
-                        .sum());
-    }
-
-    @Override
     public CompletableFuture<OptionalLong> findLastBatchNumber(TableDefinition table, String producerId) {
-        List<Integer> shardIndexes = listShardIndexes(table);
+        List<Integer> shardIndexes =
+                IntStream.range(0, table.shardCount()).boxed().toList();
         return router.executeOperations(
                         table, copyOperation(ShardOperation.newBuilder().setProducerId(producerId), shardIndexes), null)
                 .thenApply(results -> results.values().stream()
                         .mapToLong(ShardResult::getLastBatchNumber)
                         .filter(batchNumber -> batchNumber >= 0)
                         .max());
-    }
-
-    private static List<Integer> listShardIndexes(TableDefinition table) {
-        return IntStream.range(0, table.shardCount()).boxed().toList();
     }
 
     private static List<ShardOperation> copyOperation(ShardOperation.Builder operation, List<Integer> shardIndexes) {

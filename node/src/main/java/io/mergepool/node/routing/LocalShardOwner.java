@@ -106,10 +106,6 @@ public final class LocalShardOwner implements ShardOwner {
                         .thenApply(batchNumber -> ShardResult.newBuilder()
                                 .setLastBatchNumber(batchNumber)
                                 .build());
-            case READS_DATA_VERSION ->
-                host.readDataVersion(shard)
-                        .thenApply(version ->
-                                ShardResult.newBuilder().setDataVersion(version).build());
             case EXTENDED_SCHEMA ->
                 host.extendSchema(shard, TableSchema.fromMessage(operation.getExtendedSchema()))
                         .thenApply(_ -> ShardResult.getDefaultInstance());

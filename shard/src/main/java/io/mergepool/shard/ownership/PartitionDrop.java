@@ -104,8 +104,7 @@ final class PartitionDrop {
                 .setPartitions(range)
                 .setMaxSequence(manifest.getFlushedSequence())
                 .build();
-        Manifest.Builder result =
-                manifest.toBuilder().clearFiles().setPartitionDropCount(manifest.getPartitionDropCount() + 1);
+        Manifest.Builder result = manifest.toBuilder().clearFiles();
         for (FileMetadata file : manifest.getFilesList()) {
             Overlap overlap = isTruncation ? Overlap.ALL : overlaps.getOverlap(file);
             boolean isCovered = file.getDroppedPartitionsList().stream()
