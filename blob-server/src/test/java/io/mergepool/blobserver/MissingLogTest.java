@@ -52,6 +52,10 @@ final class MissingLogTest {
     /** Leaves stopped servers that each hold a body. */
     private void createService(int serverCount) throws IOException {
         cluster = new TestCluster(directory, serverCount).startAll();
+        writeObjectsAndStop(serverCount);
+    }
+
+    private void writeObjectsAndStop(int serverCount) throws IOException {
         for (int index = 0; index < serverCount; index++) {
             cluster.createClient(Duration.ofSeconds(30), index)
                     .put("key-" + index, encodeText("value"))
@@ -126,7 +130,74 @@ final class MissingLogTest {
 
         startAndAssertUnavailable();
 
+        for (int index = 0; index < 2; index++) {
+            MoreFiles.deleteRecursively(
+                    cluster.getDataDirectory(index).resolve("raft"), RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+        assertRecoveryFromLastServer();
+    }
+
+    /** Starts the majority without a log first, so that it has time to form a service or elect a leader. */
+    private void assertRecoveryFromLastServer() throws IOException {
         cluster.isRecoveryGateDisabled = true;
+        cluster.startServer(0);
+        cluster.startServer(1);
+        assertFails(cluster.createClient(ELECTION_PERIOD, 0, 1).list(""), ErrorCode.UNAVAILABLE);
+        startAndAssertObjects(3);
+    }
+
+    /** Like {@link #createService}, but each server also has a snapshot, which precedes the objects. */
+    private void createServiceWithSnapshots() throws IOException {
+        cluster = new TestCluster(directory, 3).startAll();
+        for (int index = 0; index < 3; index++) {
+            cluster.waitForRaftFiles(
+                    index, cluster.createClient(), names -> names.anyMatch(name -> name.matches("snapshot[.0-9_]+")));
+        }
+        writeObjectsAndStop(3);
+    }
+
+    /** Keeps a copy of raft/ for {@link #mountDirectory}. */
+    private void deleteLogSegments(int index) throws IOException {
+        TestCluster.copyDirectory(
+                cluster.getDataDirectory(index).resolve("raft"), directory.resolve("volume-" + index));
+        for (Path file : cluster.listFiles(index, "raft")) {
+            if (file.getFileName().toString().startsWith("log_")) {
+                Files.delete(file);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void electsNoLeaderFromSnapshotsWithoutLogSegments(boolean isDirectoryTrusted) throws IOException {
+        createServiceWithSnapshots();
+        for (int index = 0; index < 3; index++) {
+            deleteLogSegments(index);
+        }
+        cluster.isRecoveryGateDisabled = isDirectoryTrusted;
+
+        startAndAssertUnavailable();
+
+        for (int index = 0; index < 3; index++) {
+            mountDirectory(index, "raft");
+        }
+        startAndAssertObjects(3);
+    }
+
+    @Test
+    void electsRemainingLogInsteadOfSnapshotsIfTrusted() throws IOException {
+        createServiceWithSnapshots();
+        deleteLogSegments(0);
+        deleteLogSegments(1);
+
+        assertRecoveryFromLastServer();
+    }
+
+    @Test
+    void restoresLogSegmentsOfOneServer() throws IOException {
+        createServiceWithSnapshots();
+        deleteLogSegments(0);
+
         startAndAssertObjects(3);
     }
 

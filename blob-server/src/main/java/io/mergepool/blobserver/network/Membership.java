@@ -88,7 +88,9 @@ public final class Membership implements Closeable {
 
     private void updateIdentity() {
         List<ServiceIdentity> reports = List.copyOf(reportsByName.values());
-        int requiredServerCount = isRecoveryGateDisabled && isPending(identity)
+        // Empty directories alone would form a new service, which excludes a remaining server that has the only log.
+        boolean hasExistingService = !reports.stream().allMatch(Membership::isPending);
+        int requiredServerCount = isRecoveryGateDisabled && isPending(identity) && hasExistingService
                 ? BlobServerConfig.computeMajority(serverCount)
                 : serverCount;
         if (1 + reports.size() < requiredServerCount) {

@@ -7,12 +7,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 
 /**
  * Prevents an election after a majority of the servers has lost its log. The leader's index could be empty or old, and the
  * servers would delete the bodies that it lacks as orphans.
  *
  * <p>No server accepts a body before a majority has stored an entry, so bodies distinguish this state from a first start.
+ * A snapshot does not count as a log: it is published only after a later entry, which a majority has stored.
  *
  * @param isDirectoryTrusted whether a remaining log may be elected nevertheless
  * @param statusSupplier returns the latest status of this server and of each one that has answered it
@@ -21,22 +23,37 @@ record MissingLogCheck(int serverCount, boolean isDirectoryTrusted, Supplier<Lis
     /** Throws unless this server may vote for the candidate, which may be this server itself. */
     void checkCandidate(RequestVoteRequestProto request) throws IOException {
         Optional<String> problem = findProblem();
-        boolean hasLog = request.getCandidateLastEntry().getTerm() > 0;
-        if (problem.isPresent() && !(isDirectoryTrusted && hasLog)) {
+        TermIndexProto lastEntry = request.getCandidateLastEntry();
+        List<RaftStatus> statusesWithLog =
+                statusSupplier.get().stream().filter(MissingLogCheck::hasLog).toList();
+        boolean hasRemainingLog = statusesWithLog.stream()
+                .anyMatch(status -> status.getLastEntryTerm() == lastEntry.getTerm()
+                        && status.getLastEntryIndex() == lastEntry.getIndex());
+        if (problem.isPresent() && !(isDirectoryTrusted && hasRemainingLog)) {
             throw new IOException(problem.get());
+        }
+        // A trusted directory has no RecoveryGate that would refuse this candidate.
+        if (isDirectoryTrusted
+                && lastEntry.getTerm() <= 0
+                && statusesWithLog.stream().anyMatch(RaftStatus::getHasInitialBodies)) {
+            throw new IOException("The candidate's log is empty, but another server has a log and bodies");
         }
     }
 
+    private static boolean hasLog(RaftStatus status) {
+        return status.getLastEntryIndex() >= 0 && !status.getIsLogMissing();
+    }
+
     Optional<String> findProblem() {
-        List<RaftStatus> statusesWithoutLog = statusSupplier.get().stream()
-                .filter(status -> status.getLastEntryIndex() < 0)
-                .toList();
+        List<RaftStatus> statusesWithoutLog =
+                statusSupplier.get().stream().filter(status -> !hasLog(status)).toList();
         if (statusesWithoutLog.size() < BlobServerConfig.computeMajority(serverCount)
                 || statusesWithoutLog.stream().noneMatch(RaftStatus::getHasInitialBodies)) {
             return Optional.empty();
         }
         return Optional.of(("The Raft log, the only index of the stored bodies, is missing on %d of %d servers."
-                        + " Mount or restore their raft/ directories, or start all on an empty --data-directory")
+                        + " Mount or restore their raft/ directories. If that is impossible, see Operations in"
+                        + " docs/blob-service.md")
                 .formatted(statusesWithoutLog.size(), serverCount));
     }
 }

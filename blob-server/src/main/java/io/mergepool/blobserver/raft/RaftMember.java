@@ -67,6 +67,9 @@ public final class RaftMember implements Closeable {
 
     private final Peers peers;
     private final boolean hasInitialBodies;
+    /** Distinguishes lost segments from a log that Ratis has emptied because it has received a snapshot. */
+    private final boolean hasInitialEntries;
+
     private final MissingLogCheck missingLogCheck;
     /** Null if there are several servers. */
     private final @Nullable CommitIndexFile commitIndexFile;
@@ -139,6 +142,7 @@ public final class RaftMember implements Closeable {
         try {
             server.start();
             division = server.getDivision(GROUP_ID);
+            hasInitialEntries = division.getRaftLog().getLastEntryTermIndex() != null;
             checkLogStart();
             if (commitIndexFile != null) {
                 checkSingleServerLog(commitIndexFile);
@@ -340,6 +344,7 @@ public final class RaftMember implements Closeable {
     public RaftStatus getStatus() {
         // The log is read first: an entry that is purged meanwhile is then in the snapshot.
         TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
+        boolean isLogMissing = lastEntry == null && !hasInitialEntries;
         SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
         if (snapshot != null && (lastEntry == null || snapshot.getTermIndex().compareTo(lastEntry) > 0)) {
             lastEntry = snapshot.getTermIndex();
@@ -349,6 +354,7 @@ public final class RaftMember implements Closeable {
                 .setLastEntryTerm(lastEntry == null ? -1 : lastEntry.getTerm())
                 .setLastEntryIndex(lastEntry == null ? -1 : lastEntry.getIndex())
                 .setHasInitialBodies(hasInitialBodies)
+                .setIsLogMissing(isLogMissing)
                 .setUnresponsiveLeaderName(getLeaderName()
                         .filter(name -> !name.equals(server.getId().toString())
                                 && !peers.getPeer(name).canLead())
