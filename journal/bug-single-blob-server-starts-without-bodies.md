@@ -10,6 +10,6 @@
 
 **Cost:** A single server that has lost all bodies needs an empty directory before a backup can be restored.
 
-**Left:** Several servers have no such check, because each normally fetches its bodies from the others. By the code, they still accept writes if all lack `bodies/`.
+**Several servers** had the same fault if all lacked `bodies/`. One that starts now answers 503 while its index lists bytes and every server reports `has_no_bodies`. It does not exit, because a report can be a heartbeat old. One body on any server passes the check.
 
-**Test:** `MissingLogTest.stopsSingleServerWithLogButWithoutBodies`.
+**Tests:** `MissingLogTest.stopsSingleServerWithLogButWithoutBodies` and `refusesWritesUntilOneServerHasBodies`.

@@ -67,8 +67,7 @@ final class BlobServer implements AutoCloseable {
                 cache.removeBody(id);
                 bodies.releaseBody(id);
             });
-            RaftMember raft = closer.register(
-                    new RaftMember(config, index, peers, !bodies.listBodyIds().isEmpty()));
+            RaftMember raft = closer.register(new RaftMember(config, index, peers, bodies::hasBodies));
             metadata = closer.register(new MetadataService(config, raft, index, peers, registry));
             closer.register(new LeaderFailover(config, raft, peers));
             Replicas replicas = new Replicas(config, bodies, cache, peers);

@@ -263,6 +263,27 @@ final class MissingLogTest {
     }
 
     @Test
+    void refusesWritesUntilOneServerHasBodies() throws IOException {
+        createService(3);
+        for (int index = 0; index < 3; index++) {
+            unmountDirectory(index, "bodies");
+            cluster.startServer(index);
+        }
+        TestCluster.waitUntil("all servers have all entries", () -> cluster.sumMetric("objects") == 9);
+
+        assertFails(
+                cluster.createClient(ELECTION_PERIOD, 0, 1, 2).put("later", encodeText("value")),
+                ErrorCode.UNAVAILABLE);
+
+        // Each body has two replicas, so server 2 can fetch all of its own.
+        for (int index = 0; index < 2; index++) {
+            cluster.stopServer(index);
+            mountDirectory(index, "bodies");
+        }
+        startAndAssertObjects(3);
+    }
+
+    @Test
     void startsSingleServerWithDamagedCommitIndex() throws IOException {
         createService(1);
         Files.write(cluster.getDataDirectory(0).resolve("commit-index"), new byte[] {1}, StandardOpenOption.WRITE);

@@ -287,6 +287,10 @@ public final class BodyStore implements Closeable {
         return replicas.containsBody(id);
     }
 
+    public boolean hasBodies() {
+        return replicas.getReplicaCount() > 0;
+    }
+
     public List<BodyId> listBodyIds() {
         return replicas.listBodyIds();
     }

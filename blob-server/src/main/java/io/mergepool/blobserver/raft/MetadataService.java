@@ -32,6 +32,7 @@ public final class MetadataService implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataService.class);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(20);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration MISSING_BODIES_LOG_INTERVAL = Duration.ofSeconds(5);
     private static final int ATTEMPTS_PER_LOG_MESSAGE = 250;
     private static final MetadataResponse NOT_LEADER =
             MetadataResponse.newBuilder().setOutcome(Outcome.NOT_LEADER).build();
@@ -44,6 +45,7 @@ public final class MetadataService implements Closeable {
     private final Duration leaderTimeout;
     private final ScheduledExecutorService scheduler = Threads.createScheduler("blob-metadata");
     private volatile long catchUpIndex = Long.MAX_VALUE;
+    private volatile boolean hasPassedBodyCheck;
 
     public MetadataService(
             BlobServerConfig config, RaftMember raft, ObjectIndex index, Peers peers, MeterRegistry registry) {
@@ -57,6 +59,11 @@ public final class MetadataService implements Closeable {
         Gauge.builder("mergepool.blob.stored.bytes", index::getStoredBytes).register(registry);
         Gauge.builder("mergepool.blob.is.leader", () -> raft.isLeader() ? 1 : 0).register(registry);
         scheduler.execute(() -> requestCatchUpIndex(1));
+        Threads.scheduleRepeatedly(scheduler, MISSING_BODIES_LOG_INTERVAL, () -> {
+            if (hasAppliedCatchUpIndex() && !isCaughtUp()) {
+                LOG.error("The index lists objects, but no server has a body. Stop all, and mount or restore bodies/");
+            }
+        });
     }
 
     /** This server has caught up once it has applied an entry that it proposed itself after starting. */
@@ -167,8 +174,26 @@ public final class MetadataService implements Closeable {
         return raft.isLeader() && reachesMajority() ? batcher.submitRequest(request) : completedFuture(NOT_LEADER);
     }
 
+    /** Stays false after a start while all servers lack their bodies, because a later mount would hide new writes. */
     public boolean isCaughtUp() {
+        if (!hasAppliedCatchUpIndex()) {
+            return false;
+        }
+        if (!hasPassedBodyCheck && !areBodiesMissingOnAllServers()) {
+            hasPassedBodyCheck = true;
+        }
+        return hasPassedBodyCheck;
+    }
+
+    private boolean hasAppliedCatchUpIndex() {
         return raft.getAppliedIndex() >= catchUpIndex;
+    }
+
+    private boolean areBodiesMissingOnAllServers() {
+        return index.getStoredBytes() > 0
+                && raft.getStatus().getHasNoBodies()
+                && peers.getPeers().stream()
+                        .allMatch(peer -> peer.getLatestStatus().getHasNoBodies());
     }
 
     public boolean isServing() {

@@ -26,6 +26,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
@@ -66,6 +67,7 @@ public final class RaftMember implements Closeable {
     private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(DataDirectory.RAFT_GROUP_UUID);
 
     private final Peers peers;
+    private final BooleanSupplier hasBodies;
     private final boolean hasInitialBodies;
     /** Distinguishes lost segments from a log that Ratis has emptied because it has received a snapshot. */
     private final boolean hasInitialEntries;
@@ -89,11 +91,12 @@ public final class RaftMember implements Closeable {
     private final AtomicLong lastCallId = new AtomicLong();
     private volatile boolean isStarted;
 
-    /** @param hasInitialBodies whether the directory holds bodies from an earlier process */
-    public RaftMember(BlobServerConfig config, ObjectIndex index, Peers peers, boolean hasInitialBodies)
+    /** @param hasBodies returns whether the directory currently holds a body */
+    public RaftMember(BlobServerConfig config, ObjectIndex index, Peers peers, BooleanSupplier hasBodies)
             throws IOException {
         this.peers = peers;
-        this.hasInitialBodies = hasInitialBodies;
+        this.hasBodies = hasBodies;
+        this.hasInitialBodies = hasBodies.getAsBoolean();
         this.uploadTimeout = config.timing().uploadTimeout();
         List<String> names = config.getServerNames();
         commitIndexFile = names.size() == 1 ? new CommitIndexFile(config.dataDirectory()) : null;
@@ -354,6 +357,7 @@ public final class RaftMember implements Closeable {
                 .setLastEntryTerm(lastEntry == null ? -1 : lastEntry.getTerm())
                 .setLastEntryIndex(lastEntry == null ? -1 : lastEntry.getIndex())
                 .setHasInitialBodies(hasInitialBodies)
+                .setHasNoBodies(!hasBodies.getAsBoolean())
                 .setIsLogMissing(isLogMissing)
                 .setUnresponsiveLeaderName(getLeaderName()
                         .filter(name -> !name.equals(server.getId().toString())

@@ -156,7 +156,7 @@ final class RaftRequestHandlerTest {
         Files.createDirectories(directory.resolve("raft"));
         Network network = closer.register(new Network(TlsSettings.DISABLED, 10));
         Peers peers = closer.register(new Peers(config, "secret", network, closer.register(new Membership(config))));
-        return closer.register(new RaftMember(config, new ObjectIndex(_ -> {}), peers, false));
+        return closer.register(new RaftMember(config, new ObjectIndex(_ -> {}), peers, () -> false));
     }
 
     private static boolean isAcknowledged(CompletableFuture<ByteString> reply) throws IOException {
