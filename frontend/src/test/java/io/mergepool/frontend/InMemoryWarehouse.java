@@ -40,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -53,7 +54,7 @@ final class InMemoryWarehouse implements Warehouse {
     final AtomicInteger writeCount = new AtomicInteger();
     volatile BiFunction<TableDefinition, byte[], RowMutation> mutationDecoder;
     volatile MergepoolException writeError;
-    volatile Runnable afterScan = () -> {};
+    volatile Consumer<TableDefinition> afterScan = _ -> {};
 
     /** What {@link #findTable} returns until an operation on it fails, as a node with an old catalog would. */
     volatile TableDefinition staleTable;
@@ -265,7 +266,7 @@ final class InMemoryWarehouse implements Warehouse {
     synchronized RowBatch readRows(TableDefinition table) {
         RowBatch rows = selectRows(table, ScanRequest.getDefaultInstance());
         readCount.incrementAndGet();
-        afterScan.run();
+        afterScan.accept(table);
         return rows;
     }
 

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Every row of table t starts with v = 0, and each scan is followed by a write that increments v in all of them. */
+/** Every row of table t starts with v = 0, and each scan of t is followed by a write that increments v in all of them. */
 class QuerySnapshotTest {
     @AutoClose
     private final SqlServerFixture server = new SqlServerFixture();
@@ -27,7 +27,10 @@ class QuerySnapshotTest {
         }
         TableDefinition table = server.warehouse.findTable("acme", "t").orElseThrow();
         AtomicLong version = new AtomicLong();
-        server.warehouse.afterScan = () -> {
+        server.warehouse.afterScan = scannedTable -> {
+            if (scannedTable.tableId() != table.tableId()) {
+                return;
+            }
             RowBatchBuilder rows = new RowBatchBuilder(table.schema().getColumnTypes());
             rows.appendValues(List.of(1L, version.incrementAndGet()), false);
             rows.appendValues(List.of(2L, version.get()), false);

@@ -177,8 +177,8 @@ class UpdateExecutionTest {
 
     @Test
     void guardIsNotEvaluatedForRowThatNoLongerMatches() throws Exception {
-        server.warehouse.afterScan = () -> {
-            server.warehouse.afterScan = () -> {};
+        server.warehouse.afterScan = _ -> {
+            server.warehouse.afterScan = _ -> {};
             executeUpdate("INSERT INTO t (k, n) VALUES (1, 50)", null);
         };
 

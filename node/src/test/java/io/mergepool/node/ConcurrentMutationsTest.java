@@ -12,6 +12,7 @@ import io.mergepool.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -171,7 +172,6 @@ class ConcurrentMutationsTest {
     }
 
     @Test
-    @ExpectedFailure("An owner applies the result of a subquery to the current version of each row")
     void subqueryResultDoesNotApplyToRowWrittenAfterSourceChange() {
         createTable(1);
         group.runBeforeNextStatementRecord(
@@ -180,6 +180,128 @@ class ConcurrentMutationsTest {
         client.executeWithId("p", 1, "DELETE FROM t WHERE n NOT IN (SELECT amount FROM bonuses)");
 
         assertThat(client.queryRows("SELECT k, n FROM t")).containsExactly(List.of(3L, 50));
+    }
+
+    /** Only row 20 has no bonus. Row 3 is changed and row 99 is inserted meanwhile, each after its bonus. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DELETE FROM t WHERE n NOT IN (SELECT k FROM bonuses)
+            DELETE FROM t WHERE k NOT IN (SELECT k FROM bonuses)
+            DELETE FROM t WHERE n > (SELECT max(k) FROM bonuses)
+            DELETE FROM t WHERE k NOT IN (SELECT k FROM t WHERE n <> 70)
+            UPDATE t SET n = -1 WHERE n NOT IN (SELECT k FROM bonuses)
+            UPDATE t SET n = -1 WHERE n > ALL (SELECT k FROM bonuses)
+            UPDATE t SET n = -1 WHERE k NOT IN (SELECT k FROM bonuses)
+            UPDATE t SET n = CASE WHEN n IN (SELECT k FROM bonuses) THEN n END WHERE k >= 20
+            UPDATE t SET n = least(n, (SELECT max(k) FROM bonuses)) WHERE n > 0
+            """)
+    void changesOnlyRowsThatMatchedInSnapshot(String sql) {
+        createTable(4);
+        client.execute("INSERT INTO t VALUES (20, 70)");
+        group.runBeforeNextStatementRecord(
+                () -> executeScript("INSERT INTO bonuses VALUES (99, 1); INSERT INTO t VALUES (3, 99), (99, 99)"));
+
+        for (int attemptIndex = 0; attemptIndex < 2; attemptIndex++) {
+            assertThat(client.executeWithId("p", 1, sql)).isEqualTo(1);
+            assertThat(client.queryRows("SELECT k, n FROM t WHERE n > 50 ORDER BY k"))
+                    .containsExactly(List.of(3L, 99), List.of(99L, 99));
+        }
+    }
+
+    @Test
+    @ExpectedFailure("Each node takes its snapshots at its own time")
+    void rowInsertedBetweenSnapshotsOfTwoNodesIsNotDeleted() throws Exception {
+        group.startNode("b");
+        executeScript("CREATE TABLE customers (id INT PRIMARY KEY) WITH (shard_count = 3); "
+                + "CREATE TABLE orders (id INT PRIMARY KEY) WITH (shard_count = 4); "
+                + "CREATE TABLE blocked (id INT PRIMARY KEY) WITH (shard_count = 1)");
+        // A statement that reads its own table does not first wait for the versions of its sources.
+        String sql = """
+                DELETE FROM orders WHERE id NOT IN (
+                  SELECT id FROM customers UNION ALL SELECT id FROM blocked UNION ALL SELECT id FROM orders WHERE id < 0)""";
+        // Nothing signals that the other node has taken its snapshots, so each iteration gives it more time.
+        for (int delayMillis = 200; delayMillis < 10_000; delayMillis *= 2) {
+            executeScript("DELETE FROM customers; INSERT INTO blocked VALUES (-1); " + sql);
+            // The owner of blocked takes no snapshot for the statement until the TRUNCATE ends.
+            StoreGate gate = group.holdRequests("putIfMatch", "manifest");
+            CompletableFuture<Long> truncation = startStatement("TRUNCATE blocked");
+            gate.arrival().join();
+            CompletableFuture<Long> deletion = startStatement(sql);
+            Thread.sleep(delayMillis);
+
+            client.execute("INSERT INTO customers VALUES " + formatRows("(%d)"));
+            client.execute("INSERT INTO orders VALUES " + formatRows("(%d)"));
+            gate.release().complete(null);
+            truncation.join();
+
+            assertThat(deletion.join()).isZero();
+        }
+    }
+
+    private CompletableFuture<Long> startStatement(String sql) {
+        return CompletableFuture.supplyAsync(() -> client.execute(sql), Thread::startVirtualThread);
+    }
+
+    @Test
+    void updateWithoutMatchInSnapshotChangesNothing() {
+        createTable(4);
+        group.runBeforeNextStatementRecord(
+                () -> executeScript("INSERT INTO bonuses VALUES (99, 1); INSERT INTO t VALUES (99, 99)"));
+
+        assertThat(client.executeWithId("p", 1, "UPDATE t SET n = -1 WHERE n NOT IN (SELECT k FROM bonuses)")).isZero();
+
+        assertThat(client.queryRows("SELECT k, n FROM t WHERE n <> 0")).containsExactly(List.of(99L, 99));
+    }
+
+    /** Row 3 still matches after the concurrent write, and row 4 does not. The subquery's table changes too. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            n IN (SELECT k FROM bonuses)
+            n IN (SELECT k FROM t)
+            (k, n) NOT IN (SELECT k, 70 FROM t)
+            n < ANY (SELECT k FROM t) AND n < (SELECT k + 10 FROM t LIMIT 1)
+            n < (SELECT count(*) FROM t)
+            """)
+    void incrementRechecksCurrentVersionWithoutConflict(String condition) {
+        createTable(4);
+        group.runBeforeNextStatementRecord(
+                () -> executeScript("INSERT INTO bonuses VALUES (99, 1); INSERT INTO t VALUES (3, 5), (4, 70)"));
+
+        assertThat(client.executeWithId("p", 1, "UPDATE t SET n = n + 1 WHERE " + condition)).isEqualTo(19);
+
+        assertThat(client.queryRows("SELECT k, n FROM t WHERE n <> 1 ORDER BY k"))
+                .containsExactly(List.of(3L, 6), List.of(4L, 70));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            k = (SELECT min(k) FROM t WHERE n = 0) AND n = 0
+            k IN (SELECT k FROM t WHERE n = 0 ORDER BY k LIMIT 1) AND n = 0
+            (k, n) IN (SELECT k, n FROM t WHERE n = 0 ORDER BY k LIMIT 1)
+            """)
+    void concurrentClaimsAreExclusive(String condition) {
+        createTable(4);
+        group.runBeforeNextStatementRecord(() -> client.execute("UPDATE t SET n = 2 WHERE " + condition));
+
+        assertThat(client.executeWithId("p", 1, "UPDATE t SET n = 1 WHERE " + condition)).isZero();
+
+        assertThat(client.queryRows("SELECT k, n FROM t WHERE n <> 0")).containsExactly(List.of(0L, 2));
+    }
+
+    /** The keys need several parts. The larger subquery exceeds the limit of results that become constants. */
+    @ParameterizedTest
+    @CsvSource({"1000", "30000"})
+    void updateWithSubqueryChangesEachMatchOnce(int excludedRowCount) {
+        createTable(4);
+        client.execute("""
+                INSERT INTO t SELECT i, i
+                FROM (SELECT a.k + 20 * b.k + 400 * c.k + 8000 * d.k AS i FROM t a, t b, t c, t d) numbers""");
+
+        assertThat(client.execute("UPDATE t SET n = n + 1 WHERE n NOT IN (SELECT k FROM t WHERE k < %d)".formatted(excludedRowCount)))
+                .isEqualTo(160_000 - excludedRowCount);
+
+        assertThat(client.queryRows("SELECT n - k, min(k), max(k) FROM t GROUP BY 1 ORDER BY 1"))
+                .containsExactly(List.of(0L, 0L, excludedRowCount - 1L), List.of(1L, (long) excludedRowCount, 159_999L));
     }
 
     @Test

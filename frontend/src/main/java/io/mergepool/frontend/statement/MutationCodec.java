@@ -41,23 +41,27 @@ public final class MutationCodec {
     /** @param rows distinct keys, each followed by its arguments for {@code precondition} and {@code change} */
     static MutationMessage.Entry encodeKeyedChange(
             TableSchema schema, Expression precondition, RowChange change, RowBatch rows) {
+        MutationMessage.Entry.Builder entry = createEntry(precondition, change).addAllKeys(encodeKeys(schema, rows));
+        List<ColumnVector> arguments = rows.columns()
+                .subList(schema.keyColumnIndexes().size(), rows.columns().size());
+        if (!arguments.isEmpty()) {
+            entry.setArguments(encodeRows(new RowBatch(rows.rowCount(), arguments, null)));
+        }
+        return entry.build();
+    }
+
+    /** @param rows start with the key columns */
+    static List<ByteString> encodeKeys(TableSchema schema, RowBatch rows) {
         List<Integer> keyIndexes = schema.keyColumnIndexes();
         // The codec reads only the key columns.
         List<ColumnVector> tableColumns = IntStream.range(0, schema.columns().size())
                 .mapToObj(index -> rows.columns().get(Math.max(0, keyIndexes.indexOf(index))))
                 .toList();
         BytesVector keys = new KeyCodec(schema).encodeKeys(new RowBatch(rows.rowCount(), tableColumns, null));
-        MutationMessage.Entry.Builder entry = createEntry(precondition, change);
-        for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
-            entry.addKeys(ByteString.copyFrom(
-                    keys.data(), keys.getStart(rowIndex), keys.getEnd(rowIndex) - keys.getStart(rowIndex)));
-        }
-        List<ColumnVector> arguments =
-                rows.columns().subList(keyIndexes.size(), rows.columns().size());
-        if (!arguments.isEmpty()) {
-            entry.setArguments(encodeRows(new RowBatch(rows.rowCount(), arguments, null)));
-        }
-        return entry.build();
+        return IntStream.range(0, rows.rowCount())
+                .mapToObj(rowIndex -> ByteString.copyFrom(
+                        keys.data(), keys.getStart(rowIndex), keys.getEnd(rowIndex) - keys.getStart(rowIndex)))
+                .toList();
     }
 
     static ByteString encodeRows(RowBatch rows) {

@@ -25,7 +25,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans an UPDATE or DELETE that reads other rows for each of its own. A query selects the keys and computes what depends
+ * Plans an UPDATE or DELETE that reads other rows. A query selects the keys and computes what depends
  * on other rows. The owner computes the rest from the current row, so {@code SET n = n + (...)} loses no concurrent update.
  */
 final class KeyedMutationPlanner {

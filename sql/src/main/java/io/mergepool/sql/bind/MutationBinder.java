@@ -4,17 +4,18 @@ import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 import static io.mergepool.query.value.SqlErrors.createUnsupported;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.Column;
+import io.mergepool.format.ColumnType;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.ColumnReference;
 import io.mergepool.query.expression.Expression.Constant;
 import io.mergepool.query.expression.Expressions;
 import io.mergepool.query.expression.ScalarFunction;
+import io.mergepool.query.plan.AggregateCall;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.plan.RowChange;
 import io.mergepool.query.value.ColumnNames;
@@ -34,11 +35,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Plans an UPDATE or DELETE as a function of one row, into which the results of uncorrelated subqueries go as constants. */
+/**
+ * Plans an UPDATE or DELETE as a function of one row. If it reads other rows, the same query selects the keys that it may change,
+ * so that what it has read never applies to a row that did not match then.
+ */
 final class MutationBinder {
     private final BindContext context;
     private final StatementSyntax.Mutation syntax;
@@ -94,19 +97,24 @@ final class MutationBinder {
                     || placeholders.stream()
                             .anyMatch(placeholder ->
                                     hasScan(getSubquery(placeholder).relation()));
-            Supplier<StatementPlan.KeyedMutation> keyedPlanner =
-                    Suppliers.memoize(() -> new KeyedMutationPlanner(context, table, scan.relation(), usedColumns)
-                            .planMutation(simplifyChange(first, Map.of()), joinedTables, readsOwnTable));
-            if (joinedTables != null || placeholders.stream().anyMatch(this::isCorrelated)) {
-                return keyedPlanner.get();
+            RowChange change = simplifyChange(first, Map.of());
+            StatementPlan.KeyedMutation keyedMutation = new KeyedMutationPlanner(
+                            context, table, scan.relation(), usedColumns)
+                    .planMutation(change, joinedTables, readsOwnTable);
+            if (joinedTables != null
+                    || placeholders.stream().anyMatch(this::isCorrelated)
+                    || columnIndexes.isEmpty()
+                    || keyedMutation.precondition().equals(Expression.TRUE)) {
+                return keyedMutation;
             }
-            PlanNode subqueryPlan = planSubqueries(placeholders);
-            usedColumns.addScannedColumns(subqueryPlan);
+            // Concurrent UPDATEs would invalidate each other's preconditions. With whole results, the owners need none.
+            PlanNode rowPlan = planResultsAndKeys(placeholders, change.condition());
+            usedColumns.addScannedColumns(rowPlan);
             return new StatementPlan.SubqueryMutation(
                     usedColumns.hideUnusedColumns(),
-                    subqueryPlan,
+                    rowPlan,
                     rows -> substituteResults(first, placeholders, rows),
-                    keyedPlanner,
+                    keyedMutation,
                     readsOwnTable);
         }
         RowChange simplified = simplifyChange(first, Map.of());
@@ -173,28 +181,55 @@ final class MutationBinder {
         return Expressions.replaceColumns(expression, column -> results.getOrDefault(column, column));
     }
 
-    /** Each row has the index of its subquery, then the columns of all subqueries, of which the others are NULL. */
-    private PlanNode planSubqueries(List<ColumnReference> placeholders) {
-        List<Relation> inputs = new ArrayList<>();
-        List<List<ColumnReference>> inputColumns = new ArrayList<>();
+    /** Returns the {@link StatementPlan.SubqueryMutation#rowPlan} for the rows that satisfy {@code condition}. */
+    private PlanNode planResultsAndKeys(List<ColumnReference> placeholders, Expression condition) {
+        placeholders.forEach(context.subqueries::makeRepeatable);
+        Relation union = uniteSubqueries(placeholders);
+        Relation results = context.allocator.createShared(
+                new Relation.Order(union, List.of(), 0, StatementPlan.SubqueryMutation.MAX_RESULT_ROW_COUNT + 1),
+                union.getColumns());
+        ColumnReference rowCount = context.allocator.createColumn(ColumnType.BIGINT);
+        Relation count = new Relation.Aggregate(
+                results, List.of(), List.of(Aggregation.createCall(AggregateCall.Kind.COUNT, null)), List.of(rowCount));
+        RelationBuilder matches = new RelationBuilder(context, scan.relation());
+        matches.addFilter(condition);
+        List<ColumnReference> keyColumns = table.schema().keyColumnIndexes().stream()
+                .map(scan.relation().getColumns()::get)
+                .toList();
+        Relation rows = createTaggedUnion(
+                List.of(results, count, matches.getRelation()),
+                List.of(results.getColumns(), List.of(rowCount), keyColumns));
+        return context.createPlan(rows, List.copyOf(rows.getColumns()));
+    }
+
+    private Relation uniteSubqueries(List<ColumnReference> placeholders) {
+        List<Relation> relations = new ArrayList<>();
         for (ColumnReference placeholder : placeholders) {
             Relation relation = getSubquery(placeholder).relation();
+            boolean hasDuplicates = !getColumns(placeholder).isEmpty() && !Relations.hasAtMostOneRow(relation);
+            relations.add(hasDuplicates ? Relations.createDistinct(relation, getColumns(placeholder)) : relation);
+        }
+        return createTaggedUnion(
+                relations, placeholders.stream().map(this::getColumns).toList());
+    }
 
+    /** Each row has the index of its relation, then the {@code columns} of all relations, of which the others' are NULL. */
+    private Relation createTaggedUnion(List<Relation> relations, List<List<ColumnReference>> columns) {
+        List<Relation> inputs = new ArrayList<>();
+        List<List<ColumnReference>> inputColumns = new ArrayList<>();
+        for (Relation relation : relations) {
             List<Expression> outputs = new ArrayList<>(List.of(Calls.createBigint(inputs.size())));
-            for (ColumnReference other : placeholders) {
-                getColumns(other)
-                        .forEach(column ->
-                                outputs.add(other.equals(placeholder) ? column : new Constant(null, column.type())));
+            for (int index = 0; index < columns.size(); index++) {
+                for (ColumnReference column : columns.get(index)) {
+                    outputs.add(index == inputs.size() ? column : new Constant(null, column.type()));
+                }
             }
             context.countNodes(outputs.size());
-            boolean hasDuplicates = !getColumns(placeholder).isEmpty() && !Relations.hasAtMostOneRow(relation);
-            RelationBuilder builder = new RelationBuilder(
-                    context, hasDuplicates ? Relations.createDistinct(relation, getColumns(placeholder)) : relation);
+            RelationBuilder builder = new RelationBuilder(context, relation);
             inputColumns.add(builder.toColumns(outputs));
             inputs.add(builder.getRelation());
         }
-        List<ColumnReference> columns = context.allocator.createColumns(inputColumns.getFirst());
-        return context.createPlan(new Relation.Union(inputs, inputColumns, columns), List.copyOf(columns));
+        return new Relation.Union(inputs, inputColumns, context.allocator.createColumns(inputColumns.getFirst()));
     }
 
     private RowChange substituteResults(

@@ -36,20 +36,28 @@ public sealed interface StatementPlan {
     record Mutation(TableDefinition table, Iterable<RowChange> changes) implements StatementPlan {}
 
     /**
-     * An UPDATE or DELETE whose subqueries are all uncorrelated.
+     * An UPDATE whose rows a query selects, and whose owners need the whole results of its uncorrelated subqueries to evaluate
+     * it for a newer version of such a row.
      *
-     * @param subqueryPlan computes all subqueries at once, so that they share their snapshots
-     * @param changeFactory takes the rows of {@code subqueryPlan}
-     * @param fallback plans the same statement for the case that those rows are too many or cannot be computed
+     * @param rowPlan returns three kinds of rows in any order, from the same snapshots: the results of the subqueries, of which
+     *     it omits any after {@link #MAX_RESULT_ROW_COUNT} + 1, their count, and the matching keys. A row has its kind's tag,
+     *     then the columns of all three kinds
+     * @param changeFactory takes the results, each of which starts with the index of its subquery
+     * @param fallback the same statement for the case that the results are too large or cannot be computed
      * @param readsOwnTable whether a subquery reads {@code table}
      */
     record SubqueryMutation(
             TableDefinition table,
-            PlanNode subqueryPlan,
+            PlanNode rowPlan,
             Function<List<@Nullable Object[]>, RowChange> changeFactory,
-            Supplier<KeyedMutation> fallback,
+            KeyedMutation fallback,
             boolean readsOwnTable)
-            implements StatementPlan {}
+            implements StatementPlan {
+        public static final long RESULT_TAG = 0;
+        public static final long COUNT_TAG = 1;
+        public static final long KEY_TAG = 2;
+        public static final int MAX_RESULT_ROW_COUNT = 25_000;
+    }
 
     /**
      * An UPDATE or DELETE whose rows a query selects.

@@ -76,9 +76,9 @@ class PlanSizeTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"> ALL", "= ALL", "<= ANY", "<> ANY"})
-    void quantifiedComparisonOfDeleteKeepsOnlyExtremeValues(String comparison) {
+    void quantifiedComparisonOfUpdateKeepsOnlyExtremeValues(String comparison) {
         StatementPlan.SubqueryMutation mutation = (StatementPlan.SubqueryMutation)
-                planStatement("DELETE FROM notes WHERE id %s (SELECT x FROM links)".formatted(comparison));
+                planStatement("UPDATE wide SET c1 = 0 WHERE c1 %s (SELECT x FROM links)".formatted(comparison));
         List<Object[]> rows = LongStream.range(0, 20_000)
                 .mapToObj(value -> new Object[] {0L, value})
                 .toList();
