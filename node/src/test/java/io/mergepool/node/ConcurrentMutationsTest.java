@@ -248,7 +248,8 @@ class ConcurrentMutationsTest {
         group.runBeforeNextStatementRecord(
                 () -> executeScript("INSERT INTO bonuses VALUES (99, 1); INSERT INTO t VALUES (99, 99)"));
 
-        assertThat(client.executeWithId("p", 1, "UPDATE t SET n = -1 WHERE n NOT IN (SELECT k FROM bonuses)")).isZero();
+        assertThat(client.executeWithId("p", 1, "UPDATE t SET n = -1 WHERE n NOT IN (SELECT k FROM bonuses)"))
+                .isZero();
 
         assertThat(client.queryRows("SELECT k, n FROM t WHERE n <> 0")).containsExactly(List.of(99L, 99));
     }
@@ -267,7 +268,8 @@ class ConcurrentMutationsTest {
         group.runBeforeNextStatementRecord(
                 () -> executeScript("INSERT INTO bonuses VALUES (99, 1); INSERT INTO t VALUES (3, 5), (4, 70)"));
 
-        assertThat(client.executeWithId("p", 1, "UPDATE t SET n = n + 1 WHERE " + condition)).isEqualTo(19);
+        assertThat(client.executeWithId("p", 1, "UPDATE t SET n = n + 1 WHERE " + condition))
+                .isEqualTo(19);
 
         assertThat(client.queryRows("SELECT k, n FROM t WHERE n <> 1 ORDER BY k"))
                 .containsExactly(List.of(3L, 6), List.of(4L, 70));
@@ -283,7 +285,8 @@ class ConcurrentMutationsTest {
         createTable(4);
         group.runBeforeNextStatementRecord(() -> client.execute("UPDATE t SET n = 2 WHERE " + condition));
 
-        assertThat(client.executeWithId("p", 1, "UPDATE t SET n = 1 WHERE " + condition)).isZero();
+        assertThat(client.executeWithId("p", 1, "UPDATE t SET n = 1 WHERE " + condition))
+                .isZero();
 
         assertThat(client.queryRows("SELECT k, n FROM t WHERE n <> 0")).containsExactly(List.of(0L, 2));
     }
@@ -297,11 +300,13 @@ class ConcurrentMutationsTest {
                 INSERT INTO t SELECT i, i
                 FROM (SELECT a.k + 20 * b.k + 400 * c.k + 8000 * d.k AS i FROM t a, t b, t c, t d) numbers""");
 
-        assertThat(client.execute("UPDATE t SET n = n + 1 WHERE n NOT IN (SELECT k FROM t WHERE k < %d)".formatted(excludedRowCount)))
+        assertThat(client.execute("UPDATE t SET n = n + 1 WHERE n NOT IN (SELECT k FROM t WHERE k < %d)"
+                        .formatted(excludedRowCount)))
                 .isEqualTo(160_000 - excludedRowCount);
 
         assertThat(client.queryRows("SELECT n - k, min(k), max(k) FROM t GROUP BY 1 ORDER BY 1"))
-                .containsExactly(List.of(0L, 0L, excludedRowCount - 1L), List.of(1L, (long) excludedRowCount, 159_999L));
+                .containsExactly(
+                        List.of(0L, 0L, excludedRowCount - 1L), List.of(1L, (long) excludedRowCount, 159_999L));
     }
 
     @Test
