@@ -4,15 +4,19 @@ import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
+import io.mergepool.storage.scan.RowMutation;
 import io.mergepool.store.TransferClass;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
@@ -35,8 +39,7 @@ class FullStoreTest {
     @Test
     void refusesSmallWriteAndNeedsOnlyControlObjectsForTakeoverAndDrop() {
         script.upsertRows(1, 1);
-        script.cluster.bucket.setFaultScript(
-                request -> request.smallUploadClass() == TransferClass.CONTROL ? Fault.NONE : Fault.REFUSE);
+        acceptOnlyControlObjects();
 
         CompletableFuture<Void> write =
                 script.owner.host.write(SHARD, BatchCodec.encode(script.createUpserts(1, 1)), null);
@@ -50,6 +53,53 @@ class FullStoreTest {
         assertThat(script.queryRows()).isEqualTo(script.expectedRows);
         script.simulator.waitForResult(script.owner.host.dropShard(SHARD));
         assertThat(script.getManifest().getIsDropped()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stopsLoggingForStatementsThatChangeNoRow(boolean isInvalid) {
+        script.upsertRows(1, 1);
+        script.compactFully();
+        RowMutation mutation = script.cluster.table.createMutation(_ -> isInvalid, _ -> {
+            throw new MergepoolException(ErrorCode.INVALID_ARGUMENT, "The value overflows");
+        });
+        acceptOnlyControlObjects();
+        repeatMutation(mutation);
+        List<String> earlierSlotKeys = listSlotKeys();
+
+        repeatMutation(mutation);
+
+        assertThat(listSlotKeys()).isSubsetOf(earlierSlotKeys);
+        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
+        script.cluster.bucket.releaseHeldRequests();
+        script.waitUntil(() -> script.owner.host.findOpenStream(SHARD).isPresent());
+        script.upsertRows(2, 2);
+        script.verifyRows();
+    }
+
+    @Test
+    void learnsRefusalFromLeaderOnAnotherNodeAndStillTruncates() {
+        script.upsertRows(1, 1);
+        script.compactFully();
+        script.createShard(SHARD.toBuilder().setTableId(2).build(), "tenant");
+        script.simulator.waitForResult(script.owner.host.releaseShard(SHARD));
+        script.acquireOnNewNode("second");
+        RowMutation mutation = script.cluster.table.createMutation(_ -> false, Optional::of);
+        acceptOnlyControlObjects();
+        repeatMutation(mutation);
+        script.simulator.waitForResult(script.owner.host.releaseShard(SHARD));
+        script.acquireOnNewNode("third");
+        repeatMutation(mutation);
+        List<String> earlierSlotKeys = listSlotKeys();
+
+        repeatMutation(mutation);
+
+        assertThat(listSlotKeys()).isSubsetOf(earlierSlotKeys);
+        assertThatThrownBy(() -> script.simulator.waitForResult(script.owner.host.mutate(SHARD, mutation, false, null)))
+                .hasMessageContaining("The object store refuses writes");
+        script.cluster.bucket.removeListener(script.cluster.bucketChecker);
+        assertThat(tryTruncate()).isNull();
+        assertThat(script.queryRows()).isEmpty();
     }
 
     @Test
@@ -164,6 +214,23 @@ class FullStoreTest {
     private void refuseObjectsOutsideReserve() {
         script.cluster.bucket.setFaultScript(
                 request -> request.newObjectBytes() > TransferClass.MAX_CONTROL_BYTES ? Fault.REFUSE : Fault.NONE);
+    }
+
+    private void acceptOnlyControlObjects() {
+        script.cluster.bucket.setFaultScript(
+                request -> request.smallUploadClass() == TransferClass.CONTROL ? Fault.NONE : Fault.REFUSE);
+    }
+
+    private List<String> listSlotKeys() {
+        return script.cluster.bucket.listKeys("").stream().filter(key -> key.contains("/slots/")).toList();
+    }
+
+    /** The interval exceeds the delay after which a shard is reopened. */
+    private void repeatMutation(RowMutation mutation) {
+        for (int index = 0; index < 30; index++) {
+            script.waitUntil(script.owner.host.mutate(SHARD, mutation, false, null)::isDone);
+            script.simulator.advanceTime(Duration.ofSeconds(1));
+        }
     }
 
     private void refuseDeltaFiles() {

@@ -207,12 +207,19 @@ public final class ShardLog {
         lastCloseNanos = context.loop.getNanoTime();
     }
 
+    /** Returns the cause while the store refuses the writes of this node or of the stream's leader. */
+    public Optional<String> findStoreRefusal() {
+        return context.store.findRefusal().or(follower::findStoreRefusal);
+    }
+
+    /** The shard stays closed while the store is full, or each statement would log CLOSE and OPEN in the store's reserve. */
     void reopenIfDue() {
         if (closing != null
                 && closeCount == 0
                 && subscriber.acceptsDirectAppends()
                 && !isSuspended
-                && context.hasElapsed(lastCloseNanos, REOPEN_DELAY)) {
+                && context.hasElapsed(lastCloseNanos, REOPEN_DELAY)
+                && findStoreRefusal().isEmpty()) {
             closing = null;
             var _ = appendControl(LogEntry.Kind.OPEN);
         }

@@ -34,6 +34,7 @@ final class SlotPipeline {
         LogSlot content = LogSlot.getDefaultInstance();
         long sizeBytes;
         long rowCount;
+        boolean mayUseReserve = true;
         /** For a slot with a checkpoint: the lowest slot that a leader who recovers from it may read. */
         long neededSlot;
 
@@ -130,7 +131,7 @@ final class SlotPipeline {
         Slot oldest = sentSlots.peek();
         return oldest != null
                         && term.hasElapsed(oldest.sendNanos, timeoutCount)
-                        && (oldest.rowCount > 0 || oldest.encodedBytes > TransferClass.MAX_CONTROL_BYTES)
+                        && (!oldest.mayUseReserve || oldest.encodedBytes > TransferClass.MAX_CONTROL_BYTES)
                 ? OptionalInt.of((int) Math.min(oldest.encodedBytes, TARGET_SLOT_BYTES))
                 : OptionalInt.empty();
     }
@@ -145,8 +146,20 @@ final class SlotPipeline {
         long sizeBytes = entry.getRows().size() + ENTRY_OVERHEAD_BYTES;
         openSlot.sizeBytes += sizeBytes;
         openSlot.rowCount += entry.getRowCount();
+        openSlot.mayUseReserve &= mayUseReserve(entry);
         uncommittedBytes += sizeBytes;
         hasUntrimmableEntries = true;
+    }
+
+    /**
+     * Claims and changes of stream need a full store's reserve. The slot of any other {@code entry} is refused, which tells the
+     * leader that the store is full. Entries without rows that owners send before they learn of that may then use the reserve.
+     */
+    private boolean mayUseReserve(LogEntry entry) {
+        return entry.getRowCount() == 0
+                && (entry.getAppendNumber() == 1
+                        || entry.getKind() == LogEntry.Kind.CLOSE
+                        || term.findRefusal().isPresent());
     }
 
     /** Runs {@code handler} once every entry added so far is committed. */
@@ -280,7 +293,7 @@ final class SlotPipeline {
         slot.encodedBytes = body.length;
         sentSlots.add(slot);
         double load = SlotBudget.computeLoad(body.length, slot.rowCount, slot.commitHandlers.size());
-        TransferClass smallUploadClass = slot.rowCount > 0 ? TransferClass.CRITICAL : TransferClass.CONTROL;
+        TransferClass smallUploadClass = slot.mayUseReserve ? TransferClass.CONTROL : TransferClass.CRITICAL;
         slot.sendNanos = term.loop.getNanoTime();
         term.handleResultUnordered(
                 uploader.uploadSlot(term.getStream().getObjectKeys(slot.number), body, load, smallUploadClass),

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +44,7 @@ final class StreamFollower {
     private long committedEndSlot;
     private long leaderStoredBytes;
     private long byteOffset;
+    private String storeRefusal = "";
 
     StreamFollower(HostContext context, StreamLeaders leaders, int streamIndex) {
         this.context = context;
@@ -53,6 +55,7 @@ final class StreamFollower {
 
     void addShard(ShardLog shard) {
         if (shards.isEmpty()) {
+            storeRefusal = "";
             connection.findLeader(true);
         }
         shards.add(shard);
@@ -69,6 +72,11 @@ final class StreamFollower {
 
     long getByteOffset() {
         return byteOffset;
+    }
+
+    /** Returns the {@code store_refusal} of the last fetch response. */
+    Optional<String> findStoreRefusal() {
+        return storeRefusal.isEmpty() ? Optional.empty() : Optional.of(storeRefusal);
     }
 
     double computeRetentionFraction(LogPosition position) {
@@ -155,6 +163,7 @@ final class StreamFollower {
         }
         byteOffset += Math.max(0, response.getStoredBytes() - leaderStoredBytes);
         leaderStoredBytes = response.getStoredBytes();
+        storeRefusal = response.getStoreRefusal();
         ListMultimap<ShardId, LogSection> sections = Multimaps.index(response.getSectionsList(), LogSection::getShard);
         for (int index = 0; index < shardFetches.size(); index++) {
             ShardFetch fetch = shardFetches.get(index);

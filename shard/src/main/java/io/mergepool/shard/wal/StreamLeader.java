@@ -196,6 +196,7 @@ final class StreamLeader {
                     .complete(serving.delivery()
                             .answerFetch(request.getFetch())
                             .setStoredBytes(serving.pipeline().getStoredBytes())
+                            .setStoreRefusal(term.findRefusal().orElse(""))
                             .build());
         }
     }

@@ -92,8 +92,8 @@ public final class ShardWriter {
             completion.completeExceptionally(context.createNotOwnerError(shard.getId()));
             return true;
         }
-        Optional<MergepoolException> refusal = context.store
-                .findRefusal()
+        Optional<MergepoolException> refusal = shard.getLog()
+                .findStoreRefusal()
                 .map(cause ->
                         new MergepoolException(ErrorCode.UNAVAILABLE, "The object store refuses writes: " + cause))
                 .or(() -> shard.getBacklog().findRefusal(rowCount, expandedBytes));
