@@ -17,6 +17,11 @@ import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.TestTable.Row;
 import io.mergepool.storage.scan.RowMutation;
 import java.time.Duration;
+import com.google.protobuf.ByteString;
+import io.mergepool.protocol.LogEntry;
+import io.mergepool.protocol.Manifest;
+import io.mergepool.protocol.ProducerState;
+import io.mergepool.shard.ledger.SkippedKeyCache;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -127,6 +132,49 @@ class MutationConflictTest {
                 .doesNotHaveDuplicates();
         assertThat(List.of(outcomes.getLast(), repeated))
                 .allMatch(outcome -> outcome.changedRowCount() == 40 && outcome.skippedRowCount() == 20);
+    }
+
+    @Test
+    void returnsSkippedKeysOfStatementThatAddedColumnInterrupts() {
+        ScriptedCluster script = new ScriptedCluster(BOUND, TABLE);
+        script.upsertRows(1, 1);
+        script.simulator.waitForResult(script.owner.host.mutate(SHARD, new Replacement(0, 0), false, null));
+        script.cluster.bucket.setFaultScript(
+                request -> request.key().contains("/slots/") ? SimulatedBucket.Fault.HOLD : SimulatedBucket.Fault.NONE);
+        CompletableFuture<RequestOutcome> statement = skipRow(script, TABLE, 1);
+        script.simulator.advanceTime(Duration.ofMillis(200));
+        TestTable extendedTable = TABLE.addColumn();
+
+        CompletableFuture<Void> extension = script.owner.host.extendSchema(SHARD, extendedTable.schema());
+        script.waitUntil(statement::isCompletedExceptionally);
+        script.cluster.bucket.releaseHeldRequests();
+        script.simulator.waitForResult(extension);
+        RequestOutcome repeated = script.simulator.waitForResult(skipRow(script, extendedTable, 1));
+
+        assertThat(repeated.skippedRowCount()).isOne();
+        assertThat(repeated.skippedKeys()).hasSize(1);
+    }
+
+    @Test
+    void returnsNoSkippedKeyOfEntryThatWasNeverLogged() {
+        ScriptedCluster script = new ScriptedCluster(BOUND, TABLE);
+        Manifest manifest = script.getManifest();
+        Manifest laterManifest = manifest.toBuilder().setEpoch(manifest.getEpoch() + 2).build();
+        ProducerState request = ProducerState.newBuilder().setRequestHash(1).setSkippedRowCount(1).build();
+        SkippedKeyCache cache = new SkippedKeyCache();
+        cache.addKeys(manifest, 1, request, List.of(ByteString.copyFromUtf8("key")));
+
+        // Another owner has logged the request with the same counts.
+        cache.restoreKeys(laterManifest, LogEntry.newBuilder().setAttachment(2).setProducer(request).build());
+
+        assertThat(cache.getKeys(laterManifest, request)).isEmpty();
+    }
+
+    private static CompletableFuture<RequestOutcome> skipRow(ScriptedCluster script, TestTable table, long skippedId) {
+        RowMutation mutation = table.createMutation(id -> id == skippedId, _ -> {
+            throw new RowMutation.StaleRowException();
+        });
+        return script.owner.host.mutate(SHARD, mutation, true, createRequestId("p", 1));
     }
 
     @Test

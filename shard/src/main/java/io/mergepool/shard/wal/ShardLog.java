@@ -122,6 +122,10 @@ public final class ShardLog {
         return id;
     }
 
+    public long getCurrentAttachment() {
+        return attachment;
+    }
+
     boolean hasAttachment(long expectedAttachment) {
         return !isDetached && attachment == expectedAttachment;
     }

@@ -210,6 +210,7 @@ public final class LogApplier implements ShardLog.Subscriber {
             ledger.recordRequest(entry.getProducer());
         } else if (entry.hasProducer() && !shard.getLog().isOwnEntry(entry)) {
             ledger.recordRequest(entry.getProducer());
+            context.skippedKeys.restoreKeys(shard.getManifest(), entry);
         }
         delivery.newEntries.add(entry);
         return true;
