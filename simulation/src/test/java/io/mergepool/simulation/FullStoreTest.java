@@ -222,7 +222,9 @@ class FullStoreTest {
     }
 
     private List<String> listSlotKeys() {
-        return script.cluster.bucket.listKeys("").stream().filter(key -> key.contains("/slots/")).toList();
+        return script.cluster.bucket.listKeys("").stream()
+                .filter(key -> key.contains("/slots/"))
+                .toList();
     }
 
     /** The interval exceeds the delay after which a shard is reopened. */

@@ -4,24 +4,24 @@ import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static io.mergepool.simulation.ScriptedCluster.createRequestId;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.protocol.LogEntry;
+import io.mergepool.protocol.Manifest;
+import io.mergepool.protocol.ProducerState;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.protocol.SchemaMessage;
 import io.mergepool.shard.ledger.RequestConfiguration;
 import io.mergepool.shard.ledger.RequestOutcome;
+import io.mergepool.shard.ledger.SkippedKeyCache;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.TestTable.Row;
 import io.mergepool.storage.scan.RowMutation;
 import java.time.Duration;
-import com.google.protobuf.ByteString;
-import io.mergepool.protocol.LogEntry;
-import io.mergepool.protocol.Manifest;
-import io.mergepool.protocol.ProducerState;
-import io.mergepool.shard.ledger.SkippedKeyCache;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -159,13 +159,19 @@ class MutationConflictTest {
     void returnsNoSkippedKeyOfEntryThatWasNeverLogged() {
         ScriptedCluster script = new ScriptedCluster(BOUND, TABLE);
         Manifest manifest = script.getManifest();
-        Manifest laterManifest = manifest.toBuilder().setEpoch(manifest.getEpoch() + 2).build();
-        ProducerState request = ProducerState.newBuilder().setRequestHash(1).setSkippedRowCount(1).build();
+        Manifest laterManifest =
+                manifest.toBuilder().setEpoch(manifest.getEpoch() + 2).build();
+        ProducerState request = ProducerState.newBuilder()
+                .setRequestHash(1)
+                .setSkippedRowCount(1)
+                .build();
         SkippedKeyCache cache = new SkippedKeyCache();
         cache.addKeys(manifest, 1, request, List.of(ByteString.copyFromUtf8("key")));
 
         // Another owner has logged the request with the same counts.
-        cache.restoreKeys(laterManifest, LogEntry.newBuilder().setAttachment(2).setProducer(request).build());
+        cache.restoreKeys(
+                laterManifest,
+                LogEntry.newBuilder().setAttachment(2).setProducer(request).build());
 
         assertThat(cache.getKeys(laterManifest, request)).isEmpty();
     }

@@ -485,7 +485,8 @@ public final class MutationSequencer {
         ShardWriter.Write write = ShardWriter.Write.createWrite(changes.encodedRows(), request, true);
         HostContext.forwardOutcome(write.completion().thenApply(_ -> outcome), statement.completion);
         if (admitWrite(write) && request != null) {
-            context.skippedKeys.addKeys(shard.getManifest(), shard.getLog().getCurrentAttachment(), request, changes.skippedKeys());
+            context.skippedKeys.addKeys(
+                    shard.getManifest(), shard.getLog().getCurrentAttachment(), request, changes.skippedKeys());
         }
     }
 
