@@ -416,6 +416,23 @@ class JdbcDriverTest {
         assertThat(connection.getMetaData().storesUpperCaseIdentifiers()).isFalse();
     }
 
+    @Test
+    void describesColumnsOfEmptyMetadataResults() throws SQLException {
+        try (ResultSet tables = connection.getMetaData().getTables(null, null, "absent", null);
+                ResultSet columns = connection.getMetaData().getColumns(null, null, "absent", null);
+                ResultSet keys = connection.getMetaData().getPrimaryKeys(null, null, "absent");
+                ResultSet importedKeys = connection.getMetaData().getImportedKeys(null, null, "absent");
+                ResultSet schemas = connection.getMetaData().getSchemas(null, "absent")) {
+            List<Integer> columnCounts = new ArrayList<>();
+            for (ResultSet result : List.of(tables, columns, keys, importedKeys, schemas)) {
+                columnCounts.add(result.getMetaData().getColumnCount());
+                assertThat(result.next()).isFalse();
+            }
+            assertThat(columnCounts).containsExactly(10, 24, 6, 14, 2);
+            assertThat(tables.findColumn("TABLE_NAME")).isEqualTo(3);
+        }
+    }
+
     private List<String> listColumnNames(String pattern) throws SQLException {
         List<String> names = new ArrayList<>();
         try (ResultSet columns = connection.getMetaData().getColumns(null, null, "p", pattern)) {

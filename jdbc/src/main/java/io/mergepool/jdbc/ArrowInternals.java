@@ -2,6 +2,7 @@ package io.mergepool.jdbc;
 
 import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -16,6 +17,7 @@ import org.apache.arrow.driver.jdbc.client.CloseableEndpointStreamPair;
 import org.apache.arrow.driver.jdbc.shaded.org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.driver.jdbc.shaded.org.apache.calcite.avatica.Meta;
 import org.apache.arrow.driver.jdbc.utils.FlightEndpointDataQueue;
+import org.apache.arrow.driver.jdbc.utils.VectorSchemaRootTransformer;
 
 /** The non-public members of the Arrow driver that this one uses. Another version of it may lack them. */
 final class ArrowInternals {
@@ -23,6 +25,7 @@ final class ArrowInternals {
     private static final Field ANNOUNCED_SCHEMA_FIELD;
     private static final Field STREAM_QUEUE_FIELD;
     private static final Field OPEN_STREAMS_FIELD;
+    private static final Field TRANSFORMER_FIELD;
     private static final Method LOAD_BATCH_METHOD;
     private static final Method GET_FLIGHT_STATEMENT_METHOD;
 
@@ -32,6 +35,7 @@ final class ArrowInternals {
             ANNOUNCED_SCHEMA_FIELD = ArrowFlightJdbcFlightStreamResultSet.class.getDeclaredField("schema");
             STREAM_QUEUE_FIELD = ArrowFlightJdbcFlightStreamResultSet.class.getDeclaredField("flightEndpointDataQueue");
             OPEN_STREAMS_FIELD = FlightEndpointDataQueue.class.getDeclaredField("endpointsToClose");
+            TRANSFORMER_FIELD = ArrowFlightJdbcFlightStreamResultSet.class.getDeclaredField("transformer");
             LOAD_BATCH_METHOD = ArrowFlightJdbcVectorSchemaRootResultSet.class.getDeclaredMethod(
                     "populateData", VectorSchemaRoot.class);
             GET_FLIGHT_STATEMENT_METHOD =
@@ -42,6 +46,7 @@ final class ArrowInternals {
                         ANNOUNCED_SCHEMA_FIELD,
                         STREAM_QUEUE_FIELD,
                         OPEN_STREAMS_FIELD,
+                        TRANSFORMER_FIELD,
                         LOAD_BATCH_METHOD,
                         GET_FLIGHT_STATEMENT_METHOD
                     },
@@ -68,6 +73,14 @@ final class ArrowInternals {
             // The Arrow driver skips a stream without rows, but keeps it open. A node sends one stream for a result.
             for (Object stream : (Set<?>) OPEN_STREAMS_FIELD.get(queue)) {
                 batch = ((CloseableEndpointStreamPair) stream).getStream().getRoot();
+            }
+            // A DatabaseMetaData result converts the columns of Flight SQL to those of JDBC.
+            if (batch != null && TRANSFORMER_FIELD.get(result) instanceof VectorSchemaRootTransformer transformer) {
+                try {
+                    batch = transformer.transform(batch, null);
+                } catch (Exception error) {
+                    throw new InvocationTargetException(error);
+                }
             }
         }
         if (batch != null) {

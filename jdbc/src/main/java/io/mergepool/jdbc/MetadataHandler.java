@@ -9,6 +9,7 @@ import java.sql.Statement;
 import java.util.Locale;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import org.apache.arrow.driver.jdbc.ArrowFlightJdbcFlightStreamResultSet;
 import org.jspecify.annotations.Nullable;
 
 /** The Arrow driver's DatabaseMetaData, with the answers corrected that do not hold for Mergepool. */
@@ -62,10 +63,13 @@ final class MetadataHandler extends ProxyHandler<DatabaseMetaData> {
     private @Nullable Object callArrowMetadata(
             Method method, Object[] arguments, @Nullable Predicate<String> columnFilter) throws SQLException {
         Execution execution = new Execution();
-        Object value = arrowConnection.runCall(
-                execution,
-                0,
-                () -> method.invoke(arrowConnection.getConnection().getMetaData(), arguments));
+        Object value = arrowConnection.runCall(execution, 0, () -> {
+            Object result = method.invoke(arrowConnection.getConnection().getMetaData(), arguments);
+            if (result instanceof ArrowFlightJdbcFlightStreamResultSet rows) {
+                ArrowInternals.useStreamSchema(rows);
+            }
+            return result;
+        });
         return value instanceof ResultSet rows ? new RowsHandler(rows, execution, columnFilter).getProxy() : value;
     }
 
