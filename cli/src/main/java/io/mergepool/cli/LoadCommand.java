@@ -60,6 +60,9 @@ final class LoadCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        if (producerId != null) {
+            ProducerIds.checkProducerId(producerId);
+        }
         long startNanos = System.nanoTime();
         long rowCount;
         Thread interruptReporter =
@@ -97,8 +100,7 @@ final class LoadCommand implements Callable<Integer> {
         for (long batchNumber = 1; rows.loadNextBatch(); batchNumber++) {
             int batchRowCount = rows.getBatch().getRowCount();
             if (producerId != null && batchNumber == 1 && batchRowCount < rows.getRowCount()) {
-                batchProducerId =
-                        ProducerIds.selectProducerId(client, tableName, producerId, rows.computeContentHash());
+                batchProducerId = ProducerIds.deriveProducerId(producerId, rows.computeContentHash());
             }
             partialOutcome =
                     "The first %d of %d rows were loaded, and some of the next %d may have been. Loading the file again is safe."

@@ -175,6 +175,7 @@ class UserCommandsTest {
     }
 
     @Test
+    @ExpectedFailure("0.2.0 sent several batches under the value of --producer-id itself, not under a derived id")
     void recognizesRepeatOfLoadByPreviousRelease() throws IOException {
         String tenantName = cluster.createTenantWithOrders();
         loadAsPreviousRelease(tenantName, writeTwoBatches("new", "2026-11-11,0,shipped,\n"));
@@ -186,7 +187,6 @@ class UserCommandsTest {
     }
 
     @Test
-    @ExpectedFailure("The first rerun after a load by 0.2.0 skips the unchanged batches of an edited file")
     void loadsEditedFileWhollyAfterLoadByPreviousRelease() throws IOException {
         String tenantName = cluster.createTenantWithOrders();
         loadAsPreviousRelease(tenantName, writeTwoBatches("typo", "2026-11-11,0,shipped,\n"));

@@ -5,6 +5,8 @@ public final class ValueLimits {
     public static final int MAX_VALUE_BYTES = 1 << 20;
     public static final int MAX_KEY_VALUE_BYTES = 16 << 10;
 
+    public static final int MAX_PRODUCER_ID_LENGTH = 128;
+
     private ValueLimits() {}
 
     public static int getMaxSizeBytes(boolean isKeyColumn) {

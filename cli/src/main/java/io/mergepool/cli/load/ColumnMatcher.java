@@ -130,6 +130,15 @@ final class ColumnMatcher {
         seenColumns.set(columnIndex);
     }
 
+    void clearMatchedColumns() {
+        matchedColumns.clear();
+    }
+
+    /** Returns how many of the table's columns the file has named so far. */
+    int getMatchedColumnCount() {
+        return matchedColumns.cardinality();
+    }
+
     /** Returns the table's columns that the file has not named so far. */
     List<String> listUnmatchedColumns() {
         return IntStream.range(0, columns.size())

@@ -54,10 +54,14 @@ final class CsvSource implements RowSource {
     private final BitSet quotedFields = new BitSet();
     private final BitSet paddedFields = new BitSet();
     private int @Nullable [] columnIndexes;
+
+    /** The header's fields. Empty with --no-header. */
+    private List<String> headerNames = List.of();
+
     private long lineNumber = 1;
     private RowWidth narrowestRow = new RowWidth(0, Integer.MAX_VALUE);
 
-    /** The widest row that has more fields than the header, and a value that an unquoted delimiter may have shifted. */
+    /** The widest row that has a value that an unquoted delimiter may have shifted. */
     private RowWidth widestRow = new RowWidth(0, 0);
 
     /** Whether an unquoted field has started with a space and a quote, also in a record that then failed to parse. */
@@ -234,6 +238,7 @@ final class CsvSource implements RowSource {
                 index++) {
             if (index < indexes.length
                     ? indexes[index] != ColumnMatcher.NO_COLUMN
+                            || !headerNames.get(index).isBlank()
                     : !record.getField(index).isBlank()) {
                 throw new InvalidInputException("expected %d fields but found %d, in the row that starts with %s"
                         .formatted(
@@ -245,23 +250,25 @@ final class CsvSource implements RowSource {
     }
 
     /**
-     * An unquoted delimiter in a row whose last value is empty looks like a trailing delimiter. Fields beyond {@code
-     * expectedCount} are therefore accepted only if every row has them.
+     * An unquoted delimiter in a row whose last value is empty looks like a trailing delimiter, and a missing
+     * field like the lack of one. All rows must therefore have the same width, whatever the header's {@code expectedCount}.
      */
     private void checkTrailingDelimiters(CsvRecord record, int expectedCount) {
         int fieldCount = record.getFieldCount();
         if (fieldCount < narrowestRow.fieldCount()) {
             narrowestRow = new RowWidth(lineNumber, fieldCount);
         }
-        if (fieldCount > Math.max(expectedCount, widestRow.fieldCount())
+        if (fieldCount > widestRow.fieldCount()
                 && !record.getFields().stream().skip(1).allMatch(String::isBlank)) {
             widestRow = new RowWidth(lineNumber, fieldCount);
-            noteSink.accept("Skipped the empty fields after field " + expectedCount + " of each row.");
+            if (fieldCount > expectedCount) {
+                noteSink.accept("Skipped the empty fields after field " + expectedCount + " of each row.");
+            }
         }
         if (widestRow.fieldCount() > narrowestRow.fieldCount()) {
             lineNumber = widestRow.lineNumber();
             throw new InvalidInputException(
-                    "expected %d fields, as on line %d, but found %d; quote the value that contains the delimiter, or remove the trailing delimiter"
+                    "expected %d fields, as on line %d, but found %d; quote the value that contains the delimiter, add the missing field, or remove the trailing delimiter"
                             .formatted(narrowestRow.fieldCount(), narrowestRow.lineNumber(), widestRow.fieldCount()));
         }
     }
@@ -286,7 +293,8 @@ final class CsvSource implements RowSource {
         if (header.getField(0).isBlank()) {
             noteSink.accept("Skipped the first column, which has no header.");
         }
-        return matcher.matchHeader(header.getFields());
+        headerNames = header.getFields();
+        return matcher.matchHeader(headerNames);
     }
 
     private @Nullable CsvRecord readRecord() {

@@ -108,6 +108,7 @@ public final class FileStager {
             rows.close();
             throw createError(name + ": " + error.getMessage());
         }
+        rows.setAbsentColumnNames(matcher.listUnmatchedColumns());
         if (rows.getRowCount() > 0 && !matcher.listUnmatchedColumns().isEmpty()) {
             notes.add("These columns are not in the file and become NULL: "
                     + String.join(", ", matcher.listUnmatchedColumns()) + ".");
@@ -134,7 +135,7 @@ public final class FileStager {
         try (RowSource source = openSource(file)) {
             RowChunk chunk;
             do {
-                chunk = new RowChunk(source, schema.getFields().size());
+                chunk = new RowChunk(source, matcher);
                 chunk.observeConventions(schema, dateOrder, decimalMark, epochUnit);
                 progressListener.accept(source.getProgress());
             } while (!chunk.isLast() && needsEvidence());
@@ -156,7 +157,7 @@ public final class FileStager {
             boolean isAtEnd = false;
             while (!isAtEnd || !pendingChunks.isEmpty()) {
                 if (!isAtEnd && pendingChunks.size() < 2 * CONVERTER_COUNT) {
-                    RowChunk chunk = new RowChunk(source, schema.getFields().size());
+                    RowChunk chunk = new RowChunk(source, matcher);
                     pendingChunks.add(converters.submit(() -> convertChunk(chunk, allocator)));
                     isAtEnd = chunk.isLast();
                     progressListener.accept(source.getProgress());
@@ -191,6 +192,8 @@ public final class FileStager {
     }
 
     private RowSource openSource(Path file) throws IOException {
+        // Chunk boundaries must not depend on how far an earlier pass has read.
+        matcher.clearMatchedColumns();
         return switch (options.format == null ? detectFormat(file) : options.format) {
             case CSV -> CsvSource.open(file, options, matcher, notes::add);
             case JSONL -> new JsonSource(file, options, matcher);

@@ -2,38 +2,30 @@ package io.mergepool.cli.load;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
-import io.mergepool.client.MergepoolClient;
-import io.mergepool.common.Identifiers;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.common.ValueLimits;
 import java.nio.charset.StandardCharsets;
-import java.util.OptionalLong;
 
 /**
- * Selects the producer id for a load of several batches. A node recognizes each batch as a repeat by itself. If two
+ * Derives the producer id for a load of several batches. A node recognizes each batch as a repeat by itself. If two
  * versions of a file shared an id, an edited batch would overwrite the rows of a later batch that is skipped.
  */
 public final class ProducerIds {
     private ProducerIds() {}
 
-    /** Returns the same id for each run with {@code producerId} and {@code contentHash}, and another for other content. */
-    public static String selectProducerId(
-            MergepoolClient client, String tableName, String producerId, HashCode contentHash) {
-        String markerId = "load-"
-                + Hashing.sha256()
-                        .hashString(producerId + "\0" + Identifiers.normalizeName(tableName), StandardCharsets.UTF_8);
-        // Positive, so that it is a valid batch number.
-        long contentNumber = (contentHash.asLong() >>> 2) + 1;
-        String contentId = markerId + "-" + contentNumber;
-        if (client.findLastBatchNumber(producerId, tableName).isEmpty()
-                || client.findLastBatchNumber(contentId, tableName).isPresent()) {
-            return contentId;
+    /** Applies a node's check to {@code producerId}, because the node may receive only the derived id. */
+    public static void checkProducerId(String producerId) {
+        if (producerId.isEmpty() || producerId.length() > ValueLimits.MAX_PRODUCER_ID_LENGTH) {
+            throw new MergepoolException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "--producer-id must have 1 to %d characters, but has %d"
+                            .formatted(ValueLimits.MAX_PRODUCER_ID_LENGTH, producerId.length()));
         }
-        // Release 0.2.0 sent producerId itself, so this may be the repeat of its load. Only the first content may use
-        // that id. A statement that changes no row records the content as the batch number of markerId.
-        OptionalLong firstContentNumber = client.findLastBatchNumber(markerId, tableName);
-        if (firstContentNumber.isEmpty()) {
-            client.executeWithId(
-                    markerId, contentNumber, "DELETE FROM \"" + tableName.replace("\"", "\"\"") + "\" WHERE FALSE");
-        }
-        return firstContentNumber.orElse(contentNumber) == contentNumber ? producerId : contentId;
+    }
+
+    /** The table is no part of the result, because a node keeps the ids of ingests per table, also across a rename. */
+    public static String deriveProducerId(String producerId, HashCode contentHash) {
+        return "load-" + Hashing.sha256().hashString(contentHash + producerId, StandardCharsets.UTF_8);
     }
 }

@@ -20,25 +20,29 @@ import org.jspecify.annotations.Nullable;
 
 /** Consecutive rows as the file spells them. One thread reads them and another converts them to their columns' types. */
 final class RowChunk {
+    private static final int MAX_ROW_COUNT = 512;
     private static final int MAX_VALUE_COUNT = 32_768;
     private static final int MAX_CHARACTER_COUNT = 1 << 19;
 
     private final RowSource source;
     private final List<@Nullable Object[]> rows = new ArrayList<>();
-    private final long[] positions;
+    private final long[] positions = new long[MAX_ROW_COUNT];
     private boolean isLast;
     // The defect that ended the reading. It is reported only if the rows before it convert.
     private @Nullable InvalidInputException readError;
     private int rowIndex;
     private String columnName = "";
 
-    RowChunk(RowSource source, int columnCount) throws IOException {
+    /** Reads the next rows of {@code source}. Their number does not depend on the columns that the file lacks. */
+    RowChunk(RowSource source, ColumnMatcher matcher) throws IOException {
         this.source = source;
-        this.positions = new long[Math.ceilDiv(MAX_VALUE_COUNT, columnCount)];
         long characterCount = 0;
         try {
-            while (!isLast && rows.size() < positions.length && characterCount < MAX_CHARACTER_COUNT) {
-                @Nullable Object[] values = new Object[columnCount];
+            while (!isLast
+                    && rows.size() < MAX_ROW_COUNT
+                    && rows.size() * matcher.getMatchedColumnCount() < MAX_VALUE_COUNT
+                    && characterCount < MAX_CHARACTER_COUNT) {
+                @Nullable Object[] values = new Object[matcher.getColumnCount()];
                 isLast = !source.readRow(values);
                 if (!isLast) {
                     positions[rows.size()] = source.getPosition();

@@ -1,9 +1,9 @@
 package io.mergepool.cli.load;
 
-import com.google.common.hash.Funnels;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import io.mergepool.common.Identifiers;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,6 +12,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import org.apache.arrow.memory.ArrowBuf;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorLoader;
@@ -24,13 +28,22 @@ import org.apache.arrow.vector.ipc.message.MessageSerializer;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.apache.arrow.vector.util.VectorSchemaRootAppender;
 
-/** Checked rows in a temporary file. Small chunks are all written first, and then read in order as large batches. */
+/**
+ * Checked rows in a temporary file. Small chunks are all written first, and then read in order as large batches. The
+ * content hash and the batch limits cover only the input file's columns, so that a rerun after ADD COLUMN is a repeat.
+ */
 public final class StagedRows implements AutoCloseable {
     private static final int MAX_BATCH_ROW_COUNT = 100_000;
     private static final long MAX_BATCH_BYTES = 8 << 20;
 
     /** A node counts 8 bytes for a value, even if that takes one bit in Arrow. */
     private static final long MAX_BATCH_VALUE_COUNT = MAX_BATCH_BYTES / Long.BYTES;
+
+    /**
+     * The only limit that covers absent columns, which a node also counts toward its 64 MiB for a request. It applies only
+     * if the file lacks most columns of a wide table.
+     */
+    private static final long MAX_REQUEST_VALUE_COUNT = 4 * MAX_BATCH_VALUE_COUNT;
 
     /** One record batch in Arrow's IPC format. */
     record EncodedChunk(ByteBuffer content, int rowCount) {
@@ -46,6 +59,7 @@ public final class StagedRows implements AutoCloseable {
     private final FileChannel file;
     private final BufferAllocator allocator;
     private final VectorSchemaRoot batch;
+    private Set<String> absentColumnNames = Set.of();
     private long rowCount;
     private long readPosition;
 
@@ -85,30 +99,67 @@ public final class StagedRows implements AutoCloseable {
         rowCount = 0;
     }
 
-    /** Returns a hash of all rows, in order. It does not depend on the column names. */
+    /** @param columnNames the table's columns that the input file lacks */
+    void setAbsentColumnNames(List<String> columnNames) {
+        absentColumnNames = Set.copyOf(columnNames);
+    }
+
+    /** Returns a hash of the names of the input file's columns and of their values, in row order. */
     public HashCode computeContentHash() throws IOException {
         Hasher hasher = Hashing.sha256().newHasher();
-        Channels.newInputStream(file.position(0)).transferTo(Funnels.asOutputStream(hasher));
+        file.position(0);
+        while (file.position() < file.size()) {
+            try (VectorSchemaRoot chunk = VectorSchemaRoot.create(batch.getSchema(), allocator)) {
+                readChunk(chunk);
+                hasher.putInt(chunk.getRowCount());
+                for (FieldVector vector : listInputVectors(chunk)) {
+                    String name = Identifiers.normalizeName(vector.getName());
+                    hasher.putInt(name.length()).putUnencodedChars(name);
+                    for (ArrowBuf buffer : vector.getFieldBuffers()) {
+                        hasher.putBytes(buffer.nioBuffer());
+                    }
+                }
+            }
+        }
         return hasher.hash();
     }
 
     public boolean loadNextBatch() throws IOException {
         batch.getFieldVectors().forEach(FieldVector::reset);
         batch.setRowCount(0);
-        long endPosition = Math.min(file.size(), readPosition + MAX_BATCH_BYTES);
-        long maxRowCount = Math.min(
-                MAX_BATCH_ROW_COUNT,
-                MAX_BATCH_VALUE_COUNT / batch.getFieldVectors().size());
-        while (readPosition < endPosition && batch.getRowCount() < maxRowCount) {
-            try (VectorSchemaRoot chunk = VectorSchemaRoot.create(batch.getSchema(), allocator);
-                    ArrowRecordBatch recordBatch = MessageSerializer.deserializeRecordBatch(
-                            new ReadChannel(file.position(readPosition)), allocator)) {
-                new VectorLoader(chunk).load(recordBatch);
+        long columnCount = batch.getFieldVectors().size();
+        long inputColumnCount = columnCount - absentColumnNames.size();
+        long sizeBytes = 0;
+        file.position(readPosition);
+        while (readPosition < file.size()
+                && sizeBytes < MAX_BATCH_BYTES
+                && batch.getRowCount() < MAX_BATCH_ROW_COUNT
+                && batch.getRowCount() * inputColumnCount < MAX_BATCH_VALUE_COUNT
+                && batch.getRowCount() * columnCount < MAX_REQUEST_VALUE_COUNT) {
+            try (VectorSchemaRoot chunk = VectorSchemaRoot.create(batch.getSchema(), allocator)) {
+                readChunk(chunk);
+                sizeBytes += listInputVectors(chunk).stream()
+                        .mapToLong(FieldVector::getBufferSize)
+                        .sum();
                 VectorSchemaRootAppender.append(false, batch, chunk);
             }
             readPosition = file.position();
         }
         return batch.getRowCount() > 0;
+    }
+
+    private void readChunk(VectorSchemaRoot chunk) throws IOException {
+        try (ArrowRecordBatch recordBatch =
+                MessageSerializer.deserializeRecordBatch(new ReadChannel(file), allocator)) {
+            new VectorLoader(chunk).load(recordBatch);
+        }
+    }
+
+    private List<FieldVector> listInputVectors(VectorSchemaRoot chunk) {
+        return chunk.getFieldVectors().stream()
+                .filter(vector -> !absentColumnNames.contains(vector.getName()))
+                .sorted(Comparator.comparing(FieldVector::getName, String.CASE_INSENSITIVE_ORDER))
+                .toList();
     }
 
     @Override

@@ -206,6 +206,24 @@ class FileStagerTest {
     }
 
     @Test
+    void refusesRowThatLacksIgnoredColumn() {
+        assertThatThrownBy(() -> stageText("order_id,amount,rate,extra\n2,0.2,7\n", "--ignore-extra-columns"))
+                .hasMessageContaining("line 2: expected 4 fields but found 3");
+    }
+
+    @Test
+    void refusesMixedWidthsUnderHeaderWithTrailingDelimiter() throws IOException {
+        String header = "order_id,amount,rate,\n";
+        assertThatThrownBy(() -> stageText(header + "1,10.00,0.1,\n2,0.2,\n"))
+                .hasMessageContaining("line 2: expected 3 fields, as on line 3, but found 4");
+        assertThatThrownBy(() -> stageText(header + "1,10.00,\n2,1,234.50,\n"))
+                .hasMessageContaining("line 3: expected 3 fields, as on line 2, but found 4");
+        assertThat(stageText(header + "1,10.00,0.1\n2,0.2,\n"))
+                .hasSize(2)
+                .isEqualTo(stageText(header + "1,10.00,0.1,\n2,0.2,,\n"));
+    }
+
+    @Test
     void refusesTrailingDelimiterThatOtherRowsLack() throws IOException {
         String header = "order_id,amount,rate\n";
         assertThatThrownBy(() -> stageText(header + "1,10.00,\n2,1,234.50,\n"))
@@ -433,21 +451,29 @@ class FileStagerTest {
                 .hasMessageContaining("line 3: The value of column v has 1048577 bytes");
     }
 
-    @Test
-    void boundsValueCountOfEachBatch() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"200, 12", "1, 36"})
+    void boundsValueCountOfEachBatch(int fileColumnCount, int maxRequestMib) throws IOException {
         int columnCount = 200;
         int rowCount = 50_000;
         Schema schema = new Schema(IntStream.range(0, columnCount)
                 .mapToObj(index -> Field.nullable("c" + index, MinorType.BIT.getType()))
                 .toList());
-        Path file = Files.writeString(directory.resolve("input"), "c0\n" + "1\n".repeat(rowCount));
+        String header = String.join(
+                ",",
+                schema.getFields().stream()
+                        .limit(fileColumnCount)
+                        .map(Field::getName)
+                        .toList());
+        Path file = Files.writeString(
+                directory.resolve("input"), header + ("\n1" + ",".repeat(fileColumnCount - 1)).repeat(rowCount));
         int batchedRowCount = 0;
         try (BufferAllocator allocator = new RootAllocator();
                 StagedRows rows =
                         new FileStager(new InputOptions(), schema, List.of(), _ -> {}).stageFile(file, allocator)) {
             while (rows.loadNextBatch()) {
                 assertThat((long) Long.BYTES * columnCount * rows.getBatch().getRowCount())
-                        .isLessThan(12 << 20);
+                        .isLessThan((long) maxRequestMib << 20);
                 batchedRowCount += rows.getBatch().getRowCount();
             }
         }

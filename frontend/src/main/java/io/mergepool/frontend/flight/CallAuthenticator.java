@@ -16,6 +16,7 @@ import io.mergepool.common.ClientPinger;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.ValueLimits;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.query.TenantAccess;
 import io.mergepool.query.Warehouse;
@@ -30,7 +31,6 @@ public final class CallAuthenticator implements ServerInterceptor {
     static final String PRODUCER_ID = "producer_id";
     static final String BATCH_NUMBER = "batch_number";
 
-    private static final int MAX_PRODUCER_ID_LENGTH = 128;
     private static final Context.Key<Caller> CALLER_KEY = Context.key("mergepool.sql.caller");
     private static final Metadata.Key<String> PRODUCER_ID_KEY =
             Metadata.Key.of(PRODUCER_ID, Metadata.ASCII_STRING_MARSHALLER);
@@ -82,12 +82,12 @@ public final class CallAuthenticator implements ServerInterceptor {
             Long batchNumber = batchText == null ? null : Longs.tryParse(batchText);
             if (producerId == null
                     || producerId.isEmpty()
-                    || producerId.length() > MAX_PRODUCER_ID_LENGTH
+                    || producerId.length() > ValueLimits.MAX_PRODUCER_ID_LENGTH
                     || batchNumber == null
                     || batchNumber < 0) {
                 throw createInvalidArgument(
                         "Expected a producer_id of 1 to %d characters together with a batch_number of 0 or more: producer_id=%s, batch_number=%s"
-                                .formatted(MAX_PRODUCER_ID_LENGTH, producerId, batchText));
+                                .formatted(ValueLimits.MAX_PRODUCER_ID_LENGTH, producerId, batchText));
             }
             return RequestId.newBuilder()
                     .setProducerId(producerId)
