@@ -34,7 +34,7 @@ class LoadRerunTest {
 
     @Test
     void recognizesRepeatOfLoadAfterDropOfAbsentColumn() throws IOException {
-        assertRerunIsSkipped(30, 1, "ALTER TABLE events DROP COLUMN absent0", "events");
+        assertRerunIsSkipped(10, 1, "ALTER TABLE events DROP COLUMN absent0", "events");
     }
 
     @Test

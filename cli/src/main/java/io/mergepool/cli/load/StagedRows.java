@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import org.apache.arrow.memory.ArrowBuf;
 import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.DecimalVector;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorLoader;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -40,10 +41,10 @@ public final class StagedRows implements AutoCloseable {
     private static final long MAX_BATCH_VALUE_COUNT = MAX_BATCH_BYTES / Long.BYTES;
 
     /**
-     * The only limit that covers absent columns, which a node also counts toward its 64 MiB for a request. It applies only
-     * if the file lacks most columns of a wide table.
+     * The only limit that covers absent columns, which also take memory on a node. The margin over MAX_BATCH_VALUE_COUNT
+     * keeps a few of them from changing the batch boundaries.
      */
-    private static final long MAX_REQUEST_VALUE_COUNT = 4 * MAX_BATCH_VALUE_COUNT;
+    private static final long MAX_REQUEST_VALUE_COUNT = MAX_BATCH_VALUE_COUNT * 5 / 4;
 
     /** One record batch in Arrow's IPC format. */
     record EncodedChunk(ByteBuffer content, int rowCount) {
@@ -129,13 +130,17 @@ public final class StagedRows implements AutoCloseable {
         batch.setRowCount(0);
         long columnCount = batch.getFieldVectors().size();
         long inputColumnCount = columnCount - absentColumnNames.size();
+        // A NULL decimal takes 16 bytes in the message, so it counts as two values.
+        long absentDecimalCount = batch.getFieldVectors().stream()
+                .filter(vector -> vector instanceof DecimalVector && absentColumnNames.contains(vector.getName()))
+                .count();
         long sizeBytes = 0;
         file.position(readPosition);
         while (readPosition < file.size()
                 && sizeBytes < MAX_BATCH_BYTES
                 && batch.getRowCount() < MAX_BATCH_ROW_COUNT
                 && batch.getRowCount() * inputColumnCount < MAX_BATCH_VALUE_COUNT
-                && batch.getRowCount() * columnCount < MAX_REQUEST_VALUE_COUNT) {
+                && batch.getRowCount() * (columnCount + absentDecimalCount) < MAX_REQUEST_VALUE_COUNT) {
             try (VectorSchemaRoot chunk = VectorSchemaRoot.create(batch.getSchema(), allocator)) {
                 readChunk(chunk);
                 sizeBytes += listInputVectors(chunk).stream()

@@ -206,6 +206,23 @@ class FileStagerTest {
     }
 
     @Test
+    void boundsMessageSizeWithAbsentDecimalColumns() throws IOException {
+        Schema schema = new Schema(IntStream.range(0, 200)
+                .mapToObj(index -> Field.nullable("c" + index, new ArrowType.Decimal(38, 2, 128)))
+                .toList());
+        Path file = Files.writeString(directory.resolve("input"), "c0\n" + "1\n".repeat(22_000));
+        try (BufferAllocator allocator = new RootAllocator();
+                StagedRows rows =
+                        new FileStager(new InputOptions(), schema, List.of(), _ -> {}).stageFile(file, allocator)) {
+            assertThat(rows.loadNextBatch()).isTrue();
+            assertThat(rows.getBatch().getFieldVectors().stream()
+                            .mapToLong(vector -> vector.getBufferSize())
+                            .sum())
+                    .isLessThan(36 << 20);
+        }
+    }
+
+    @Test
     void refusesRowThatLacksIgnoredColumn() {
         assertThatThrownBy(() -> stageText("order_id,amount,rate,extra\n2,0.2,7\n", "--ignore-extra-columns"))
                 .hasMessageContaining("line 2: expected 4 fields but found 3");
@@ -452,8 +469,8 @@ class FileStagerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"200, 12", "1, 36"})
-    void boundsValueCountOfEachBatch(int fileColumnCount, int maxRequestMib) throws IOException {
+    @CsvSource({"200", "1"})
+    void boundsValueCountOfEachBatch(int fileColumnCount) throws IOException {
         int columnCount = 200;
         int rowCount = 50_000;
         Schema schema = new Schema(IntStream.range(0, columnCount)
@@ -473,7 +490,7 @@ class FileStagerTest {
                         new FileStager(new InputOptions(), schema, List.of(), _ -> {}).stageFile(file, allocator)) {
             while (rows.loadNextBatch()) {
                 assertThat((long) Long.BYTES * columnCount * rows.getBatch().getRowCount())
-                        .isLessThan((long) maxRequestMib << 20);
+                        .isLessThan(12 << 20);
                 batchedRowCount += rows.getBatch().getRowCount();
             }
         }
