@@ -11,6 +11,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Short UPDATE and DELETE statements whose evaluation could take far more memory than their rows. */
 class MutationMemoryTest {
@@ -39,6 +41,45 @@ class MutationMemoryTest {
         assertThatThrownBy(() -> server.executeUpdate(
                         "DELETE FROM t WHERE 'q' = greatest(%s)".formatted(joinNumbers("s || '%d'", 50))))
                 .hasMessageContaining("exceeded its memory limit");
+    }
+
+    /** For a whole batch, the buffers of the 40 calls would have 1 MB each. */
+    @Test
+    void conditionWithManyTextCallsIsEvaluatedInSlices() throws Exception {
+        server.executeUpdate("CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT, s VARCHAR) WITH (shard_count = 1)");
+        server.executeUpdate("INSERT INTO t VALUES " + joinNumbers("(%1$d, 0, 'W%1$d" + "X".repeat(2000) + "')", 500));
+        String condition = IntStream.range(0, 40)
+                .mapToObj("lower(s) LIKE 'w%d7x%%'"::formatted)
+                .collect(Collectors.joining(" OR "));
+
+        try (PreparedStatement statement =
+                server.connection.prepareStatement("UPDATE t SET n = n + ? WHERE " + condition)) {
+            for (int increment = 1; increment <= 2; increment++) {
+                statement.setLong(1, increment);
+                statement.addBatch();
+            }
+            statement.executeBatch();
+        }
+        assertThat(server.queryText("SELECT count(*), min(id), max(id) FROM t WHERE n = 3 AND id % 10 = 7"))
+                .isEqualTo("39|17|397");
+
+        server.executeUpdate("DELETE FROM t WHERE " + condition);
+        assertThat(server.queryText("SELECT count(*), max(n) FROM t")).isEqualTo("461|0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 10, 300})
+    void infallibleConjunctsAreEvaluatedFirstForAnyConditionSize(int termCount) throws Exception {
+        server.executeUpdate("CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT, s VARCHAR) WITH (shard_count = 1)");
+        server.executeUpdate("INSERT INTO t VALUES (1, 0, 'X'), (2, 1, '7')");
+        String textTerms = IntStream.range(0, termCount)
+                .mapToObj(" AND lower(s) NOT LIKE 'w%d%%'"::formatted)
+                .collect(Collectors.joining());
+
+        server.executeUpdate("UPDATE t SET n = n + 1 WHERE 10 / n > 1 AND n <> 0" + textTerms);
+        server.executeUpdate("UPDATE t SET n = n + 1 WHERE CAST(s AS INT) > 5 AND lower(s) <> 'x'" + textTerms);
+
+        assertThat(server.queryText("SELECT min(n), max(n) FROM t")).isEqualTo("0|3");
     }
 
     @Test

@@ -44,6 +44,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -111,9 +112,18 @@ public final class BoundMutation implements RowMutation {
         this.singleCondition = hasSingleCondition()
                 ? new CompiledCondition(
                         types,
-                        getChange(0).condition(),
+                        orderConjuncts(getChange(0).condition()),
                         entries.getFirst().getChange().size())
                 : null;
+    }
+
+    /** Moves the conjuncts that can fail to the end, so that errors do not depend on which ones the scan's filter has. */
+    private static Expression orderConjuncts(Expression condition) {
+        Map<Boolean, List<Expression>> conjunctsByCanFail =
+                Expressions.splitConjuncts(condition).stream().collect(Collectors.partitioningBy(Expressions::canFail));
+        return Expressions.combineConjuncts(Stream.of(false, true)
+                .flatMap(canFail -> conjunctsByCanFail.getOrDefault(canFail, List.of()).stream())
+                .toList());
     }
 
     private StatementTimer createTimer() {
@@ -216,8 +226,12 @@ public final class BoundMutation implements RowMutation {
                 .filter(conjunct -> !Expressions.canFail(conjunct))
                 .toList();
         Expression condition = Expressions.combineConjuncts(conjuncts);
-        int maxNodeCount = TextVolume.hasTextCall(condition) ? MAX_TEXT_FILTER_NODE_COUNT : MAX_FILTER_NODE_COUNT;
-        return Expressions.countNodes(condition) > maxNodeCount
+        if (Expressions.countNodes(condition) > MAX_TEXT_FILTER_NODE_COUNT) {
+            condition = Expressions.combineConjuncts(conjuncts.stream()
+                    .filter(conjunct -> !TextVolume.hasTextCall(conjunct))
+                    .toList());
+        }
+        return Expressions.countNodes(condition) > MAX_FILTER_NODE_COUNT
                 ? PageFilter.NONE
                 : ScanPlan.create(schema, condition).createFilter(List.of(), _ -> timer.checkActive());
     }
