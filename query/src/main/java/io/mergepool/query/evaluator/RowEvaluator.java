@@ -16,6 +16,9 @@ import java.util.function.LongConsumer;
 
 /** Evaluates expressions on batches of at most {@link Batch#MAX_ROW_COUNT} rows outside a query. For one thread. */
 public final class RowEvaluator {
+    /** On an unsliced batch, each call holds several MiB, but a {@link DictionaryKernel} can reuse its results. */
+    private static final int MAX_UNSLICED_TEXT_CALL_COUNT = 4;
+
     private final VectorCompiler compiler;
     private final Batch batch;
     private final IdentityHashMap<Expression, VectorPredicate> predicates = new IdentityHashMap<>();
@@ -31,7 +34,7 @@ public final class RowEvaluator {
     /** Returns the ascending indexes of the rows for which {@code condition} is true. */
     public int[] selectRows(Expression condition, RowBatch rows) {
         int rowCount = rows.rowCount();
-        if (rowCount <= 1 || !TextVolume.hasTextCall(condition)) {
+        if (rowCount <= 1 || TextVolume.countTextCalls(condition) <= MAX_UNSLICED_TEXT_CALL_COUNT) {
             return evaluateCondition(condition, rows);
         }
         // Each operand of AND and OR has its own buffers, so the slice size must account for the whole condition.

@@ -36,6 +36,17 @@ public final class TextVolume {
                         || call.arguments().stream().anyMatch(TextVolume::hasTextCall));
     }
 
+    static int countTextCalls(Expression expression) {
+        if (!(expression instanceof Expression.Call call)) {
+            return 0;
+        }
+        int callCount = call.type().kind() == TypeKind.VARCHAR ? 1 : 0;
+        for (Expression argument : call.arguments()) {
+            callCount += countTextCalls(argument);
+        }
+        return callCount;
+    }
+
     /** Returns how many rows of the nonempty {@code batch} to evaluate at a time. */
     public int computeSliceRowCount(Batch batch) {
         maxLengths = new int[batch.getTypes().size()];
