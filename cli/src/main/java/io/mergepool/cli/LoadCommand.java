@@ -117,7 +117,7 @@ final class LoadCommand implements Callable<Integer> {
     private void sendBatch(MergepoolClient client, StagedRows rows, String producerId, long batchNumber) {
         while (true) {
             try {
-                client.ingest(tableName, rows.getBatch(), producerId, batchNumber);
+                client.ingest(tableName, rows.getInputColumns(), producerId, batchNumber);
                 return;
             } catch (MergepoolException error) {
                 if (error.getCode() != ErrorCode.RETRY_LATER) {

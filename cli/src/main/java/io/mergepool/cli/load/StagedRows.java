@@ -80,6 +80,11 @@ public final class StagedRows implements AutoCloseable {
         return batch;
     }
 
+    /** Returns a view of the batch without the absent columns, which a node sets to NULL. It must not be closed. */
+    public VectorSchemaRoot getInputColumns() {
+        return new VectorSchemaRoot(listInputVectors(batch));
+    }
+
     public long getRowCount() {
         return rowCount;
     }
@@ -130,7 +135,7 @@ public final class StagedRows implements AutoCloseable {
         batch.setRowCount(0);
         long columnCount = batch.getFieldVectors().size();
         long inputColumnCount = columnCount - absentColumnNames.size();
-        // A NULL decimal takes 16 bytes in the message, so it counts as two values.
+        // A NULL decimal takes 16 bytes in Arrow, so it counts as two values.
         long absentDecimalCount = batch.getFieldVectors().stream()
                 .filter(vector -> vector instanceof DecimalVector && absentColumnNames.contains(vector.getName()))
                 .count();
