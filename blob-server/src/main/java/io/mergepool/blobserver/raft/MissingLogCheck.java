@@ -16,7 +16,7 @@ import org.apache.ratis.proto.RaftProtos.TermIndexProto;
  * <p>No server accepts a body before a majority has stored an entry, so bodies distinguish this state from a first start.
  * A snapshot does not count as a log: it is published only after a later entry, which a majority has stored.
  *
- * @param isDirectoryTrusted whether a remaining log may be elected nevertheless
+ * @param isDirectoryTrusted whether the newest remaining log may be elected nevertheless, once all servers have reported
  * @param statusSupplier returns the latest status of this server and of each one that has answered it
  */
 record MissingLogCheck(int serverCount, boolean isDirectoryTrusted, Supplier<List<RaftStatus>> statusSupplier) {
@@ -24,12 +24,16 @@ record MissingLogCheck(int serverCount, boolean isDirectoryTrusted, Supplier<Lis
     void checkCandidate(RequestVoteRequestProto request) throws IOException {
         Optional<String> problem = findProblem();
         TermIndexProto lastEntry = request.getCandidateLastEntry();
+        List<RaftStatus> statuses = statusSupplier.get();
         List<RaftStatus> statusesWithLog =
-                statusSupplier.get().stream().filter(MissingLogCheck::hasLog).toList();
-        boolean hasRemainingLog = statusesWithLog.stream()
-                .anyMatch(status -> status.getLastEntryTerm() == lastEntry.getTerm()
-                        && status.getLastEntryIndex() == lastEntry.getIndex());
-        if (problem.isPresent() && !(isDirectoryTrusted && hasRemainingLog)) {
+                statuses.stream().filter(MissingLogCheck::hasLog).toList();
+        boolean hasNewestLog = statuses.size() == serverCount
+                && statusesWithLog.stream()
+                        .max(RecoveryGate.LOG_ORDER)
+                        .filter(status -> status.getLastEntryTerm() == lastEntry.getTerm()
+                                && status.getLastEntryIndex() == lastEntry.getIndex())
+                        .isPresent();
+        if (problem.isPresent() && !(isDirectoryTrusted && hasNewestLog)) {
             throw new IOException(problem.get());
         }
         // A trusted directory has no RecoveryGate that would refuse this candidate.

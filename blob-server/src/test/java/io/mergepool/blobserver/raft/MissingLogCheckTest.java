@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.protocol.blob.RaftStatus;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -28,5 +29,32 @@ final class MissingLogCheckTest {
         check.checkCandidate(RequestVoteRequestProto.newBuilder()
                 .setCandidateLastEntry(TermIndex.valueOf(1, 9).toProto())
                 .build());
+    }
+
+    @Test
+    void electsOnlyNewestRemainingLogAfterAllServersHaveReported() throws IOException {
+        List<RaftStatus> statuses = new ArrayList<>(
+                List.of(createStatus(-1, -1), createStatus(-1, -1), createStatus(-1, -1), createStatus(1, 5)));
+        MissingLogCheck check = new MissingLogCheck(5, true, () -> statuses);
+        assertThatThrownBy(() -> check.checkCandidate(createRequest(5))).hasMessageContaining("missing on 3 of 5");
+
+        statuses.add(createStatus(1, 9));
+
+        assertThatThrownBy(() -> check.checkCandidate(createRequest(5))).hasMessageContaining("missing on 3 of 5");
+        check.checkCandidate(createRequest(9));
+    }
+
+    private static RaftStatus createStatus(long lastEntryTerm, long lastEntryIndex) {
+        return RaftStatus.newBuilder()
+                .setLastEntryTerm(lastEntryTerm)
+                .setLastEntryIndex(lastEntryIndex)
+                .setHasInitialBodies(true)
+                .build();
+    }
+
+    private static RequestVoteRequestProto createRequest(long lastEntryIndex) {
+        return RequestVoteRequestProto.newBuilder()
+                .setCandidateLastEntry(TermIndex.valueOf(1, lastEntryIndex).toProto())
+                .build();
     }
 }
