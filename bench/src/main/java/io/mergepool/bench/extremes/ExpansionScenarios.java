@@ -73,6 +73,38 @@ final class ExpansionScenarios {
                                 (number < 60 ? shortTexts : longTexts).name())));
     }
 
+    /** Each text call of the condition needs a buffer for a long value. No row matches. */
+    static void deleteWithManyTextCalls(ScenarioContext context) throws InterruptedException {
+        int rowCount = 16;
+        Table table = context.createTable(1, context.drawShardCount(4));
+        context.loadAcknowledgedRows(table, 0, rowCount, context.drawSize(10_000, 1_000_000));
+        String condition = "'q' = greatest(%s)".formatted(formatList(context.drawSize(20, 250), "c0 || '%d'", ", "));
+        context.repeatStep(context.drawSize(1, 16), number -> {
+            context.checkResult(
+                    "DELETE FROM %s WHERE %s%s".formatted(table.name(), number % 2 == 0 ? "" : "k = 0 AND ", condition),
+                    0);
+            context.checkResult("SELECT count(*) FROM " + table.name(), rowCount);
+        });
+    }
+
+    /** The rows with negative keys would exceed the size limit of a row, so they must never change. */
+    static void copyValueIntoManyColumns(ScenarioContext context) throws InterruptedException {
+        int rowCount = 16;
+        int columnCount = context.drawSize(100, 1023);
+        Table table = context.createTable(columnCount, context.drawShardCount(4));
+        context.loadAcknowledgedRows(table, -rowCount, rowCount, 1_000_000);
+        context.loadAcknowledgedRows(table, 0, rowCount, 100);
+        String updateSql = "UPDATE %s SET %s".formatted(table.name(), formatList(columnCount, "c%d = c0", ", "));
+        String countSql = "SELECT count(*) FROM %s WHERE c%d = c0".formatted(table.name(), columnCount - 1);
+        context.repeatStep(context.drawSize(1, 4), _ -> {
+            context.readResult(updateSql);
+            context.checkResult(countSql + " AND k < 0", 0);
+            if (context.runRequest("mutation", () -> context.client.execute(updateSql + " WHERE k >= 0"))) {
+                context.checkResult(countSql, rowCount);
+            }
+        });
+    }
+
     /** The DELETE matches no row, and scans for longer than the scenario lasts. */
     static void ingestDuringSlowDelete(ScenarioContext context) throws InterruptedException {
         Table table = context.createTable(1, 1);

@@ -58,6 +58,8 @@ public final class ExtremesCommand implements Callable<Integer> {
     private static final Duration END_TIMEOUT = Duration.ofMinutes(10);
     private static final double MAX_MEMORY_ERROR = 0.2;
     private static final int PHASE_COUNT = 3;
+    private static final List<String> FAILURE_PREFIXES =
+            List.of("INTERNAL", "CORRUPT_DATA", ScenarioContext.WRONG_RESULT_PREFIX);
 
     @Mixin
     private LocalClusterOptions localOptions;
@@ -302,7 +304,7 @@ public final class ExtremesCommand implements Callable<Integer> {
         outcomes.forEach((scenario, scenarioOutcomes) -> {
             counts.put(scenario.toString(), toCounts(scenarioOutcomes));
             scenarioOutcomes.elementSet().stream()
-                    .filter(outcome -> outcome.startsWith("INTERNAL") || outcome.startsWith("CORRUPT_DATA"))
+                    .filter(outcome -> FAILURE_PREFIXES.stream().anyMatch(outcome::startsWith))
                     .forEach(outcome -> failures.add(scenario + " failed with " + outcome));
         });
         List<MemorySample> baseSamples =

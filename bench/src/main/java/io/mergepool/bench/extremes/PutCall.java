@@ -30,6 +30,7 @@ final class PutCall {
 
     private final ClientCall<Flight.FlightData, Flight.PutResult> call;
     private final CountDownLatch end = new CountDownLatch(1);
+    private volatile boolean isAcknowledged;
 
     /** @param outcomeHandler receives the call's status and trailers, unless {@code channel} is shut down first */
     PutCall(ManagedChannel channel, Message command, Schema schema, BiConsumer<Status, Metadata> outcomeHandler) {
@@ -41,6 +42,7 @@ final class PutCall {
                         if (!channel.isShutdown()) {
                             outcomeHandler.accept(status, trailers);
                         }
+                        isAcknowledged = status.isOk();
                         end.countDown();
                     }
                 },
@@ -63,13 +65,15 @@ final class PutCall {
                 .setDataHeader(ByteString.copyFrom(MessageSerializer.serializeMetadata(header, IpcOption.DEFAULT)))
                 .setDataBody(body.toByteString())
                 .build());
-        while (!end.await(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS) && !call.isReady()) {}
+        while (!call.isReady() && !end.await(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {}
         return end.getCount() > 0;
     }
 
-    /** Ends the stream, and waits for the answer. */
-    void completeStream() throws InterruptedException {
+    /** Ends the stream, waits for the status, and returns whether it is OK. */
+    @CanIgnoreReturnValue
+    boolean completeStream() throws InterruptedException {
         call.halfClose();
         end.await();
+        return isAcknowledged;
     }
 }

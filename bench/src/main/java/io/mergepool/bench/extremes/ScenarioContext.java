@@ -43,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 /** The random numbers, tables, threads and streams of one run of a {@link Scenario}. Closing it drops the tables. */
 final class ScenarioContext implements AutoCloseable {
     static final String TENANT_NAME = "extreme";
+    static final String WRONG_RESULT_PREFIX = "WRONG_RESULT";
 
     /** Below the limit of 64 MiB by enough for Arrow's headers and padding. */
     static final int MAX_BATCH_BYTES = 60 << 20;
@@ -237,6 +238,37 @@ final class ScenarioContext implements AutoCloseable {
             }
         });
         resetDeadline();
+    }
+
+    /**
+     * Upserts the columns k and c0 of the keys from {@code firstKey} on, and then resets the deadline. Throws unless the batch is
+     * acknowledged within the client's default retry timeout, so that later checks know the table's content.
+     */
+    void loadAcknowledgedRows(Table table, long firstKey, int rowCount, int valueBytes) {
+        try (VectorSchemaRoot rows = createRows(client.getAllocator(), 1, firstKey, rowCount, valueBytes, true)) {
+            tableClient.ingest(table.name, rows);
+        }
+        resetDeadline();
+    }
+
+    void checkResult(String sql, long expected) {
+        checkResult(sql, expected, expected);
+    }
+
+    /** Runs a statement that returns one integer. It may be refused, but a value outside the inclusive range fails the run. */
+    void checkResult(String sql, long minExpected, long maxExpected) {
+        runRequest("checked statement", () -> {
+            List<List<@Nullable Object>> rows = client.queryRows(sql);
+            boolean isExpected = rows.size() == 1
+                    && rows.getFirst().getFirst() instanceof Number actual
+                    && actual.longValue() >= minExpected
+                    && actual.longValue() <= maxExpected;
+            if (!isExpected) {
+                outcomes.add("%s: expected %d to %d, actual=%s, sql=%s"
+                        .formatted(
+                                WRONG_RESULT_PREFIX, minExpected, maxExpected, rows, Ascii.truncate(sql, 160, "...")));
+            }
+        });
     }
 
     /** Runs a statement and reads its result until the deadline. */

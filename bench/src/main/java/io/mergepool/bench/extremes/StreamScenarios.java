@@ -12,6 +12,7 @@ import io.mergepool.bench.extremes.ScenarioContext.Table;
 import io.mergepool.common.GrpcErrors;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.flight.impl.FlightServiceGrpc;
 import org.apache.arrow.flight.sql.impl.FlightSql.ActionCreatePreparedStatementRequest;
@@ -19,6 +20,7 @@ import org.apache.arrow.flight.sql.impl.FlightSql.ActionCreatePreparedStatementR
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandPreparedStatementQuery;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandPreparedStatementUpdate;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementIngest;
+import org.apache.arrow.vector.BigIntVector;
 import org.apache.arrow.vector.BitVector;
 import org.apache.arrow.vector.VarCharVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -85,6 +87,83 @@ final class StreamScenarios {
             Message command =
                     CommandStatementIngest.newBuilder().setTable(table.name()).build();
             repeatStream(context, context.openChannel(), command, rows, 300);
+        }
+    }
+
+    /** Each batch has one row and two columns, and becomes a vector for every column of a wide table. */
+    static void ingestSingleRowBatches(ScenarioContext context) throws InterruptedException {
+        int columnCount = context.drawSize(100, 1023);
+        // A NULL counts as 4 bytes, so the node buffers the whole stream as one part.
+        int maxRowCount = 12_000_000 / columnCount;
+        Table table = context.createTable(columnCount, context.drawShardCount(4));
+        AtomicLong nextKey = new AtomicLong();
+        context.runThreads(context.drawSize(2, 8), () -> {
+            ManagedChannel channel = context.openChannel();
+            while (context.isRunning()) {
+                sendSingleRowBatches(context, channel, table, nextKey.getAndAdd(maxRowCount), maxRowCount);
+                Thread.sleep(STREAM_INTERVAL);
+            }
+        });
+    }
+
+    private static void sendSingleRowBatches(
+            ScenarioContext context, ManagedChannel channel, Table table, long firstKey, int maxRowCount)
+            throws IOException, InterruptedException {
+        Message command =
+                CommandStatementIngest.newBuilder().setTable(table.name()).build();
+        try (VectorSchemaRoot row =
+                ScenarioContext.createRows(context.client.getAllocator(), 1, firstKey, 1, 8, true)) {
+            PutCall call = new PutCall(channel, command, row.getSchema(), context::countOutcome);
+            int rowCount = 0;
+            for (boolean isOpen = true; isOpen && rowCount < maxRowCount && context.isRunning(); rowCount++) {
+                ((BigIntVector) row.getVector("k")).set(0, firstKey + rowCount);
+                try (ArrowRecordBatch batch = new VectorUnloader(row).getRecordBatch()) {
+                    isOpen = call.sendBatch(batch, batch);
+                }
+            }
+            if (call.completeStream()) {
+                context.checkResult(
+                        "SELECT count(c0) FROM %s WHERE k >= %d AND k < %d AND c1 IS NULL"
+                                .formatted(table.name(), firstKey, firstKey + maxRowCount),
+                        rowCount);
+            }
+        }
+    }
+
+    /** Each parameter row matches a suffix of the keys, and is the last to change the first rows of that suffix. */
+    static void updateOverlappingRanges(ScenarioContext context) throws IOException, InterruptedException {
+        int keyInterval = 8;
+        int parameterRowCount = context.drawSize(100, 1000);
+        long incrementsPerCall = (long) keyInterval * parameterRowCount * (parameterRowCount + 1) / 2;
+        Table table = context.createTable(
+                1,
+                "(k BIGINT PRIMARY KEY, c0 VARCHAR, n BIGINT) WITH (shard_count = %d)"
+                        .formatted(context.drawShardCount(1)));
+        context.loadAcknowledgedRows(table, 0, keyInterval * parameterRowCount, 1000);
+        ManagedChannel channel = context.openChannel();
+        String sql = "UPDATE %s SET n = coalesce(n, 0) + 1 WHERE k >= ? * %d".formatted(table.name(), keyInterval);
+        Message command = CommandPreparedStatementUpdate.newBuilder()
+                .setPreparedStatementHandle(prepareStatement(channel, sql))
+                .build();
+        try (VectorSchemaRoot parameters =
+                        ScenarioContext.createRows(context.client.getAllocator(), 0, 0, parameterRowCount, 0, true);
+                ArrowRecordBatch batch = new VectorUnloader(parameters).getRecordBatch()) {
+            context.runThreads(1, () -> {
+                int acknowledgedCallCount = 0;
+                for (int callCount = 1; context.isRunning(); callCount++) {
+                    PutCall call = new PutCall(channel, command, parameters.getSchema(), context::countOutcome);
+                    call.sendBatch(batch, batch);
+                    if (call.completeStream()) {
+                        acknowledgedCallCount++;
+                    }
+                    // A call that failed has applied each increment at most once.
+                    context.checkResult(
+                            "SELECT coalesce(sum(n), 0) FROM " + table.name(),
+                            acknowledgedCallCount * incrementsPerCall,
+                            callCount * incrementsPerCall);
+                    Thread.sleep(STREAM_INTERVAL);
+                }
+            });
         }
     }
 
