@@ -194,7 +194,11 @@ public final class ArrowStreamDecoder {
             }
             org.apache.arrow.flatbuf.DictionaryEncoding encoding = field.dictionary();
             if (encoding != null) {
-                valueTypesByDictionaryId.putIfAbsent(encoding.id(), valueType);
+                ArrowType dictionaryType = valueTypesByDictionaryId.computeIfAbsent(encoding.id(), _ -> valueType);
+                if (!dictionaryType.equals(valueType)) {
+                    throw createInvalidArgument("Arrow column %s has the value type %s, but its dictionary %d has %s"
+                            .formatted(name, valueType, encoding.id(), dictionaryType));
+                }
             }
             names.add(name);
             types.add(type);

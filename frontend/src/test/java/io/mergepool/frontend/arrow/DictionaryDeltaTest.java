@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
@@ -52,12 +54,33 @@ class DictionaryDeltaTest {
 
     @BeforeEach
     void sendSchema() {
-        FieldType type =
-                new FieldType(true, ArrowType.Utf8.INSTANCE, new DictionaryEncoding(DICTIONARY_ID, false, null));
-        Schema schema = new Schema(List.of(new Field("text", type, List.of())));
-        decoder.decodeMessage(Flight.FlightData.newBuilder()
+        decoder.decodeMessage(encodeSchema(createField("text", ArrowType.Utf8.INSTANCE)));
+    }
+
+    private static Field createField(String name, ArrowType valueType) {
+        return new Field(
+                name, new FieldType(true, valueType, new DictionaryEncoding(DICTIONARY_ID, false, null)), List.of());
+    }
+
+    private static Flight.FlightData encodeSchema(Field... fields) {
+        Schema schema = new Schema(List.of(fields));
+        return Flight.FlightData.newBuilder()
                 .setDataHeader(ByteString.copyFrom(MessageSerializer.serializeMetadata(schema, IpcOption.DEFAULT)))
-                .build());
+                .build();
+    }
+
+    @Test
+    void acceptsSharedDictionaryOnlyForEqualValueTypes() {
+        Field first = createField("a", new ArrowType.Int(64, true));
+        assertThat(new ArrowStreamDecoder().decodeMessage(encodeSchema(first, createField("b", first.getType()))))
+                .isNull();
+
+        for (ArrowType otherType : List.of(new ArrowType.Int(32, true), ArrowType.Utf8.INSTANCE)) {
+            assertThatThrownBy(() ->
+                            new ArrowStreamDecoder().decodeMessage(encodeSchema(first, createField("b", otherType))))
+                    .matches(error -> MergepoolException.hasCode(error, ErrorCode.INVALID_ARGUMENT))
+                    .hasMessageContainingAll("column b", "dictionary 7", "Int(64, true)", otherType.toString());
+        }
     }
 
     @Test
