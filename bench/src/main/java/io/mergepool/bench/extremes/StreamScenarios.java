@@ -13,6 +13,7 @@ import io.mergepool.common.GrpcErrors;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.flight.impl.FlightServiceGrpc;
 import org.apache.arrow.flight.sql.impl.FlightSql.ActionCreatePreparedStatementRequest;
@@ -133,37 +134,47 @@ final class StreamScenarios {
     /** Each parameter row matches a suffix of the keys, and is the last to change the first rows of that suffix. */
     static void updateOverlappingRanges(ScenarioContext context) throws IOException, InterruptedException {
         int keyInterval = 8;
-        int parameterRowCount = context.drawSize(100, 1000);
-        long incrementsPerCall = (long) keyInterval * parameterRowCount * (parameterRowCount + 1) / 2;
+        int maxParameterRowCount = context.drawSize(100, 1000);
+        int rowCount = keyInterval * maxParameterRowCount;
         Table table = context.createTable(
                 1,
                 "(k BIGINT PRIMARY KEY, c0 VARCHAR, n BIGINT) WITH (shard_count = %d)"
                         .formatted(context.drawShardCount(1)));
-        context.loadAcknowledgedRows(table, 0, keyInterval * parameterRowCount, 1000);
+        context.loadAcknowledgedRows(table, 0, rowCount, 1000);
         ManagedChannel channel = context.openChannel();
         String sql = "UPDATE %s SET n = coalesce(n, 0) + 1 WHERE k >= ? * %d".formatted(table.name(), keyInterval);
         Message command = CommandPreparedStatementUpdate.newBuilder()
                 .setPreparedStatementHandle(prepareStatement(channel, sql))
                 .build();
-        try (VectorSchemaRoot parameters =
-                        ScenarioContext.createRows(context.client.getAllocator(), 0, 0, parameterRowCount, 0, true);
-                ArrowRecordBatch batch = new VectorUnloader(parameters).getRecordBatch()) {
-            context.runThreads(1, () -> {
-                int acknowledgedCallCount = 0;
-                for (int callCount = 1; context.isRunning(); callCount++) {
-                    PutCall call = new PutCall(channel, command, parameters.getSchema(), context::countOutcome);
-                    call.sendBatch(batch, batch);
-                    if (call.completeStream()) {
-                        acknowledgedCallCount++;
-                    }
-                    // A call that failed has applied each increment at most once.
-                    context.checkResult(
-                            "SELECT coalesce(sum(n), 0) FROM " + table.name(),
-                            acknowledgedCallCount * incrementsPerCall,
-                            callCount * incrementsPerCall);
-                    Thread.sleep(STREAM_INTERVAL);
+        context.runThreads(1, () -> {
+            long minExpectedSum = 0;
+            long maxExpectedSum = 0;
+            // The first call is small, because one of the full size can outlast the scenario.
+            for (int parameterRowCount = 10; context.isRunning(); parameterRowCount = maxParameterRowCount) {
+                long incrementCount = LongStream.range(0, parameterRowCount)
+                        .map(index -> rowCount - index * keyInterval)
+                        .sum();
+                // A call that fails applies each increment at most once.
+                maxExpectedSum += incrementCount;
+                if (sendAscendingParameters(context, channel, command, parameterRowCount)) {
+                    minExpectedSum += incrementCount;
                 }
-            });
+                context.checkResult("SELECT coalesce(sum(n), 0) FROM " + table.name(), minExpectedSum, maxExpectedSum);
+                Thread.sleep(STREAM_INTERVAL);
+            }
+        });
+    }
+
+    /** Binds each number below {@code rowCount} as one row, and returns whether the call was acknowledged. */
+    private static boolean sendAscendingParameters(
+            ScenarioContext context, ManagedChannel channel, Message command, int rowCount)
+            throws IOException, InterruptedException {
+        try (VectorSchemaRoot rows =
+                        ScenarioContext.createRows(context.client.getAllocator(), 0, 0, rowCount, 0, true);
+                ArrowRecordBatch batch = new VectorUnloader(rows).getRecordBatch()) {
+            PutCall call = new PutCall(channel, command, rows.getSchema(), context::countOutcome);
+            call.sendBatch(batch, batch);
+            return call.completeStream();
         }
     }
 
