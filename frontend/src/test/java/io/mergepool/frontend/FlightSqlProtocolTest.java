@@ -9,6 +9,7 @@ import org.apache.arrow.flight.CallOption;
 import org.apache.arrow.flight.GetSessionOptionsRequest;
 import org.apache.arrow.flight.SessionOptionValueFactory;
 import org.apache.arrow.flight.sql.FlightSqlClient;
+import org.apache.arrow.vector.Decimal256Vector;
 import org.apache.arrow.vector.DecimalVector;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.Float4Vector;
@@ -65,6 +66,30 @@ class FlightSqlProtocolTest {
             assertThat(server.readRows(
                             statement.execute(HEADERS).getEndpoints().getFirst().getTicket(), "acme"))
                     .containsExactly(List.of(3));
+        } finally {
+            statement.close(HEADERS);
+        }
+    }
+
+    @Test
+    void bindsDecimal256WithAtMost38SignificantDigits() throws Exception {
+        server.executeUpdate("CREATE TABLE t (k DECIMAL(10, 2) PRIMARY KEY)");
+        for (String value : List.of("-12.5", "0", "0.25", "1200")) {
+            insertDecimal256(value);
+        }
+        assertThatThrownBy(() -> insertDecimal256("1." + "3".repeat(38)))
+                .hasMessageContaining("Parameter 1 has 39 digits; the limit is 38");
+
+        assertThat(server.queryText("SELECT k FROM t ORDER BY k")).isEqualTo("-12.50;0.00;0.25;1200.00");
+    }
+
+    private void insertDecimal256(String value) {
+        FlightSqlClient.PreparedStatement statement = server.sqlClient.prepare("INSERT INTO t VALUES (?)", HEADERS);
+        try (Decimal256Vector vector = new Decimal256Vector("value", server.allocator, 76, 38)) {
+            vector.setSafe(0, new BigDecimal(value).setScale(38));
+            vector.setValueCount(1);
+            statement.setParameters(VectorSchemaRoot.of(vector));
+            statement.executeUpdate(HEADERS);
         } finally {
             statement.close(HEADERS);
         }

@@ -64,6 +64,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class IngestTest {
     private static final ArrowType INT64 = new ArrowType.Int(64, true);
     private static final ArrowType TEXT = ArrowType.Utf8.INSTANCE;
+    private static final ArrowType DECIMAL256 = new ArrowType.Decimal(76, 38, 256);
 
     private SqlServerFixture server;
 
@@ -95,6 +96,12 @@ class IngestTest {
                         new ArrowType.Decimal(50, 2, 256),
                         new BigDecimal("-1234567890123456789012.34"),
                         "-1234567890123456789012.34"),
+                Arguments.of("n", DECIMAL256, new BigDecimal("-999.99").setScale(38), "-999.99"),
+                Arguments.of("n", DECIMAL256, BigDecimal.ZERO.setScale(38), "0.00"),
+                Arguments.of("i", DECIMAL256, new BigDecimal("2147483647").setScale(38), "2147483647"),
+                Arguments.of("x", DECIMAL256, new BigDecimal("1." + "3".repeat(38)), "1.3333333333333333"),
+                Arguments.of("w", new ArrowType.Decimal(76, 50, 256), new BigDecimal("1.25").setScale(50), "1.25"),
+                Arguments.of("i", new ArrowType.Decimal(5, -2, 128), new BigDecimal("-12e2"), "-1200"),
                 Arguments.of("n", TEXT, "12.5", "12.50"),
                 Arguments.of("x", new ArrowType.FloatingPoint(FloatingPointPrecision.SINGLE), 0.5, "0.5"),
                 Arguments.of("x", INT64, 7L, "7.0"),
@@ -147,6 +154,24 @@ class IngestTest {
                         new ArrowType.Decimal(5, 2, 128),
                         100_000L,
                         "more digits than its Arrow type DECIMAL(5, 2)"),
+                Arguments.of(
+                        "n",
+                        DECIMAL256,
+                        new BigDecimal("1000").setScale(38),
+                        "Row 2, column n: Type DECIMAL(5, 2) cannot hold"),
+                Arguments.of(
+                        "w",
+                        DECIMAL256,
+                        BigDecimal.ONE.add(new BigDecimal("1e-38")),
+                        "Row 2, column w: Type DECIMAL(30, 2) cannot hold"),
+                Arguments.of(
+                        "x", DECIMAL256, new BigDecimal("9007199254740993").setScale(38), "Type DOUBLE cannot hold"),
+                Arguments.of(
+                        "s",
+                        DECIMAL256,
+                        BigDecimal.ONE.setScale(38),
+                        "Expected a value of type VARCHAR, found one of type DECIMAL"),
+                Arguments.of("i", new ArrowType.Decimal(5, -2, 128), 100_000L, "more digits than its Arrow type"),
                 Arguments.of("x", INT64, (1L << 53) + 1, "Type DOUBLE cannot hold"),
                 Arguments.of("x", new ArrowType.Int(64, false), (1L << 53) + 1, "Type DOUBLE cannot hold"),
                 Arguments.of(

@@ -5,6 +5,7 @@ import static io.mergepool.query.value.SqlErrors.createUnsupported;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Bytes;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.vector.BytesVector;
@@ -37,6 +38,7 @@ final class ArrowColumnReader {
     private static final int UNSIGNED_LONG_PRECISION = 20;
     private static final int VIEW_BYTES = 16;
     private static final int MAX_INLINE_VIEW_LENGTH = 12;
+    private static final int MAX_ARROW_PRECISION = 76;
 
     // A decoded value, or the offset of its text, and its NULL flag.
     private static final int VALUE_BYTES = Long.BYTES + 1;
@@ -77,15 +79,22 @@ final class ArrowColumnReader {
             }
             case ArrowType.FloatingPoint _ -> ColumnType.DOUBLE;
             case ArrowType.Decimal decimal
-            when decimal.getScale() >= 0 && decimal.getScale() <= ColumnType.MAX_PRECISION ->
-                ColumnType.createDecimal(
-                        Math.min(Math.max(decimal.getPrecision(), decimal.getScale()), ColumnType.MAX_PRECISION),
-                        decimal.getScale());
+            when isDecimalText(decimal) ->
+                Math.abs((long) decimal.getScale()) <= MAX_ARROW_PRECISION ? ColumnType.VARCHAR : null;
+            case ArrowType.Decimal decimal ->
+                ColumnType.createDecimal(Math.max(decimal.getPrecision(), decimal.getScale()), decimal.getScale());
             case ArrowType.Utf8 _, ArrowType.LargeUtf8 _, ArrowType.Utf8View _, ArrowType.Null _ -> ColumnType.VARCHAR;
             case ArrowType.Date _ -> ColumnType.DATE;
             case ArrowType.Timestamp _ -> ColumnType.TIMESTAMP;
             default -> null;
         };
+    }
+
+    /** Returns whether {@code type} is a decimal that exceeds DECIMAL, and is decoded as the text of {@link BigDecimal#toString}. */
+    static boolean isDecimalText(ArrowType type) {
+        return type instanceof ArrowType.Decimal decimal
+                && (decimal.getScale() < 0
+                        || Math.max(decimal.getPrecision(), decimal.getScale()) > ColumnType.MAX_PRECISION);
     }
 
     /** @param describeValue returns the position of the value at a row index, for an error message */
@@ -107,8 +116,7 @@ final class ArrowColumnReader {
             case ArrowType.Bool _ -> readBooleans(data);
             case ArrowType.Int integer -> readIntegerColumn(data, integer);
             case ArrowType.FloatingPoint floatingPoint -> readDoubles(data, floatingPoint.getPrecision());
-            case ArrowType.Decimal decimal ->
-                readDecimals(data, decimal.getBitWidth(), requireNonNull(findColumnType(type)));
+            case ArrowType.Decimal decimal -> readDecimals(data, decimal);
             case ArrowType.Date date
             when date.getUnit() == DateUnit.DAY -> new LongVector(readIntegers(data, Integer.SIZE), nulls);
             case ArrowType.Date _ -> convertUnit(data, 1, MILLIS_PER_DAY, ColumnType.DATE);
@@ -214,14 +222,37 @@ final class ArrowColumnReader {
         return new LongVector(values, nulls);
     }
 
-    private ColumnVector readDecimals(ByteBuffer data, int bitWidth, ColumnType type) {
+    private ColumnVector readDecimals(ByteBuffer data, ArrowType.Decimal arrowType) {
+        int bitWidth = arrowType.getBitWidth();
         int widthBytes = bitWidth / Byte.SIZE;
         if (!List.of(32, 64, 128, 256).contains(bitWidth)) {
             throw createUnsupported("An Arrow decimal of " + bitWidth + " bits");
         }
+        if (isDecimalText(arrowType)) {
+            return readDecimalsAsText(data, widthBytes, arrowType);
+        }
+        ColumnType type = requireNonNull(findColumnType(arrowType));
         return type.isWideDecimal()
                 ? readWideDecimals(data, widthBytes, type)
                 : readNarrowDecimals(data, widthBytes, type);
+    }
+
+    private ColumnVector readDecimalsAsText(ByteBuffer data, int widthBytes, ArrowType.Decimal type) {
+        byte[] bytes = new byte[widthBytes];
+        return Batches.computeColumn(ColumnType.VARCHAR, rowCount, rowIndex -> {
+            if (isNull(rowIndex)) {
+                return null;
+            }
+            data.get(rowIndex * widthBytes, bytes);
+            Bytes.reverse(bytes);
+            BigDecimal value = new BigDecimal(new BigInteger(bytes), type.getScale());
+            if (value.precision() > Math.max(type.getPrecision(), type.getScale())) {
+                throw createValueError(rowIndex, "the value has more digits than its Arrow type " + type);
+            }
+            String text = value.toString();
+            memory.reserveBytes(text.length());
+            return text;
+        });
     }
 
     private LongVector readNarrowDecimals(ByteBuffer data, int widthBytes, ColumnType type) {

@@ -84,9 +84,33 @@ public final class ArrowStreamDecoder {
                         && type.getPrecision() == FloatingPointPrecision.SINGLE
                         && row[index] instanceof Double number) {
                     row[index] = number.floatValue();
+                } else if (isDecimalText(index) && row[index] instanceof String text) {
+                    row[index] = parseDecimalParameter(text, index);
                 }
             }
             return row;
+        }
+
+        private static BigDecimal parseDecimalParameter(String text, int columnIndex) {
+            BigDecimal value = new BigDecimal(text);
+            if (countDigits(value) > ColumnType.MAX_PRECISION) {
+                value = value.stripTrailingZeros();
+            }
+            value = value.setScale(Math.max(0, value.scale()));
+            if (countDigits(value) > ColumnType.MAX_PRECISION) {
+                throw createInvalidArgument("Parameter %d has %d digits; the limit is %d"
+                        .formatted(columnIndex + 1, countDigits(value), ColumnType.MAX_PRECISION));
+            }
+            return value;
+        }
+
+        private static int countDigits(BigDecimal value) {
+            return Math.max(value.precision(), value.scale());
+        }
+
+        /** Returns whether a VARCHAR column holds the numbers of an Arrow decimal type that exceeds DECIMAL. */
+        public boolean isDecimalText(int columnIndex) {
+            return ArrowColumnReader.isDecimalText(arrowTypes.get(columnIndex));
         }
 
         /** Returns the indexes of the columns whose Arrow type is uint64. */

@@ -33,6 +33,7 @@ import io.mergepool.query.value.ColumnNames;
 import io.mergepool.query.value.SqlErrors;
 import io.mergepool.query.value.SqlValues;
 import io.mergepool.sql.parse.TableNames;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -184,12 +185,16 @@ final class IngestHandler implements PutHandler {
         ColumnVector source = batch.rows().columns().get(sourceIndex);
         ColumnType sourceType = batch.types().get(sourceIndex);
         int rowCount = batch.rows().rowCount();
-        if (isRepresentedAs(sourceType, source, rowCount, type)) {
+        boolean isDecimalText = batch.isDecimalText(sourceIndex);
+        if (!isDecimalText && isRepresentedAs(sourceType, source, rowCount, type)) {
             return source;
         }
         return Batches.computeColumn(type, rowCount, rowIndex -> {
             Object value = SqlValues.readValue(sourceType, source, rowIndex);
             try {
+                if (isDecimalText && value instanceof String text) {
+                    return convertDecimalText(text, type);
+                }
                 return value == null ? null : convertValue(value, sourceType, type);
             } catch (MergepoolException error) {
                 throw SqlErrors.addLocation(
@@ -222,13 +227,24 @@ final class IngestHandler implements PutHandler {
         return Arrays.stream(longs.values(), 0, rowCount).allMatch(value -> value >= -maximum && value <= maximum);
     }
 
+    private static Object convertDecimalText(String text, ColumnType type) {
+        if (!Casts.isNumeric(type)) {
+            throw createTypeError("DECIMAL", type);
+        }
+        return Casts.castExactly(new BigDecimal(text), type);
+    }
+
+    private static MergepoolException createTypeError(String sourceTypeName, ColumnType type) {
+        return createInvalidArgument(
+                "Expected a value of type %s, found one of type %s".formatted(type, sourceTypeName));
+    }
+
     private static Object convertValue(Object value, ColumnType sourceType, ColumnType type) {
         boolean isConvertible = sourceType.kind() == TypeKind.VARCHAR
                 || (Casts.isNumeric(sourceType) && Casts.isNumeric(type))
                 || (Casts.isTemporal(sourceType) && Casts.isTemporal(type));
         if (!isConvertible) {
-            throw createInvalidArgument(
-                    "Expected a value of type %s, found one of type %s".formatted(type, sourceType));
+            throw createTypeError(sourceType.toString(), type);
         }
         return Casts.castExactly(value, type);
     }
