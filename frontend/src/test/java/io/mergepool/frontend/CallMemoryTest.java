@@ -8,12 +8,15 @@ import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.query.SqlLimits;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.arrow.flight.AsyncPutListener;
 import org.apache.arrow.flight.FlightClient;
 import org.apache.arrow.flight.FlightDescriptor;
+import org.apache.arrow.flight.FlightRuntimeException;
+import org.apache.arrow.flight.FlightStatusCode;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementIngest;
 import org.apache.arrow.vector.IntVector;
 import org.apache.arrow.vector.VarCharVector;
@@ -116,6 +119,19 @@ class CallMemoryTest {
         assertThat(server.queryText("SELECT count(*) FROM t")).isEqualTo("0");
         sendRows(4 * MIB).finishIngest();
         assertThat(server.queryText("SELECT count(*) FROM t")).isEqualTo("4096");
+    }
+
+    @Test
+    @ExpectedFailure("A reservation's limit ignores the process's fixed memory and the request's other reservations")
+    void givesNoRetryLaterForMessageThatIdleNodeCannotHold() {
+        try (MemoryReservation processMemory = memory.createReservation(MemoryManager.NO_TENANT, MemoryUse.METADATA)) {
+            processMemory.forceReserveBytes(100 * MIB);
+            try {
+                sendRows(4 * MIB).finishIngest();
+            } catch (FlightRuntimeException error) {
+                assertThat(error.status().code()).isNotEqualTo(FlightStatusCode.RESOURCE_EXHAUSTED);
+            }
+        }
     }
 
     @ParameterizedTest
