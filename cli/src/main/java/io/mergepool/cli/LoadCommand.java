@@ -1,12 +1,10 @@
 package io.mergepool.cli;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.mergepool.cli.load.FileStager;
 import io.mergepool.cli.load.InputOptions;
 import io.mergepool.cli.load.ProducerIds;
 import io.mergepool.cli.load.StagedRows;
 import io.mergepool.client.MergepoolClient;
-import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -68,10 +66,10 @@ final class LoadCommand implements Callable<Integer> {
         Thread interruptReporter =
                 new Thread(() -> spec.commandLine().getErr().println("\nInterrupted. " + partialOutcome));
         Runtime.getRuntime().addShutdownHook(interruptReporter);
-        try (ProgressBar bar = new ProgressBar(spec.commandLine().getErr());
-                MergepoolClient client = connection
-                        .connectAsTenant(tenantName)
-                        .withRetryListener(new RetryReporter(bar::printMessage))) {
+        ProgressBar bar = new ProgressBar(spec.commandLine().getErr());
+        BackpressureRetries retries = new BackpressureRetries(new RetryReporter(bar::printMessage));
+        try (bar;
+                MergepoolClient client = connection.connectAsTenant(tenantName).withRetryListener(retries)) {
             FileStager stager = new FileStager(
                     input,
                     client.getTableSchema(tableName),
@@ -79,7 +77,7 @@ final class LoadCommand implements Callable<Integer> {
                     fraction -> bar.showProgress(fraction, "checking the file"));
             try (StagedRows rows = stager.stageFile(file, client.getAllocator())) {
                 stager.listNotes().forEach(bar::printMessage);
-                sendRows(client, rows, bar);
+                sendRows(client, retries, rows, bar);
                 rowCount = rows.getRowCount();
             }
         } finally {
@@ -94,7 +92,8 @@ final class LoadCommand implements Callable<Integer> {
     }
 
     /** Sends one batch at a time, so that the rows apply in the file's order and a failure leaves a known prefix. */
-    private void sendRows(MergepoolClient client, StagedRows rows, ProgressBar bar) throws IOException {
+    private void sendRows(MergepoolClient client, BackpressureRetries retries, StagedRows rows, ProgressBar bar)
+            throws IOException {
         String batchProducerId = producerId == null ? UUID.randomUUID().toString() : producerId;
         long sentRowCount = 0;
         for (long batchNumber = 1; rows.loadNextBatch(); batchNumber++) {
@@ -105,7 +104,7 @@ final class LoadCommand implements Callable<Integer> {
             partialOutcome =
                     "The first %d of %d rows were loaded, and some of the next %d may have been. Loading the file again is safe."
                             .formatted(sentRowCount, rows.getRowCount(), batchRowCount);
-            sendBatch(client, rows, batchProducerId, batchNumber);
+            sendBatch(client, retries, rows, batchProducerId, batchNumber);
             sentRowCount += batchRowCount;
             bar.showProgress(
                     (double) sentRowCount / rows.getRowCount(),
@@ -113,18 +112,12 @@ final class LoadCommand implements Callable<Integer> {
         }
     }
 
-    /** Waits out backpressure for as long as it lasts. */
-    private void sendBatch(MergepoolClient client, StagedRows rows, String producerId, long batchNumber) {
-        while (true) {
-            try {
-                client.ingest(tableName, rows.getInputColumns(), producerId, batchNumber);
-                return;
-            } catch (MergepoolException error) {
-                if (error.getCode() != ErrorCode.RETRY_LATER) {
-                    throw new MergepoolException(error.getCode(), error.getMessage() + ". " + partialOutcome, error);
-                }
-                Uninterruptibles.sleepUninterruptibly(error.getRetryAfter());
-            }
+    private void sendBatch(
+            MergepoolClient client, BackpressureRetries retries, StagedRows rows, String producerId, long batchNumber) {
+        try {
+            retries.runRequest(() -> client.ingest(tableName, rows.getInputColumns(), producerId, batchNumber));
+        } catch (MergepoolException error) {
+            throw new MergepoolException(error.getCode(), error.getMessage() + ". " + partialOutcome, error);
         }
     }
 }

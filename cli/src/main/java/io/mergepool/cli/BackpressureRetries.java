@@ -1,0 +1,41 @@
+package io.mergepool.cli;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.mergepool.client.RetryListener;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import java.time.Duration;
+
+/** Repeats a request beyond the retry timeout of the client that has this listener, for as long as nodes refuse it. */
+final class BackpressureRetries implements RetryListener {
+    private final RetryListener delegate;
+    private boolean hasRefusedAttempt;
+
+    BackpressureRetries(RetryListener delegate) {
+        this.delegate = delegate;
+    }
+
+    @Override
+    public void handleRetry(MergepoolException error, Duration delay) {
+        hasRefusedAttempt |= error.getCode() == ErrorCode.RETRY_LATER;
+        delegate.handleRetry(error, delay);
+    }
+
+    /** Throws a final error, or UNAVAILABLE after a whole retry timeout without a RETRY_LATER. */
+    void runRequest(Runnable request) {
+        while (true) {
+            hasRefusedAttempt = false;
+            try {
+                request.run();
+                return;
+            } catch (MergepoolException error) {
+                // The client reports UNAVAILABLE if one attempt had that code, even if nodes refused all the others.
+                if (error.getCode() != ErrorCode.RETRY_LATER
+                        && !(error.getCode() == ErrorCode.UNAVAILABLE && hasRefusedAttempt)) {
+                    throw error;
+                }
+                Uninterruptibles.sleepUninterruptibly(error.getRetryAfter());
+            }
+        }
+    }
+}
