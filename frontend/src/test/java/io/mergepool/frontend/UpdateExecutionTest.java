@@ -24,6 +24,7 @@ import io.mergepool.sql.parse.SqlParser;
 import io.mergepool.store.InMemoryObjectStore;
 import io.mergepool.store.ObjectStore;
 import io.mergepool.testsupport.ExpectedFailure;
+import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -56,7 +57,17 @@ class UpdateExecutionTest {
 
     private Instant now = Instant.parse("2027-01-01T00:00:00Z");
     private final InMemoryObjectStore bucket = new InMemoryObjectStore();
-    private final StatementStore store = new StatementStore(bucket, "statements/", () -> now);
+    private boolean failsProducerWrites;
+    private final StatementStore store = new StatementStore(
+            Reflection.newProxy(
+                    ObjectStore.class,
+                    (_, method, arguments) -> failsProducerWrites
+                                    && method.getName().startsWith("put")
+                                    && arguments[0].toString().contains("/producers/")
+                            ? CompletableFuture.failedFuture(new IOException("The connection was reset"))
+                            : method.invoke(bucket, arguments)),
+            "statements/",
+            () -> now);
     private SqlServerFixture server;
     private boolean isCancelled;
 
@@ -206,6 +217,34 @@ class UpdateExecutionTest {
         executeUpdate(sql, REQUEST_ID);
 
         assertThat(server.queryText("SELECT at FROM t")).isEqualTo("2027-01-01T00:00");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"INSERT INTO t (k, n) SELECT k, n + 1 FROM t", "UPDATE t SET at = now()"})
+    void lastBatchNumberCoversCommittedStatementThatWasNotApplied(String sql) {
+        server.warehouse.writeError = new MergepoolException(ErrorCode.UNAVAILABLE, "The owner has stopped");
+
+        assertFails(ErrorCode.UNAVAILABLE, () -> executeUpdate(sql, REQUEST_ID));
+
+        assertThat(findLastBatchNumber()).hasValue(REQUEST_ID.getBatchNumber());
+    }
+
+    @Test
+    void recordIsNotCommittedUnlessBatchNumberIsStored() throws Exception {
+        String sql = "INSERT INTO t (k, n) SELECT 2, n FROM t WHERE k = 1";
+        failsProducerWrites = true;
+        assertFails(ErrorCode.UNAVAILABLE, () -> executeUpdate(sql, REQUEST_ID));
+        failsProducerWrites = false;
+        assertThat(findLastBatchNumber()).isEmpty();
+        executeUpdate("UPDATE t SET n = 5 WHERE k = 1", null);
+
+        executeUpdate(sql, REQUEST_ID);
+
+        assertThat(server.queryText("SELECT n FROM t WHERE k = 2")).isEqualTo("5");
+    }
+
+    private OptionalLong findLastBatchNumber() {
+        return store.readProducerNumbers("acme", REQUEST_ID.getProducerId()).findLastBatchNumber("t");
     }
 
     /** Leaves the committed record of {@link #STAGED_SQL} unapplied, and returns the key of its part. */

@@ -181,7 +181,8 @@ final class TestGroup implements AutoCloseable {
                 return new CompletableFuture<>();
             }
             if (method.getName().equals("putIfAbsent")
-                    && arguments[0].toString().contains("/statements/")) {
+                    && arguments[0].toString().contains("/statements/")
+                    && !arguments[0].toString().contains("/producers/")) {
                 Optional.ofNullable(statementRecordAction.getAndSet(null)).ifPresent(Runnable::run);
                 Runnable laterAction = storedRecordAction.getAndSet(null);
                 if (laterAction != null) {

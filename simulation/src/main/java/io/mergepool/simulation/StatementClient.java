@@ -23,6 +23,8 @@ import io.mergepool.query.TableDefinition;
 import io.mergepool.query.value.Batches;
 import io.mergepool.simulation.InvariantViolation.Invariant;
 import io.mergepool.simulation.TestTable.Row;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -296,7 +298,10 @@ final class StatementClient implements Client {
                 coroutine.createBlockingStore(
                         cluster.bucket.createClient(coroutine.process),
                         () -> cluster.simulator.drawElement(List.of(true, false))),
-                SimulatedCluster.STATEMENT_PREFIX + "records/");
+                SimulatedCluster.STATEMENT_PREFIX + "records/",
+                // Expiry times decide which requests are sent, so the system clock would make the trace
+                // nondeterministic.
+                InstantSource.fixed(Instant.EPOCH));
         Session session = new Session(
                 warehouse,
                 NO_QUERIES,

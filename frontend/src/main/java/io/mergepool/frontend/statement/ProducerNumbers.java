@@ -7,6 +7,7 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.ProducerRecord;
 import io.mergepool.store.ObjectStore;
 import io.mergepool.store.StoredMessages;
+import io.mergepool.store.TransferClass;
 import java.nio.ByteBuffer;
 import java.time.InstantSource;
 import java.util.Map;
@@ -66,17 +67,23 @@ public final class ProducerNumbers {
                 : CompletableFuture.completedFuture(false));
     }
 
-    /** Completes when the stored number is at least {@code batchNumber}, and is kept until {@code expiryMillis}. */
-    CompletableFuture<Void> raiseBatchNumber(String tableName, long batchNumber, long expiryMillis) {
+    /**
+     * Completes when the stored number is at least {@code batchNumber}, and is kept until {@code expiryMillis}.
+     *
+     * @param uploadClass that of the statement's record, so that statements which a full store refuses use none of its reserve
+     */
+    CompletableFuture<Void> raiseBatchNumber(
+            String tableName, long batchNumber, long expiryMillis, TransferClass uploadClass) {
         ProducerRecord.Entry entry = ProducerRecord.Entry.newBuilder()
                 .setBatchNumber(batchNumber)
                 .setExpiryMillis(expiryMillis)
                 .build();
-        return read.thenCompose(version -> writeEntry(version, Identifiers.normalizeName(tableName), entry, 1));
+        return read.thenCompose(
+                version -> writeEntry(version, Identifiers.normalizeName(tableName), entry, uploadClass, 1));
     }
 
     private CompletableFuture<Void> writeEntry(
-            Version version, String tableName, ProducerRecord.Entry entry, int writeCount) {
+            Version version, String tableName, ProducerRecord.Entry entry, TransferClass uploadClass, int writeCount) {
         Map<String, ProducerRecord.Entry> entries = version.record().getEntriesMap();
         ProducerRecord.Entry previous = entries.getOrDefault(tableName, ProducerRecord.Entry.getDefaultInstance());
         ProducerRecord.Entry raised = ProducerRecord.Entry.newBuilder()
@@ -96,11 +103,17 @@ public final class ProducerNumbers {
                 .putAllEntries(Maps.filterValues(entries, other -> other.getExpiryMillis() > nowMillis))
                 .putEntries(tableName, raised)
                 .build()));
-        return (version.etag() == null ? store.putIfAbsent(key, body) : store.putIfMatch(key, body, version.etag()))
+        return (version.etag() == null
+                        ? store.putIfAbsent(key, body, uploadClass)
+                        : store.putIfMatch(key, body, version.etag()))
                 .thenCompose(etag -> etag.isPresent()
                         ? CompletableFuture.completedFuture(null)
                         : startRead()
                                 .thenCompose(current -> writeEntry(
-                                        current, tableName, entry, current.equals(version) ? writeCount + 1 : 1)));
+                                        current,
+                                        tableName,
+                                        entry,
+                                        uploadClass,
+                                        current.equals(version) ? writeCount + 1 : 1)));
     }
 }

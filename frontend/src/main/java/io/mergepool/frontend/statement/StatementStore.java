@@ -195,7 +195,7 @@ public final class StatementStore {
     }
 
     /** A record stays for a day, so only that of DROP TABLE may use the part of a full store's reserve that a drop needs. */
-    private static TransferClass classifyRecord(StatementRecord record) {
+    static TransferClass classifyRecord(StatementRecord record) {
         return switch (record.getDecisionCase()) {
             case CHANGES -> TransferClass.CRITICAL;
             case DROPS_TABLE -> TransferClass.CONTROL;

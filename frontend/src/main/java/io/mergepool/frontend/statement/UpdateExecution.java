@@ -47,7 +47,7 @@ public final class UpdateExecution {
     private final @Nullable ProducerNumbers producerNumbers;
     private final long startNanos = System.nanoTime();
 
-    private @Nullable CompletableFuture<Void> batchNumberWrite;
+    private boolean isBatchNumberWritten;
     /** The plan and the attempt_id of this attempt's latest proposal. */
     private @Nullable PlannedUpdate proposedUpdate;
 
@@ -81,19 +81,13 @@ public final class UpdateExecution {
 
     /** Blocks until the changes are durable, and returns the number of changed rows. */
     public long executeUpdate() {
-        StatementRecord record;
-        try {
-            record = decideStatement();
-            while (!record.hasCompletedRowCount() && !record.hasFailure()) {
-                StatementRecord applied = record;
-                record = applyRecord(applied);
-                services.store().deleteParts(applied.getChanges());
-            }
-            startBatchNumberWrite(record);
-        } finally {
-            if (batchNumberWrite != null) {
-                StatementStore.awaitResponse(batchNumberWrite);
-            }
+        StatementRecord record = decideStatement();
+        // An earlier release may have committed the record without storing its batch number.
+        writeBatchNumber(record);
+        while (!record.hasCompletedRowCount() && !record.hasFailure()) {
+            StatementRecord applied = record;
+            record = applyRecord(applied);
+            services.store().deleteParts(applied.getChanges());
         }
         if (record.hasFailure()) {
             throw StatementDecision.decodeError(record.getFailure());
@@ -131,7 +125,7 @@ public final class UpdateExecution {
                 return decision.abortStatement(error);
             }
             if (requestId != null) {
-                checkNotAbandoned(proposal);
+                prepareCommit(proposal);
             }
             if (update instanceof PlannedUpdate.Mutation) {
                 proposal.getChangesBuilder().setTimeMicros(ChronoUnit.MICROS.between(Instant.EPOCH, time));
@@ -141,9 +135,13 @@ public final class UpdateExecution {
         return decision.checkNotAborted(requireNonNull(decision.findCommitted()));
     }
 
-    /** An attempt that its client has abandoned must not replace the abort of a later one. */
-    private void checkNotAbandoned(StatementRecord.Builder proposal) {
+    /**
+     * Stores the batch number first, so that a producer that resumes above its last number never adopts {@code proposal}. An
+     * attempt that its client has abandoned must not replace the abort of a later one.
+     */
+    private void prepareCommit(StatementRecord.Builder proposal) {
         try {
+            writeBatchNumber(proposal.build());
             if (decision.mayBeAborted()) {
                 cancellationReader.get().join();
             }
@@ -197,7 +195,6 @@ public final class UpdateExecution {
                             StatementDecision.encodeError(failure.getCode(), String.valueOf(failure.getMessage()))));
         }
         if (skippedRows.getRowCount() == 0) {
-            startBatchNumberWrite(record);
             return decision.completeRecord(record, rowCount);
         }
         conflictCount++;
@@ -311,10 +308,14 @@ public final class UpdateExecution {
                                 .formatted(rowCount, skippedRows.getRowCount(), cause)));
     }
 
-    private void startBatchNumberWrite(StatementRecord record) {
-        if (requestId != null && producerNumbers != null && batchNumberWrite == null) {
-            batchNumberWrite = producerNumbers.raiseBatchNumber(
-                    record.getTableName(), requestId.getBatchNumber(), record.getExpiryMillis());
+    private void writeBatchNumber(StatementRecord record) {
+        if (requestId != null && producerNumbers != null && !isBatchNumberWritten) {
+            StatementStore.awaitResponse(producerNumbers.raiseBatchNumber(
+                    record.getTableName(),
+                    requestId.getBatchNumber(),
+                    record.getExpiryMillis(),
+                    StatementStore.classifyRecord(record)));
+            isBatchNumberWritten = true;
         }
     }
 }

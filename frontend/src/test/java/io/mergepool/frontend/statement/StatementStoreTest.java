@@ -35,7 +35,7 @@ class StatementStoreTest {
         store.replaceRecord(store.getRecordKey("shop", RequestId.getDefaultInstance()), null, record);
         store.writePart(store.getPartPrefix("parts", record), 0, ByteString.EMPTY);
         store.readProducerNumbers("parts", "p")
-                .raiseBatchNumber("t", 1, record.getExpiryMillis())
+                .raiseBatchNumber("t", 1, record.getExpiryMillis(), TransferClass.CRITICAL)
                 .join();
 
         sweepAllPartitions(record.getExpiryMillis() - StatementStore.RETENTION.toMillis());
@@ -79,11 +79,13 @@ class StatementStoreTest {
         StatementRecord record = store.createRecord().setCompletedRowCount(1).build();
         String key = store.getRecordKey("shop", RequestId.getDefaultInstance());
         store.replaceRecord(key, null, record.toBuilder().setExpiryMillis(1).build());
-        store.readProducerNumbers("shop", "p").raiseBatchNumber("t", 1, 1).join();
+        store.readProducerNumbers("shop", "p")
+                .raiseBatchNumber("t", 1, 1, TransferClass.CRITICAL)
+                .join();
         List<Runnable> writes = List.of(
                 () -> store.replaceRecord(key, store.readRecord(key), record),
                 () -> store.readProducerNumbers("shop", "p")
-                        .raiseBatchNumber("t", 2, record.getExpiryMillis())
+                        .raiseBatchNumber("t", 2, record.getExpiryMillis(), TransferClass.CRITICAL)
                         .join());
         StatementStore sweeper = new StatementStore(
                 Reflection.newProxy(ObjectStore.class, (proxy, method, arguments) -> {
@@ -154,7 +156,7 @@ class StatementStoreTest {
     private void writeRecord(boolean isProducerRecord, long expiryMillis) {
         if (isProducerRecord) {
             store.readProducerNumbers("shop", "p")
-                    .raiseBatchNumber("t", 1, expiryMillis)
+                    .raiseBatchNumber("t", 1, expiryMillis, TransferClass.CRITICAL)
                     .join();
         } else {
             String key = store.getRecordKey("shop", RequestId.getDefaultInstance());
@@ -186,7 +188,7 @@ class StatementStoreTest {
                 Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
                     if (method.getName().startsWith("putIf") && otherCount.incrementAndGet() <= 30) {
                         store.readProducerNumbers("shop", "p")
-                                .raiseBatchNumber("t" + otherCount, 1, Long.MAX_VALUE)
+                                .raiseBatchNumber("t" + otherCount, 1, Long.MAX_VALUE, TransferClass.CRITICAL)
                                 .join();
                     }
                     return method.invoke(bucket, arguments);
@@ -195,7 +197,7 @@ class StatementStoreTest {
 
         slowStore
                 .readProducerNumbers("shop", "p")
-                .raiseBatchNumber("u", 2, Long.MAX_VALUE)
+                .raiseBatchNumber("u", 2, Long.MAX_VALUE, TransferClass.CRITICAL)
                 .join();
 
         assertThat(store.readProducerNumbers("shop", "p").findLastBatchNumber("u"))
