@@ -201,7 +201,9 @@ public final class MutationEvaluator {
     private boolean scanChanges(
             ShardSnapshot snapshot, ScanRequest request, SkipHandler skipHandler, Predicate<RowBatch> consumer) {
 
-        try (BatchIterator candidates = Scans.scan(List.of(snapshot), request, mutation.createFilter());
+        try (MemoryReservation cacheMemory = memoryManager.createReservation(tenantName, MemoryUse.STATEMENT);
+                BatchIterator candidates =
+                        Scans.scan(List.of(snapshot), request, mutation.createFilter(), cacheMemory);
                 MemoryReservation scanMemory = memoryManager.createReservation(tenantName, MemoryUse.STATEMENT)) {
             for (RowBatch batch = candidates.readBatch(); batch != null; batch = candidates.readBatch()) {
                 long copyBytes = CANDIDATE_COPY_COUNT * RowBatches.estimateSizeBytes(batch);

@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the visible, matching rows of one base file for one scan. */
 final class FileScanner implements RowSource {
+    /** Has the contract of {@link BaseFile#readRows}. */
+    interface RowReader {
+        ColumnVector readRows(int columnIndex, int[] ascendingRowIndexes, int count);
+    }
+
     /** A window of at most this many rows decodes only those rows, and bypasses the {@link ColumnPageCache}. */
     private static final int MAX_SPARSE_ROW_COUNT = 64;
 
@@ -28,9 +33,16 @@ final class FileScanner implements RowSource {
     private final ScanContext context;
     private final ScanBuffers buffers;
     private final PageLoader loader;
+    private final RowReader rowReader;
 
     /** @param buffers hold the selection and the gathered columns of the current window */
     FileScanner(ShardSnapshot snapshot, BaseFile file, ScanContext context, ScanBuffers buffers) {
+        this(snapshot, file, context, buffers, file::readRows);
+    }
+
+    /** @param rowReader decodes the rows of sparse windows of {@code file} */
+    FileScanner(ShardSnapshot snapshot, BaseFile file, ScanContext context, ScanBuffers buffers, RowReader rowReader) {
+        this.rowReader = rowReader;
         this.snapshot = snapshot;
         this.file = file;
         this.context = context;
@@ -198,7 +210,7 @@ final class FileScanner implements RowSource {
                 ? loader.findCachedPage(columnIndex, pageIndex)
                 : null;
         if (cachedPage == null) {
-            return file.readRows(columnIndex, ascendingRowIndexes, count);
+            return rowReader.readRows(columnIndex, ascendingRowIndexes, count);
         }
         int pageStartRow = getPageStartRow(pageIndex);
         int[] rowsInPage = new int[count];

@@ -4,6 +4,7 @@ import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.mergepool.memory.MemoryReservation;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.file.BaseFile;
@@ -14,6 +15,7 @@ import io.mergepool.storage.visibility.RowReference;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Divides the keys or key ranges of a request into splits. */
@@ -27,10 +29,16 @@ public final class ScanSplits {
 
     /** May block to search files for the bounds. The splits of whole keys, and their windows, are in key order. */
     public static List<ScanSplit> listSplits(List<ShardSnapshot> snapshots, ScanRequest request) {
+        return listSplits(snapshots, request, null);
+    }
+
+    /** @param cacheMemory for a {@link KeyedRowCache}. Unless it is null, the splits must be read one after another */
+    static List<ScanSplit> listSplits(
+            List<ShardSnapshot> snapshots, ScanRequest request, @Nullable MemoryReservation cacheMemory) {
         List<ScanSplit> splits = new ArrayList<>();
         if (request.getKeysCount() > 0) {
             Lists.partition(request.getKeysList(), KEYS_PER_SPLIT)
-                    .forEach(keys -> splits.add(new KeySplit(snapshots, keys)));
+                    .forEach(keys -> splits.add(new KeySplit(snapshots, keys, cacheMemory)));
             return splits;
         }
         ScanContext context = new ScanContext(request, PageFilter.NONE, null, false, _ -> {});
@@ -61,7 +69,10 @@ public final class ScanSplits {
         return splits;
     }
 
-    private record KeySplit(List<ShardSnapshot> snapshots, List<ByteString> keys) implements ScanSplit {
+    private record KeySplit(
+            List<ShardSnapshot> snapshots,
+            List<ByteString> keys,
+            @Nullable MemoryReservation cacheMemory) implements ScanSplit {
         @Override
         public int getRowCount() {
             return keys.size();
@@ -69,19 +80,25 @@ public final class ScanSplits {
 
         @Override
         public Iterator<RowWindow> readWindows(ScanContext context) {
-            return Iterators.transform(keys.iterator(), key -> readKey(key.toByteArray(), context));
+            KeyedRowCache cache = cacheMemory == null || keys.size() == 1 ? null : new KeyedRowCache(keys, cacheMemory);
+            return Iterators.transform(
+                    IntStream.range(0, keys.size()).iterator(), keyIndex -> readKey(keyIndex, cache, context));
         }
 
-        private RowWindow readKey(byte[] key, ScanContext context) {
+        private RowWindow readKey(int keyIndex, @Nullable KeyedRowCache cache, ScanContext context) {
+            byte[] key = keys.get(keyIndex).toByteArray();
             for (ShardSnapshot snapshot : snapshots) {
                 RowReference row = snapshot.findVisibleRow(key);
+                if (row != null && row.segment() instanceof BaseFile file) {
+                    FileScanner.RowReader reader =
+                            cache == null ? file::readRows : cache.getReader(keyIndex, file, row.rowIndex());
+                    return new FileScanner(snapshot, file, context, context.buffers, reader)
+                            .readWindow(row.rowIndex(), row.rowIndex() + 1);
+                }
                 if (row != null) {
-                    return row.segment() instanceof BaseFile file
-                            ? new FileScanner(snapshot, file, context, context.buffers)
-                                    .readWindow(row.rowIndex(), row.rowIndex() + 1)
-                            : ((MemoryChunk) row.segment())
-                                    .selectRow(row.rowIndex(), context.buffers)
-                                    .applyFilter(context.filter);
+                    return ((MemoryChunk) row.segment())
+                            .selectRow(row.rowIndex(), context.buffers)
+                            .applyFilter(context.filter);
                 }
             }
             return RowWindow.createEmpty(context.buffers);

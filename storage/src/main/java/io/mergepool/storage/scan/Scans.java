@@ -4,9 +4,11 @@ import com.google.common.collect.Iterators;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchIterator;
+import io.mergepool.memory.MemoryReservation;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.storage.ShardSnapshot;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the rows of a {@link ScanRequest} on one thread. A result does its work in {@code readBatch}. */
 public final class Scans {
@@ -21,6 +23,19 @@ public final class Scans {
      * {@code snapshots}; a failure here closes them.
      */
     public static BatchIterator scan(List<ShardSnapshot> snapshots, ScanRequest request, PageFilter filter) {
+        return scan(snapshots, request, filter, null);
+    }
+
+    /**
+     * Like {@link #scan(List, ScanRequest, PageFilter)}, which decodes a page for each key of {@code request}.
+     *
+     * @param cacheMemory if not null, an otherwise unused reservation for rows that are decoded together with an earlier key's
+     */
+    public static BatchIterator scan(
+            List<ShardSnapshot> snapshots,
+            ScanRequest request,
+            PageFilter filter,
+            @Nullable MemoryReservation cacheMemory) {
         Runnable closeInputs = () -> snapshots.forEach(ShardSnapshot::close);
         try {
             ScanRequests.validateRequest(snapshots.getFirst().schema, request);
@@ -30,7 +45,9 @@ public final class Scans {
             }
             return new ProjectionResult(
                     Iterators.concat(Iterators.transform(
-                            ScanSplits.listSplits(snapshots, request).iterator(), split -> split.readWindows(context))),
+                            ScanSplits.listSplits(snapshots, request, cacheMemory)
+                                    .iterator(),
+                            split -> split.readWindows(context))),
                     request,
                     closeInputs);
         } catch (RuntimeException error) {

@@ -6,6 +6,7 @@ import io.mergepool.protocol.FileMetadata;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 
 /** Holds files in a map, and fails a read of a file that is not open. */
@@ -14,6 +15,12 @@ public final class InMemoryFileCache implements FileCache {
     private final Map<String, byte[]> contents = new ConcurrentHashMap<>();
     private final Map<String, Integer> openCounts = new ConcurrentHashMap<>();
     private volatile Predicate<FileMetadata> hasLocalIndex = _ -> true;
+    private final AtomicLong readColumnBytes = new AtomicLong();
+
+    /** Returns the total length of the reads that start before a file's key index. */
+    public long getReadColumnBytes() {
+        return readColumnBytes.get();
+    }
 
     /** Selects the files whose key index is reported as local. Writes defer their searches in the others. */
     public void setLocalIndexes(Predicate<FileMetadata> condition) {
@@ -60,6 +67,7 @@ public final class InMemoryFileCache implements FileCache {
             @Override
             public void read(long position, byte[] target, int offset, int length) {
                 Preconditions.checkState(openCounts.containsKey(file.getName()), "%s is not open", file.getName());
+                readColumnBytes.addAndGet(position < file.getKeyIndexOffset() ? length : 0);
                 System.arraycopy(readFile(file), (int) position, target, offset, length);
             }
         };
