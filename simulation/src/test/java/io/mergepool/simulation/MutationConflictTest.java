@@ -4,6 +4,7 @@ import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static io.mergepool.simulation.ScriptedCluster.createRequestId;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Preconditions;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -21,6 +22,7 @@ import io.mergepool.shard.ledger.SkippedKeyCache;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.TestTable.Row;
 import io.mergepool.storage.scan.RowMutation;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -153,6 +155,40 @@ class MutationConflictTest {
 
         assertThat(repeated.skippedRowCount()).isOne();
         assertThat(repeated.skippedKeys()).hasSize(1);
+    }
+
+    @Test
+    @ExpectedFailure("A claim restores skipped keys only from log entries that it replays")
+    void returnsSkippedKeysAfterTwoAddedColumns() {
+        ScriptedCluster script = createClusterWithSkippedRow();
+        TestTable table = TABLE;
+        for (int columnCount = 0; columnCount < 2; columnCount++) {
+            table = table.addColumn();
+            script.simulator.waitForResult(script.owner.host.extendSchema(SHARD, table.schema()));
+        }
+
+        assertThat(script.simulator.waitForResult(skipRow(script, table, 1)).skippedKeys())
+                .hasSize(1);
+    }
+
+    @Test
+    @ExpectedFailure("Skipped keys are only in the memory of the node that skipped them")
+    void returnsSkippedKeysOnNewOwner() {
+        ScriptedCluster script = createClusterWithSkippedRow();
+        script.simulator.waitForResult(script.owner.host.releaseShard(SHARD));
+        script.acquireOnNewNode("successor");
+
+        assertThat(script.simulator.waitForResult(skipRow(script, TABLE, 1)).skippedKeys())
+                .hasSize(1);
+    }
+
+    private static ScriptedCluster createClusterWithSkippedRow() {
+        ScriptedCluster script = new ScriptedCluster(BOUND, TABLE);
+        script.upsertRows(1, 1);
+        RequestOutcome outcome = script.simulator.waitForResult(skipRow(script, TABLE, 1));
+        // A failed assertion would count as the expected failure.
+        Preconditions.checkState(outcome.skippedKeys().size() == 1, "Expected one skipped key: outcome=%s", outcome);
+        return script;
     }
 
     @Test
