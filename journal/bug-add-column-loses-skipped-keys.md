@@ -12,6 +12,6 @@
 
 **Cost:** Keys count twice toward the cache's 8 MiB.
 
-**Left:** The keys are in one node's memory, so a statement that a move to another node interrupts can still end with `PARTLY_APPLIED`. So can one whose shard is claimed twice before the repeat arrives.
+**Left:** The keys are in one node's memory, so a statement that a move to another node interrupts can still end with `PARTLY_APPLIED`. So can one whose shard is claimed twice before the repeat arrives ([open bug](bug-claim-loses-skipped-keys.md)).
 
 **Tests:** `MutationConflictTest.returnsSkippedKeysOfStatementThatAddedColumnInterrupts`, which fails without the fix, and `returnsNoSkippedKeyOfEntryThatWasNeverLogged`.
