@@ -133,13 +133,13 @@ final class StreamScenarios {
 
     /** Each parameter row matches a suffix of the keys, and is the last to change the first rows of that suffix. */
     static void updateOverlappingRanges(ScenarioContext context) throws IOException, InterruptedException {
-        int keyInterval = 8;
+        // Each node scans up to four shards at a time, and a shard's rows fit in one scan batch.
+        int shardCount = context.drawSize(1, 12);
+        int keyInterval = 2 * shardCount;
         int maxParameterRowCount = context.drawSize(100, 1000);
         int rowCount = keyInterval * maxParameterRowCount;
         Table table = context.createTable(
-                1,
-                "(k BIGINT PRIMARY KEY, c0 VARCHAR, n BIGINT) WITH (shard_count = %d)"
-                        .formatted(context.drawShardCount(1)));
+                1, "(k BIGINT PRIMARY KEY, c0 VARCHAR, n BIGINT) WITH (shard_count = %d)".formatted(shardCount));
         context.loadAcknowledgedRows(table, 0, rowCount, 1000);
         ManagedChannel channel = context.openChannel();
         String sql = "UPDATE %s SET n = coalesce(n, 0) + 1 WHERE k >= ? * %d".formatted(table.name(), keyInterval);
