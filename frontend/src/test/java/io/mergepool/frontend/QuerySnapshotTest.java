@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.query.TableDefinition;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
@@ -62,5 +63,27 @@ class QuerySnapshotTest {
         server.executeUpdate(sql);
 
         assertThat(server.queryText("SELECT v FROM u")).isEqualTo(expectedRows);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            u t u | DELETE FROM u WHERE v NOT IN (SELECT k FROM t)
+            u t u | DELETE FROM u WHERE NOT EXISTS (SELECT 1 FROM t WHERE t.k = u.v)
+            u t u | DELETE FROM u USING t WHERE t.k = u.k
+            u t u | UPDATE u SET v = v + 1 WHERE v NOT IN (SELECT k FROM t)
+            u t u | UPDATE u SET v = (SELECT max(v) FROM t WHERE t.k <> u.k)
+            u t u | UPDATE u SET v = t.v FROM t WHERE t.k = u.k AND u.k = 1
+            u u   | DELETE FROM u WHERE v NOT IN (SELECT k FROM u)
+            u     | DELETE FROM u WHERE k = 1 AND v IN (SELECT v FROM u WHERE k = 1)
+            """)
+    void takesTargetSnapshotsBeforeSourceSnapshots(String expectedTableNames, String sql) throws Exception {
+        server.executeUpdate("DROP TABLE u");
+        server.executeUpdate("CREATE TABLE u (k BIGINT PRIMARY KEY, v BIGINT) WITH (shard_count = 4)");
+        List<String> tableNames = new ArrayList<>();
+        server.warehouse.afterScan = table -> tableNames.add(table.name());
+
+        server.executeUpdate(sql);
+
+        assertThat(String.join(" ", tableNames)).isEqualTo(expectedTableNames);
     }
 }

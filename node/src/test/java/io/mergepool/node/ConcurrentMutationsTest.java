@@ -208,33 +208,38 @@ class ConcurrentMutationsTest {
         }
     }
 
-    @Test
-    @ExpectedFailure("Each node takes its snapshots at its own time")
-    void rowInsertedBetweenSnapshotsOfTwoNodesIsNotDeleted() throws Exception {
+    /** Each order is inserted after its parent in {@code sourceName}. SnapshotOrderTest forces the interleavings. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            customers | DELETE FROM orders WHERE parent_id NOT IN (%s)
+            customers | DELETE FROM orders WHERE NOT EXISTS (SELECT 1 FROM (%s) p WHERE p.id = orders.parent_id)
+            customers | DELETE FROM orders USING (SELECT count(*) AS n FROM (%s) p) c WHERE parent_id >= c.n
+            customers | UPDATE orders SET parent_id = NULL WHERE parent_id NOT IN (%s)
+            orders    | DELETE FROM orders WHERE parent_id NOT IN (%s)
+            orders    | UPDATE orders SET parent_id = NULL WHERE parent_id NOT IN (%s)
+            """)
+    void rowInsertedBetweenSnapshotsOfTwoNodesIsNotDeleted(String sourceName, String sqlFormat) throws Exception {
         group.startNode("b");
-        executeScript("CREATE TABLE customers (id INT PRIMARY KEY) WITH (shard_count = 3); "
-                + "CREATE TABLE orders (id INT PRIMARY KEY) WITH (shard_count = 4); "
+        executeScript("CREATE TABLE customers (id INT PRIMARY KEY, parent_id INT) WITH (shard_count = 3); "
+                + "CREATE TABLE orders (id INT PRIMARY KEY, parent_id INT) WITH (shard_count = 4); "
                 + "CREATE TABLE blocked (id INT PRIMARY KEY) WITH (shard_count = 1)");
-        // A statement that reads its own table does not first wait for the versions of its sources.
-        String sql = """
-                DELETE FROM orders WHERE id NOT IN (
-                  SELECT id FROM customers UNION ALL SELECT id FROM blocked UNION ALL SELECT id FROM orders WHERE id < 0)""";
+        String sql = sqlFormat.formatted("SELECT id FROM " + sourceName + " UNION ALL SELECT id FROM blocked");
         // Nothing signals that the other node has taken its snapshots, so each iteration gives it more time.
-        for (int delayMillis = 200; delayMillis < 10_000; delayMillis *= 2) {
-            executeScript("DELETE FROM customers; INSERT INTO blocked VALUES (-1); " + sql);
+        for (int delayMillis = 200; delayMillis < 1000; delayMillis *= 2) {
+            executeScript("DELETE FROM orders; DELETE FROM customers; INSERT INTO blocked VALUES (-1); " + sql);
             // The owner of blocked takes no snapshot for the statement until the TRUNCATE ends.
             StoreGate gate = group.holdRequests("putIfMatch", "manifest");
             CompletableFuture<Long> truncation = startStatement("TRUNCATE blocked");
             gate.arrival().join();
-            CompletableFuture<Long> deletion = startStatement(sql);
+            CompletableFuture<Long> mutation = startStatement(sql);
             Thread.sleep(delayMillis);
 
-            client.execute("INSERT INTO customers VALUES " + formatRows("(%d)"));
-            client.execute("INSERT INTO orders VALUES " + formatRows("(%d)"));
+            client.execute("INSERT INTO " + sourceName + " VALUES " + formatRows("(%1$d, %1$d)"));
+            client.execute("INSERT INTO orders VALUES " + formatRows("(100 + %1$d, %1$d)"));
             gate.release().complete(null);
             truncation.join();
 
-            assertThat(deletion.join()).isZero();
+            assertThat(mutation.join()).isZero();
         }
     }
 

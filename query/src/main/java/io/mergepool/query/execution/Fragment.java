@@ -1,8 +1,6 @@
 package io.mergepool.query.execution;
 
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Collections2;
-import com.google.common.collect.ListMultimap;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.PlanFragment;
@@ -33,7 +31,7 @@ final class Fragment {
     /** By node index. Only the coordinator knows them. */
     private final List<List<ShardId>> shardsOfNodes;
 
-    private final ListMultimap<Long, ShardSnapshot> snapshotsByTableId = ArrayListMultimap.create(1, 1);
+    private final FragmentSnapshots snapshots;
     private volatile boolean hasRunPlan;
 
     Fragment(
@@ -50,15 +48,15 @@ final class Fragment {
         this.tasks = tasks;
         this.mailboxes = mailboxes;
         this.exchanges = new Exchanges(mailboxes, tasks);
+        this.snapshots = new FragmentSnapshots(message, tasks, exchanges);
         tasks.addCloseAction(() -> {
             mailboxes.discardContents();
-            snapshotsByTableId.values().forEach(ShardSnapshot::close);
-            snapshotsByTableId.clear();
+            snapshots.closeSnapshots();
         });
     }
 
-    List<ShardSnapshot> getSnapshots(TableDefinition table) {
-        return List.copyOf(snapshotsByTableId.get(table.tableId()));
+    List<ShardSnapshot> getSnapshots(PlanNode.Scan scan) {
+        return snapshots.getSnapshots(scan);
     }
 
     /** Returns the distribution of the rows of {@code table}. Its shard owners are valid only in a plan with a join. */
@@ -83,17 +81,9 @@ final class Fragment {
 
     /** Takes the snapshots and runs {@code plan}, from inside the task group. The coordinator gets all its rows. */
     Pipeline runPlan(PlanNode plan, QueryCluster cluster) {
-        List<ShardSnapshot> snapshots =
-                message.getShardsCount() == 0 ? List.of() : cluster.acquireSnapshots(message.getShardsList());
-        for (int index = 0; index < snapshots.size(); index++) {
-            snapshotsByTableId.put(message.getShards(index).getTableId(), snapshots.get(index));
-            snapshots.get(index).setRevocationHandler(tasks::failGroup);
-        }
-        if (message.hasCatalogVersion()) {
-            cluster.checkNamesUnchanged(message.getShardsList(), message.getCatalogVersion());
-        }
+        snapshots.acquireSnapshots(cluster);
         Relation result = message.getReadsStatistics()
-                ? StatisticsRows.measureTable(plan.getColumnTypes(), snapshots)
+                ? StatisticsRows.measureTable(plan.getColumnTypes(), getSnapshots((PlanNode.Scan) plan))
                 : new PlanExecutor(this).executeNode(plan, List.of());
         Pipeline rows = result.gatherRows(exchanges).rows();
         hasRunPlan = true;

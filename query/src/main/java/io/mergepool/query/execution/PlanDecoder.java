@@ -36,11 +36,8 @@ final class PlanDecoder {
     private static PlanNode decodeNode(
             PlanMessage.Node node, Deque<PlanNode> inputs, LongFunction<TableDefinition> getTable) {
         return switch (node.getOperationCase()) {
-            case SCAN ->
-                new PlanNode.Scan(
-                        getTable.apply(node.getScan().getTableId()),
-                        node.getScan().getColumnIndexesList(),
-                        ExpressionCodec.fromMessage(node.getScan().getFilter()));
+            case SCAN -> decodeScan(node.getScan(), false, getTable);
+            case TARGET_SCAN -> decodeScan(node.getTargetScan(), true, getTable);
             case VALUES ->
                 new PlanNode.Values(
                         decodeAll(node.getValues().getTypesList(), PlanDecoder::decodeType),
@@ -76,6 +73,15 @@ final class PlanDecoder {
             case OPERATION_NOT_SET ->
                 throw new IllegalArgumentException("The plan has a node with an unknown operation");
         };
+    }
+
+    private static PlanNode decodeScan(
+            PlanMessage.Scan scan, boolean isTarget, LongFunction<TableDefinition> getTable) {
+        return new PlanNode.Scan(
+                getTable.apply(scan.getTableId()),
+                scan.getColumnIndexesList(),
+                ExpressionCodec.fromMessage(scan.getFilter()),
+                isTarget);
     }
 
     private static List<PlanNode> popInputs(Deque<PlanNode> inputs, int count) {

@@ -28,10 +28,7 @@ final class PlanEncoder {
         target.addNodes(
                 switch (node) {
                     case PlanNode.Scan scan ->
-                        message.setScan(PlanMessage.Scan.newBuilder()
-                                .setTableId(scan.table().tableId())
-                                .addAllColumnIndexes(scan.columnIndexes())
-                                .setFilter(ExpressionCodec.toMessage(scan.filter())));
+                        scan.isTarget() ? message.setTargetScan(encodeScan(scan)) : message.setScan(encodeScan(scan));
                     case PlanNode.Values values ->
                         message.setValues(PlanMessage.Values.newBuilder()
                                 .addAllTypes(Lists.transform(values.types(), PlanEncoder::encodeType))
@@ -63,6 +60,13 @@ final class PlanEncoder {
                         message.setUnionInputCount(union.inputs().size());
                     case PlanNode.Shared shared -> message.setSharedId(shared.sharedId());
                 });
+    }
+
+    private static PlanMessage.Scan.Builder encodeScan(PlanNode.Scan scan) {
+        return PlanMessage.Scan.newBuilder()
+                .setTableId(scan.table().tableId())
+                .addAllColumnIndexes(scan.columnIndexes())
+                .setFilter(ExpressionCodec.toMessage(scan.filter()));
     }
 
     private static ColumnMessage encodeType(ColumnType type) {

@@ -107,7 +107,7 @@ final class PlanExecutor {
         return new TableScan(
                 scan,
                 fragment.scanPlans.getPlan(scan),
-                fragment.getSnapshots(scan.table()),
+                fragment.getSnapshots(scan),
                 tableFilters.isEmpty()
                         ? tableFilters
                         : tableFilters.stream()

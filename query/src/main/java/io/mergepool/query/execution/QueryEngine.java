@@ -196,6 +196,7 @@ public final class QueryEngine implements AutoCloseable {
         if (nodes.size() > 1 && ScanPlans.hasJoin(plan)) {
             message.putAllOwnersByTableId(scanPlans.listShardOwners(shards));
         }
+        scanPlans.findTargetTableId(shards).ifPresent(message::setTargetTableId);
         Fragment fragment = registerFragment(
                 ThreadLocalRandom.current().nextLong(),
                 message.build(),
