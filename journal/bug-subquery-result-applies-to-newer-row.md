@@ -1,7 +1,6 @@
 # A subquery's result applied to a row that is newer than a change of its table
 
-**Found by** a model developer, while fixing [the second evaluation](bug-reevaluation-reads-changed-source.md). It is fixed for rows
-that are inserted after the statement's snapshots, and open for rows that are written between them.
+**Found by** a model developer, while fixing [the second evaluation](bug-reevaluation-reads-changed-source.md).
 
 **Symptom.** `DELETE FROM orders WHERE customer_id NOT IN (SELECT id FROM customers)` deleted an order that was inserted, after its
 customer, while the statement ran. On two real nodes, two clients that repeated it for 20 s deleted 266 of 1,754 such orders.
@@ -13,12 +12,30 @@ includes a subquery in `SET`. Statements use the plan for correlated subqueries,
 Concurrent increments would fail with such conflicts, so for an `UPDATE` that could have them, the query returns the subqueries' results
 besides the keys, and the owners evaluate the current version against those. The messages and stored records are unchanged.
 
-**Open.** Each shard's snapshot is taken at its own time. If the source's precedes both inserts and the target's follows them, the
-order matches in the query. The same load lost 1 of 3,286 orders in two runs with the fix. The query engine would have to take all
-snapshots of the target before any of a source, which is not implemented. Two other options were rejected on paper:
+**Second fix.** That load still lost 1 of 3,286 orders, because each shard's snapshot is taken at its own time: the source's could precede
+both inserts, and the target's follow them. The planner now marks the target's scan, and all nodes take its snapshots
+[before any starts the read barrier of the sources](../docs/query-engine.md#snapshots-of-an-update-or-delete). A subquery on the target's table reads a
+second snapshot. Five shapes of cleanup ran under a feed on three real nodes, one run each:
+
+| Fault | Rows wrongly changed before | After |
+|---|---|---|
+| A random node is paused for 0.4 s every 0.7 s | 35 of 2,463, in all five shapes | 0 of 5,564 |
+| A node is killed, another stopped, and columns are added (limit of 4 rounds) | Not run | 0 of 17,498 |
+
+The order alone lets a source select a row that the target's snapshot lacks, so a round during which the target is written is repeated.
+Beside about 400 inserts a second, `WHERE id = (SELECT max(id) FROM t)` matched no row in 4 of 86 statements with a limit of 4 rounds, and in 0 of 132 with 16.
+
+Two other options were rejected on paper:
 
 - Changing only the keys that a second query also selects makes `WHERE k = (SELECT max(id) FROM feed)` match no row.
 - Requiring unchanged versions of the sources stops every statement whose source has a feed.
+
+**Open.** Both cases can change a row that no serial order would, and need one snapshot across shards, which the logs do not provide.
+
+- The sources are not simultaneous with each other, as before.
+- After 16 rounds with writes, a source is newer than the target. A row that is deleted in the last round and inserted again before the
+  statement is applied then matches `id NOT IN (SELECT max(id) FROM t GROUP BY c)`. The second fix introduced this for subqueries on the
+  statement's own table. It did not occur in 1,202 such statements beside 7,817 reinsertions.
 
 **Not changed.** As in PostgreSQL at `READ COMMITTED`, a row that matched is changed even if a source has changed since.
 
@@ -28,4 +45,5 @@ each. A `DELETE` can now end with `PARTLY_APPLIED` if a concurrent write changes
 
 **Test.** In `ConcurrentMutationsTest`, all 11 cases of `changesOnlyRowsThatMatchedInSnapshot`,
 `updateWithoutMatchInSnapshotChangesNothing` and `subqueryResultDoesNotApplyToRowWrittenAfterSourceChange` fail without the fix.
-`rowInsertedBetweenSnapshotsOfTwoNodesIsNotDeleted` is an expected failure.
+All 6 cases of `rowInsertedBetweenSnapshotsOfTwoNodesIsNotDeleted` fail without the second fix, as do 7 of `SnapshotOrderTest` and 7 of
+`QuerySnapshotTest`, whose `valueThatMovesBetweenSourcesIsFound` is an expected failure.
