@@ -252,6 +252,12 @@ class SelectTest {
             id + 1, id + 1 AS q, count(*) => ROLLUP (q, id + 1) => 5|5|1;null|5|1;null|null|1
             id AS p, id, count(*) => ROLLUP (id, p) => 4|4|1;4|4|1;null|null|1
             id, id AS q, count(*) => GROUPING SETS (id, (q, (SELECT 1))) => 4|null|1;null|4|1
+            id AS p, id AS q, grouping(id) => ROLLUP (p, q) => 4|4|0;4|null|0;null|null|1
+            id AS p, id AS q, grouping(id) => ROLLUP (q, p) => 4|4|0;null|4|0;null|null|1
+            id + 1, id + 1, grouping(id + 1) => GROUPING SETS (2, 1) => 5|null|1;null|5|0
+            id AS p, id AS q, grouping(id) => GROUPING SETS ((), q), p => 4|4|0;4|null|1
+            id AS p, id AS q, count(*) => ROLLUP (q, p) HAVING grouping(id) = 0 => 4|4|1;null|4|1
+            id AS p, id AS q, grouping(id) => ROLLUP (q, p) HAVING grouping(p, q) = 2 => null|4|0
             """)
     void equalOutputColumnsAreSeparateGroupingKeys(String outputs, String grouping, String expectedRows)
             throws Exception {

@@ -17,6 +17,7 @@ import io.mergepool.sql.relation.Relation;
 import io.mergepool.sql.relation.Relations;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,12 +31,16 @@ final class Aggregation {
     private final Map<BoundAggregate, ColumnReference> resultsByAggregate = new LinkedHashMap<>();
 
     /** The results of GROUPING by its arguments. */
-    private final Map<List<Expression>, ColumnReference> groupingResults = new LinkedHashMap<>();
+    private final Map<List<GroupingArgument>, ColumnReference> groupingResults = new LinkedHashMap<>();
 
+    private final Map<Expression, Expression> firstKeysByExpression = new HashMap<>();
     private final Map<Expression, ColumnReference> columnsByKey = new LinkedHashMap<>();
     private final BitSet resultIds = new BitSet();
     private List<List<Expression>> groupingSets = List.of();
     private @Nullable BitSet keyInputIds;
+
+    /** @param isOutputName whether the argument names an output column, and so selects one of several keys with equal values */
+    record GroupingArgument(Expression expression, boolean isOutputName) {}
 
     /** An {@link AggregateCall} whose inputs are not yet columns. */
     record BoundAggregate(
@@ -85,10 +90,19 @@ final class Aggregation {
         return result;
     }
 
-    ColumnReference addGrouping(List<Expression> keys, ColumnAllocator allocator) {
-        ColumnReference result = groupingResults.computeIfAbsent(keys, _ -> allocator.createColumn(ColumnType.INT));
+    ColumnReference addGrouping(List<GroupingArgument> arguments, ColumnAllocator allocator) {
+        ColumnReference result =
+                groupingResults.computeIfAbsent(arguments, _ -> allocator.createColumn(ColumnType.INT));
         resultIds.set(result.index());
         return result;
+    }
+
+    /**
+     * Records that an output column with {@code expression} is the grouping key {@code key}. Call in the order of GROUP BY: as in
+     * PostgreSQL, GROUPING of that expression refers to the first such key.
+     */
+    void addOutputKey(Expression expression, Expression key) {
+        firstKeysByExpression.putIfAbsent(expression, key);
     }
 
     void setGroupingSets(List<List<Expression>> sets) {
@@ -218,7 +232,7 @@ final class Aggregation {
                                 ? Calls.createCall(ScalarFunction.COALESCE, call.type(), result, Calls.createBigint(0))
                                 : result);
             }
-            groupingResults.keySet().forEach(keys -> outputs.add(computeGrouping(keys, set)));
+            groupingResults.keySet().forEach(arguments -> outputs.add(computeGrouping(arguments, set)));
             RelationBuilder builder = new RelationBuilder(context, new Relation.Aggregate(source, set, calls, results));
             inputColumns.add(builder.toColumns(outputs));
             inputs.add(builder.getRelation());
@@ -236,10 +250,13 @@ final class Aggregation {
         };
     }
 
-    /** Returns one bit for each of {@code keys}, the last one lowest, that is 1 if {@code set} lacks the key. */
-    private Constant computeGrouping(List<Expression> keys, List<ColumnReference> set) {
+    /** Returns one bit for each of {@code arguments}, the last one lowest, that is 1 if {@code set} lacks its key. */
+    private Constant computeGrouping(List<GroupingArgument> arguments, List<ColumnReference> set) {
         long bits = 0;
-        for (Expression key : keys) {
+        for (GroupingArgument argument : arguments) {
+            Expression key = argument.isOutputName
+                    ? argument.expression
+                    : firstKeysByExpression.getOrDefault(argument.expression, argument.expression);
             ColumnReference column = columnsByKey.get(key);
             if (column == null) {
                 throw createInvalidArgument("The arguments of grouping must be expressions of GROUP BY");

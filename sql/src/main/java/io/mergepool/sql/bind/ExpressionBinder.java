@@ -263,7 +263,13 @@ final class ExpressionBinder {
             List<Expression> keys =
                     call.arguments().stream().map(this::bindValue).toList();
             FunctionBinder.checkArgumentCount(call.name(), keys, 1, MAX_GROUPING_ARGUMENT_COUNT);
-            return Operand.of(findAggregation(keys).addGrouping(keys, context.allocator));
+            List<Aggregation.GroupingArgument> arguments = IntStream.range(0, keys.size())
+                    .mapToObj(index -> new Aggregation.GroupingArgument(
+                            keys.get(index),
+                            call.arguments().get(index) instanceof ExpressionSyntax.ColumnName name
+                                    && scope.isOutputName(name.parts(), keys.get(index))))
+                    .toList();
+            return Operand.of(findAggregation(keys).addGrouping(arguments, context.allocator));
         }
         List<Operand> arguments = bindOperands(call.arguments());
         Expression result = new FunctionBinder(context, call.name(), arguments).bindFunction();

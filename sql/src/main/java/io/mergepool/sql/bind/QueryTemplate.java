@@ -72,7 +72,7 @@ public final class QueryTemplate {
                 select.items(),
                 from,
                 null,
-                select.groupingSets(),
+                select.groupBy(),
                 select.having(),
                 select.windowsByName(),
                 select.qualify());

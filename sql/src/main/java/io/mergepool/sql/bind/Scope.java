@@ -4,6 +4,7 @@ import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.ColumnReference;
 import io.mergepool.query.value.SqlErrors;
 import io.mergepool.sql.parse.TableNames;
@@ -124,6 +125,17 @@ final class Scope {
                 field == null || (!isInAggregate && aggregation.hidesColumn(field.column()) && fields.contains(field));
         int outputIndex = prefersOutput && parts.size() == 1 ? findOutput(parts.getFirst()) : -1;
         return outputIndex >= 0 ? outputs.get(outputIndex) : field == null ? null : Operand.of(field.column());
+    }
+
+    /** Returns whether a name that {@link #resolveName} has resolved to {@code value} is that of an output column, not of an input. */
+    boolean isOutputName(List<String> parts, Expression value) {
+        for (Scope scope = this; scope != null; scope = scope.parent) {
+            Field field = findField(scope.fields, parts);
+            if (field != null) {
+                return !field.column().equals(value);
+            }
+        }
+        return true;
     }
 
     @Nullable

@@ -13,6 +13,7 @@ import io.mergepool.sql.parse.QuerySyntax;
 import io.mergepool.sql.relation.Relation;
 import io.mergepool.sql.relation.Relations;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -52,11 +53,11 @@ final class SelectBinder {
         select.items().forEach(this::bindItem);
         scope.setOutputs(names, List.copyOf(outputs));
         scope.setClause(Scope.Clause.GROUP_BY);
-        if (select.groupingSets().size() > 1) {
-            select.groupingSets().stream().flatMap(List::stream).forEach(this::materializeConstantKey);
-            separateEqualKeys(select.groupingSets());
+        if (select.groupBy().sets().size() > 1) {
+            select.groupBy().keys().forEach(this::materializeConstantKey);
+            separateEqualKeys(select.groupBy().keys());
         }
-        List<List<Expression>> groupingSets = select.groupingSets().stream()
+        List<List<Expression>> groupingSets = select.groupBy().sets().stream()
                 .map(set -> set.stream().map(this::bindGroupKey).toList())
                 .toList();
         scope.aggregation.setGroupingSets(
@@ -141,22 +142,26 @@ final class SelectBinder {
     }
 
     /** Two outputs with one expression need separate columns if both are grouping keys, because a set may omit only one. */
-    private void separateEqualKeys(List<List<ExpressionSyntax>> groupingSets) {
+    private void separateEqualKeys(List<ExpressionSyntax> keySyntaxes) {
         Set<Operand> keys = new HashSet<>();
-        int[] outputIndexes = groupingSets.stream()
-                .flatMap(List::stream)
+        int[] outputIndexes = keySyntaxes.stream()
                 .distinct()
                 .mapToInt(this::findKeyOutput)
                 .filter(index -> index >= 0)
-                .sorted()
                 .distinct()
                 .toArray();
-        for (int outputIndex : outputIndexes) {
+        List<Operand> originalOutputs = List.copyOf(outputs);
+        for (int outputIndex : Arrays.stream(outputIndexes).sorted().toArray()) {
             Operand output = outputs.get(outputIndex);
             if (!keys.add(output)) {
                 outputs.set(outputIndex, Operand.of(builder.copyColumn(context.coercions.resolveOperand(output))));
                 scope.setOutputs(names, List.copyOf(outputs));
             }
+        }
+        for (int outputIndex : outputIndexes) {
+            scope.aggregation.addOutputKey(
+                    context.coercions.resolveOperand(originalOutputs.get(outputIndex)),
+                    context.coercions.resolveOperand(outputs.get(outputIndex)));
         }
     }
 

@@ -134,7 +134,7 @@ final class QueryParser {
                 tokens.parseList(this::parseSelectItem),
                 parseTables("FROM"),
                 expressions.parseClause("WHERE"),
-                tokens.acceptText("GROUP", "BY") ? parseGroupingSets() : List.of(),
+                tokens.acceptText("GROUP", "BY") ? parseGroupBy() : new QuerySyntax.GroupBy(List.of(), List.of()),
                 expressions.parseClause("HAVING"),
                 tokens.acceptText("WINDOW") ? parseNamedWindows() : Map.of(),
                 expressions.parseClause("QUALIFY"));
@@ -161,13 +161,15 @@ final class QueryParser {
         return windowsByName;
     }
 
-    /** Returns the cross product of the sets of each element of GROUP BY. */
-    private List<List<ExpressionSyntax>> parseGroupingSets() {
+    /** The grouping sets are the cross product of the sets of each element of GROUP BY. */
+    private QuerySyntax.GroupBy parseGroupBy() {
         List<List<List<ExpressionSyntax>>> elements = tokens.parseList(this::parseGroupingElement);
         checkGroupingSetCount(elements.stream().mapToLong(List::size).reduce(1, LongMath::saturatedMultiply));
-        return Lists.cartesianProduct(elements).stream()
-                .map(QueryParser::concatenateLists)
-                .toList();
+        return new QuerySyntax.GroupBy(
+                concatenateLists(concatenateLists(elements)),
+                Lists.cartesianProduct(elements).stream()
+                        .map(QueryParser::concatenateLists)
+                        .toList());
     }
 
     private List<List<ExpressionSyntax>> parseGroupingElement() {

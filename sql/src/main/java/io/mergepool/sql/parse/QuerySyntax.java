@@ -10,7 +10,6 @@ public sealed interface QuerySyntax {
      * One SELECT block.
      *
      * @param distinctKeys the expressions of DISTINCT ON
-     * @param groupingSets one set for a plain GROUP BY, and none without that clause
      */
     record Select(
             boolean isDistinct,
@@ -18,11 +17,17 @@ public sealed interface QuerySyntax {
             List<SelectItem> items,
             @Nullable TableSyntax from,
             @Nullable ExpressionSyntax where,
-            List<List<ExpressionSyntax>> groupingSets,
+            GroupBy groupBy,
             @Nullable ExpressionSyntax having,
             Map<String, WindowSyntax> windowsByName,
             @Nullable ExpressionSyntax qualify)
             implements QuerySyntax {}
+
+    /**
+     * @param keys the keys of all sets, with duplicates. First occurrences are in the order of the statement's text
+     * @param sets one set for a plain GROUP BY, and none without that clause
+     */
+    record GroupBy(List<ExpressionSyntax> keys, List<List<ExpressionSyntax>> sets) {}
 
     record ValueRows(List<List<ExpressionSyntax>> rows) implements QuerySyntax {}
 
