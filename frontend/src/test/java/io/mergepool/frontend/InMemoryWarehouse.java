@@ -191,6 +191,9 @@ final class InMemoryWarehouse implements Warehouse {
     public void fenceDefinition(long definitionId) {}
 
     @Override
+    public void awaitOutdatedChanges(long tableId) {}
+
+    @Override
     public long readCatalogVersion(TableDefinition table) {
         throw new UnsupportedOperationException();
     }

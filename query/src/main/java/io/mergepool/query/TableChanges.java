@@ -38,6 +38,13 @@ public interface TableChanges {
     /** Returns once every node uses the altered table. Throws NOT_FOUND if it is dropped, and ALREADY_EXISTS for a name in use. */
     void alterTable(long definitionId, long tableId, String tableName, TableAlteration alteration);
 
+    /**
+     * Returns once every node has read the current catalog, and has ended its changes of the table under outdated names.
+     *
+     * @param tableId 0 to wait for no table's changes
+     */
+    void awaitOutdatedChanges(long tableId);
+
     /** Does nothing if there is no such table. */
     void dropTable(long definitionId, long tableId, String tableName);
 

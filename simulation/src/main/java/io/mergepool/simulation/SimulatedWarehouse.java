@@ -236,6 +236,11 @@ record SimulatedWarehouse(SimulatedCluster cluster, Coroutine coroutine, Supplie
     }
 
     @Override
+    public void awaitOutdatedChanges(long tableId) {
+        throw createUnsupportedError();
+    }
+
+    @Override
     public long readCatalogVersion(TableDefinition table) {
         throw createUnsupportedError();
     }

@@ -28,6 +28,8 @@ final class AlterationEvaluator {
                 .orElse(null);
         if (table == null) {
             if (statement.ignoresMissing()) {
+                // The statement that dropped or renamed the table may still wait for a node, or may have failed.
+                session.warehouse().awaitOutdatedChanges(0);
                 return record;
             }
             throw SqlErrors.createTableNotFound(statement.tableName());
@@ -47,6 +49,7 @@ final class AlterationEvaluator {
             case AlterationSyntax.DropColumn drop -> {
                 if (drop.ignoresMissing()
                         && ColumnNames.findColumn(table.schema().columns(), drop.name()) < 0) {
+                    session.warehouse().awaitOutdatedChanges(table.tableId());
                     return record;
                 }
                 int columnIndex = resolveColumn(table, drop.name());

@@ -234,6 +234,11 @@ public final class GroupWarehouse implements Warehouse {
     }
 
     @Override
+    public void awaitOutdatedChanges(long tableId) {
+        tables.awaitOutdatedChanges(tableId);
+    }
+
+    @Override
     public long readCatalogVersion(TableDefinition table) {
         return tables.readCatalogVersion(table);
     }
