@@ -4,9 +4,11 @@ import static io.mergepool.node.TestGroup.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.grpc.Context;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcChannels;
+import io.mergepool.common.MergepoolException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,6 +33,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An attempt continues after another one has received a final error, and after that error's cause has ended. */
 @Timeout(120)
@@ -92,6 +95,35 @@ class LateAttemptTest {
         client.execute("CREATE TABLE t (k INT PRIMARY KEY)");
 
         assertOnlyOpenCallApplies(attempt);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ADD added INT", "DROP amount", "RENAME amount TO total"})
+    void alterationCancelledInCatalogQueueChangesNothing(String alteration) throws Exception {
+        client.execute("CREATE TABLE t (k INT PRIMARY KEY, amount INT)");
+        List<List<Object>> initialColumns = client.queryRows("DESCRIBE t");
+        String sql = "ALTER TABLE t " + alteration;
+        StoreGate gate = group.holdRequests("putIfMatch", "/catalog/");
+        CompletableFuture<Void> blockingUpdate =
+                CompletableFuture.runAsync(() -> group.createTenant("other"), Thread::startVirtualThread);
+        try (Context.CancellableContext call = Context.ROOT.withCancellation()) {
+            gate.arrival().get();
+            group.runAfterNextStatementRecord(() -> call.cancel(null));
+            assertThatThrownBy(() -> call.run(() -> client.executeWithId("p", 1, sql)))
+                    .isInstanceOf(MergepoolException.class);
+            // The node receives the cancellation before a later request on the same connection.
+            assertThat(client.queryRows("SELECT 1")).hasSize(1);
+        } finally {
+            gate.release().complete(null);
+        }
+        blockingUpdate.join();
+        // These statements take more catalog updates than the cancelled one would, and alternate with them.
+        client.execute("CREATE TABLE u (k INT PRIMARY KEY)");
+        LongStream.range(0, 3).forEach(index -> client.execute("ALTER TABLE u ADD c%d INT".formatted(index)));
+
+        assertThat(client.queryRows("DESCRIBE t")).isEqualTo(initialColumns);
+        assertThat(client.executeWithId("p", 1, sql)).isZero();
+        assertThat(client.queryRows("DESCRIBE t")).isNotEqualTo(initialColumns);
     }
 
     @Test

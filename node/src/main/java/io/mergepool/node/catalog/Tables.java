@@ -1,6 +1,7 @@
 package io.mergepool.node.catalog;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.Context;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
@@ -25,8 +26,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -256,6 +259,7 @@ public final class Tables {
     /**
      * Applies {@code alteration} once. A column becomes visible only after every shard has it, so no shard receives a wider row than its schema.
      * It gets a name only after the senders, and then the owners, have ended the changes that use that name for another column.
+     * A call that is cancelled before its first catalog update changes nothing. After that update it continues, so as to leave no reservation.
      *
      * @param shardExtender gives all shards of a table the schema of its entry
      */
@@ -265,8 +269,13 @@ public final class Tables {
             String tableName,
             TableAlteration alteration,
             Consumer<CatalogSnapshot.Table> shardExtender) {
-        Function<BiConsumer<CatalogSnapshot, CatalogTable.Builder>, CatalogSnapshot.Table> updateEntry =
-                change -> alterEntry(request, tableId, tableName, alteration, change);
+        Context callContext = Context.current();
+        AtomicBoolean isStarted = new AtomicBoolean();
+        Function<BiConsumer<CatalogSnapshot, CatalogTable.Builder>, CatalogSnapshot.Table> updateEntry = change -> {
+            boolean isFirstUpdate = !isStarted.getAndSet(true);
+            return alterEntry(
+                    request, tableId, tableName, alteration, () -> isFirstUpdate && callContext.isCancelled(), change);
+        };
         OperationScope scope = RunningOperations.selectTable(tableId);
         AtomicLong confirmedVersion = new AtomicLong();
         if (alteration.hasAddedColumn()) {
@@ -324,8 +333,13 @@ public final class Tables {
             long tableId,
             String tableName,
             TableAlteration alteration,
+            BooleanSupplier isCancelled,
             BiConsumer<CatalogSnapshot, CatalogTable.Builder> change) {
         return catalog.applyUpdate(request.getTenantName(), (current, builder) -> {
+                    if (isCancelled.getAsBoolean()) {
+                        throw new MergepoolException(
+                                ErrorCode.UNAVAILABLE, "The client cancelled the alteration of table " + tableName);
+                    }
                     CatalogTable.Builder entry =
                             findEntry(builder, tableId).orElseThrow(() -> createNotFoundError(tableName));
                     if (!TableAlterations.isApplied(entry, alteration)) {
