@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.query.TableDefinition;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -85,5 +87,28 @@ class QuerySnapshotTest {
         server.executeUpdate(sql);
 
         assertThat(String.join(" ", tableNames)).isEqualTo(expectedTableNames);
+    }
+
+    @Test
+    @ExpectedFailure("The snapshots of the sources are not simultaneous")
+    void valueThatMovesBetweenSourcesIsFound() throws Exception {
+        server.executeUpdate("CREATE TABLE archive (k BIGINT PRIMARY KEY, v BIGINT)");
+        TableDefinition source = server.warehouse.findTable("acme", "t").orElseThrow();
+        server.warehouse.afterScan = scannedTable -> {
+            if (scannedTable.name().equals("archive")) {
+                writeFirstRow(scannedTable, false);
+                writeFirstRow(source, true);
+            }
+        };
+
+        server.executeUpdate("DELETE FROM u WHERE k NOT IN (SELECT k FROM archive UNION ALL SELECT k FROM t)");
+
+        assertThat(server.queryText("SELECT count(*) FROM u")).isEqualTo("2");
+    }
+
+    private void writeFirstRow(TableDefinition table, boolean isTombstone) {
+        RowBatchBuilder rows = new RowBatchBuilder(table.schema().getColumnTypes());
+        rows.appendValues(List.of(1L, 0L), isTombstone);
+        server.warehouse.write(table, rows.build(), null).join();
     }
 }
