@@ -317,9 +317,9 @@ class RetriesTest {
         assertTotals(0, 0);
     }
 
-    /** INT, the first type of n, accepts no fraction. Its 150 has the representation of the DECIMAL 1.50. */
+    /** INT, the first type of n, accepts no fraction. Its 15000 has the representation of 1.5 in the second type. */
     @ParameterizedTest
-    @CsvSource({"7, 8", "1.5, 1.75", "150, 1.5"})
+    @CsvSource({"7, 8", "1.5, 1.75", "15000, 1.5"})
     void recognizesARepeatAfterItsColumnGetsOtherTypes(double value, double otherValue) {
         BigIntVector keys = new BigIntVector("k", first.getAllocator());
         Float8Vector values = new Float8Vector("n", first.getAllocator());
