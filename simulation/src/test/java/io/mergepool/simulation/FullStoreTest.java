@@ -6,21 +6,29 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.format.Column;
+import io.mergepool.format.ColumnType;
+import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.protocol.PartitionRange;
+import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
 import io.mergepool.storage.scan.RowMutation;
 import io.mergepool.store.TransferClass;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FullStoreTest {
@@ -77,6 +85,65 @@ class FullStoreTest {
         script.verifyRows();
     }
 
+    /** The entries exceed the size of a control object within one append, or across shards. */
+    @ParameterizedTest
+    @CsvSource({"800, 12, 1", "1024, 1, 12", "5, 1, 200", "5, 100, 1"})
+    void storesEntriesWithoutRowsInControlObjects(int columnCount, int shardCount, int statementCount) {
+        TableSchema schema = script.cluster.table.schema();
+        List<Column> columns = new ArrayList<>(schema.columns());
+        while (columns.size() < columnCount) {
+            columns.add(new Column("added" + columns.size(), ColumnType.VARCHAR, true));
+        }
+        TestTable table =
+                new TestTable(new TableSchema(columns, schema.keyColumnIndexes(), schema.partitionColumnIndex()));
+        List<ShardId> shards = IntStream.range(0, shardCount)
+                .mapToObj(FullStoreTest::createOtherShardId)
+                .toList();
+        for (ShardId shard : shards) {
+            script.simulator.waitForResult(script.owner.host.createShard(shard, "tenant", "wide", table.schema()));
+            script.simulator.waitForResult(script.owner.host.acquireShard(shard));
+        }
+        script.upsertRows(1, 1);
+        script.compactFully();
+        // A transient failure is no refusal, so the owner admits the statements, each within a second.
+        script.cluster.bucket.setFaultScript(request -> request.key().contains("/slots/") ? Fault.FAIL : Fault.NONE);
+
+        RowMutation mutation = table.createMutation(_ -> false, Optional::of);
+        List<CompletableFuture<?>> statements = new ArrayList<>();
+        for (ShardId shard : shards) {
+            for (int index = 0; index < statementCount; index++) {
+                statements.add(script.owner.host.mutate(
+                        shard, mutation, false, ScriptedCluster.createRequestId("p" + index, 1)));
+            }
+        }
+        script.simulator.advanceTime(Duration.ofSeconds(statements.size()));
+        acceptOnlyControlObjects();
+        script.simulator.advanceTime(Duration.ofSeconds(30));
+
+        assertThat(statements).allMatch(CompletableFuture::isDone);
+        script.simulator.waitForResult(script.owner.host.releaseShard(SHARD));
+        script.acquireOnNewNode("second");
+        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
+    }
+
+    @Test
+    void splitsResentEntriesOfOneShardIntoControlObjects() {
+        script.upsertRows(1, 1);
+        script.compactFully();
+        acceptOnlyControlObjects();
+        byte[] emptyBatch = BatchCodec.encode(script.createUpserts(1));
+
+        List<CompletableFuture<Void>> writes = IntStream.rangeClosed(1, 300)
+                .mapToObj(number ->
+                        script.owner.host.write(SHARD, emptyBatch, ScriptedCluster.createRequestId("p", number)))
+                .toList();
+        script.simulator.advanceTime(Duration.ofSeconds(30));
+
+        assertThat(writes).allMatch(write -> write.state() == Future.State.SUCCESS);
+        script.cluster.bucket.releaseHeldRequests();
+        script.verifyRows();
+    }
+
     @Test
     void learnsRefusalFromLeaderOnAnotherNodeAndStillTruncates() {
         script.upsertRows(1, 1);
@@ -100,6 +167,64 @@ class FullStoreTest {
         script.cluster.bucket.removeListener(script.cluster.bucketChecker);
         assertThat(tryTruncate()).isNull();
         assertThat(script.queryRows()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("The manifests of new shards use the share of the reserve that a node's start needs")
+    void startsNodeAfterManyShardCreations() {
+        limitControlObjects(50);
+
+        for (int index = 0; index < 100; index++) {
+            var _ = script.owner.host.createShard(
+                    createOtherShardId(index), "tenant", "other", script.cluster.table.schema());
+            script.simulator.advanceTime(Duration.ofMillis(100));
+        }
+
+        assertNodeStarts();
+    }
+
+    @Test
+    @ExpectedFailure("Each truncation logs a claim in the reserve, and the checkpoint of 150 shards does not fit in it")
+    void startsNodeAfterManyTruncations() {
+        IntStream.range(0, 150).forEach(index -> script.createShard(createOtherShardId(index), "tenant"));
+        script.cluster.bucket.removeListener(script.cluster.bucketChecker);
+        limitControlObjects(50);
+
+        for (int batchNumber = 1; batchNumber <= 100; batchNumber++) {
+            var _ = script.owner.host.dropPartitions(
+                    SHARD, PartitionRange.getDefaultInstance(), ScriptedCluster.createRequestId("p", batchNumber));
+            script.simulator.advanceTime(Duration.ofSeconds(1));
+        }
+
+        assertNodeStarts();
+    }
+
+    private static ShardId createOtherShardId(int shardIndex) {
+        return ShardId.newBuilder().setTableId(2).setShardIndex(shardIndex).build();
+    }
+
+    /** Simulates a full store without garbage, whose reserve has space for {@code objectCount} control objects. */
+    private void limitControlObjects(int objectCount) {
+        script.simulator.advanceTime(ScriptedCluster.COLLECTION_DURATION);
+        SimulatedBucket bucket = script.cluster.bucket;
+        int maxObjectCount = bucket.listKeys("").size() + objectCount;
+        bucket.setFaultScript(request -> request.newObjectBytes() == 0
+                        || (isControlRequest(request) && bucket.listKeys("").size() < maxObjectCount)
+                ? Fault.NONE
+                : Fault.REFUSE);
+    }
+
+    private void assertNodeStarts() {
+        SimulatedNode node = script.cluster.startNode("second");
+        script.simulator.advanceTime(Duration.ofSeconds(20));
+        assertThat(node.isRunning()).isTrue();
+    }
+
+    @Test
+    void startsNodeWithinLimitedReserve() {
+        limitControlObjects(50);
+
+        assertNodeStarts();
     }
 
     @Test
@@ -217,8 +342,12 @@ class FullStoreTest {
     }
 
     private void acceptOnlyControlObjects() {
-        script.cluster.bucket.setFaultScript(
-                request -> request.smallUploadClass() == TransferClass.CONTROL ? Fault.NONE : Fault.REFUSE);
+        script.cluster.bucket.setFaultScript(request -> isControlRequest(request) ? Fault.NONE : Fault.REFUSE);
+    }
+
+    private static boolean isControlRequest(SimulatedBucket.Request request) {
+        return request.smallUploadClass() == TransferClass.CONTROL
+                && request.newObjectBytes() <= TransferClass.MAX_CONTROL_BYTES;
     }
 
     private List<String> listSlotKeys() {

@@ -100,7 +100,7 @@ final class SlotPipeline {
         lastCheckpointNanos = lastCommitNanos;
     }
 
-    /** Returns the slot of the entries that are added in this task. */
+    /** Returns the slot of the next entry. */
     long getOpenSlot() {
         return openSlot.number;
     }
@@ -149,6 +149,12 @@ final class SlotPipeline {
         openSlot.mayUseReserve &= mayUseReserve(entry);
         uncommittedBytes += sizeBytes;
         hasUntrimmableEntries = true;
+        // Checked after each entry, because an owner resends all of its pending entries in one request.
+        if (openSlot.sizeBytes >= FULL_STORE_SLOT_BYTES
+                && openSlot.rowCount == 0
+                && term.findRefusal().isPresent()) {
+            sealSlot(false);
+        }
     }
 
     /**
@@ -219,10 +225,7 @@ final class SlotPipeline {
     }
 
     private void advanceSlots() {
-        if (openSlot.sizeBytes >= TARGET_SLOT_BYTES
-                || (openSlot.sizeBytes >= FULL_STORE_SLOT_BYTES
-                        && openSlot.rowCount == 0
-                        && term.findRefusal().isPresent())) {
+        if (openSlot.sizeBytes >= TARGET_SLOT_BYTES) {
             sealSlot(isCheckpointDue());
         }
         int maxInFlightCount = term.configuration.maxInFlightSlotCount();

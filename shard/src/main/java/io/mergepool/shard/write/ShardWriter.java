@@ -124,8 +124,11 @@ public final class ShardWriter {
         LogEntry.Builder entry = LogEntry.newBuilder()
                 .setKind(write.isStatement() ? LogEntry.Kind.STATEMENT : LogEntry.Kind.BATCH)
                 .setRowCount(write.rowCount())
-                .setRows(UnsafeByteOperations.unsafeWrap(write.encodedRows()))
                 .setExpandedBytes(write.expandedBytes());
+        // An empty batch grows with the column count, and a full store accepts only small slots.
+        if (write.rowCount() > 0) {
+            entry.setRows(UnsafeByteOperations.unsafeWrap(write.encodedRows()));
+        }
         if (write.producer() != null) {
             entry.setProducer(write.producer());
             if (write.isStatement()) {
