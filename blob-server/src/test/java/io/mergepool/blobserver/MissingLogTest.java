@@ -10,6 +10,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.mergepool.blobserver.disk.DataDirectory;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -229,13 +230,7 @@ final class MissingLogTest {
         createService(1);
         cluster.startAll().createClient().put("later", encodeText("value")).join();
         cluster.stopAll();
-        Path segment = findOpenSegment();
-        byte[] bytes = Files.readAllBytes(segment);
-        switch (damage) {
-            case MISSING -> Files.delete(segment);
-            case TRUNCATED -> Files.write(segment, Arrays.copyOf(bytes, bytes.length - 10));
-            case ZEROED_HEADER -> Files.write(segment, new byte[16], StandardOpenOption.WRITE);
-        }
+        damageOpenSegment(0, damage);
 
         for (boolean isDirectoryTrusted : List.of(false, true)) {
             cluster.isRecoveryGateDisabled = isDirectoryTrusted;
@@ -245,6 +240,73 @@ final class MissingLogTest {
 
         Files.delete(cluster.getDataDirectory(0).resolve("commit-index"));
         startAndAssertObjects(1);
+    }
+
+    private void damageOpenSegment(int index, SegmentDamage damage) throws IOException {
+        Path segment = findOpenSegment(index);
+        byte[] bytes = Files.readAllBytes(segment);
+        switch (damage) {
+            case MISSING -> Files.delete(segment);
+            case TRUNCATED -> Files.write(segment, Arrays.copyOf(bytes, bytes.length - 10));
+            case ZEROED_HEADER -> Files.write(segment, new byte[16], StandardOpenOption.WRITE);
+        }
+    }
+
+    /** Like {@link #createService}, but the key "later" is in a later segment than the other keys. */
+    private void createServiceWithLaterSegment() throws IOException {
+        createService(3);
+        cluster.startAll().createClient().put("later", encodeText("value")).join();
+        TestCluster.waitUntil("all servers have all entries", () -> cluster.sumMetric("objects") == 12);
+        // The leader stops last, because an election would close the segment.
+        int leaderIndex = cluster.waitForLeader();
+        for (int offset = 1; offset <= 3; offset++) {
+            cluster.stopServer((leaderIndex + offset) % 3);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"MISSING", "ZEROED_HEADER"})
+    void electsNoLeaderUntilLastSegmentIsRestored(SegmentDamage damage) throws IOException {
+        createServiceWithLaterSegment();
+        TestCluster.copyDirectory(cluster.getDataDirectory(0).resolve("raft"), directory.resolve("volume-0"));
+        for (int index = 0; index < 3; index++) {
+            damageOpenSegment(index, damage);
+        }
+        // The file of one server is sufficient.
+        Files.deleteIfExists(cluster.getDataDirectory(0).resolve("commit-index"));
+        Files.deleteIfExists(cluster.getDataDirectory(1).resolve("commit-index"));
+
+        for (int startCount = 0; startCount < 2; startCount++) {
+            startAndAssertUnavailable();
+        }
+
+        mountDirectory(0, "raft");
+        startAndAssertObjects(3);
+        assertThat(readText(cluster.createClient(), "later")).isEqualTo("value");
+    }
+
+    @Test
+    void restoresLastSegmentsOfMajorityFromIntactServer() throws IOException {
+        createServiceWithLaterSegment();
+        damageOpenSegment(0, SegmentDamage.MISSING);
+        damageOpenSegment(1, SegmentDamage.TRUNCATED);
+
+        assertThat(readText(cluster.startAll().createClient(), "later")).isEqualTo("value");
+    }
+
+    @Test
+    void acceptsLossOfLastSegmentsAfterOneTrustedStart() throws IOException {
+        createServiceWithLaterSegment();
+        for (int index = 0; index < 3; index++) {
+            damageOpenSegment(index, SegmentDamage.MISSING);
+        }
+
+        for (boolean isDirectoryTrusted : List.of(true, false)) {
+            cluster.isRecoveryGateDisabled = isDirectoryTrusted;
+            cluster.startAll().stopAll();
+        }
+
+        startAndAssertObjects(3);
     }
 
     @Test
@@ -284,6 +346,46 @@ final class MissingLogTest {
     }
 
     @Test
+    @ExpectedFailure(
+            "Without commit-index, a lost last segment cannot be distinguished from a crash before its creation")
+    void servesNoEarlierStateWithoutLastSegmentsAndCommitIndexes() throws IOException {
+        createServiceWithLaterSegment();
+        for (int index = 0; index < 3; index++) {
+            damageOpenSegment(index, SegmentDamage.MISSING);
+            Files.delete(cluster.getDataDirectory(index).resolve("commit-index"));
+            cluster.startServer(index);
+        }
+
+        boolean hasServedEarlierState = cluster.createClient()
+                .list("later")
+                .handle((objects, error) -> error == null && objects.isEmpty())
+                .join();
+
+        assertThat(hasServedEarlierState).isFalse();
+    }
+
+    @Test
+    @ExpectedFailure("Two servers without their bodies/ volumes accept writes, which a later mount hides")
+    void keepsWriteAfterTwoServersStartWithoutBodies() throws IOException {
+        createService(3);
+        unmountDirectory(0, "bodies");
+        unmountDirectory(1, "bodies");
+        // Selects servers 0 and 1 for the first two replicas.
+        cluster.startAll().stopServer(2);
+        cluster.createClient().put("later", encodeText("value")).join();
+        cluster.stopAll();
+        mountDirectory(0, "bodies");
+        mountDirectory(1, "bodies");
+        cluster.startAll();
+
+        assertThat(cluster.createClient(ELECTION_PERIOD, 0, 1, 2)
+                        .get("later")
+                        .handle((_, error) -> error)
+                        .join())
+                .isNull();
+    }
+
+    @Test
     void startsSingleServerWithDamagedCommitIndex() throws IOException {
         createService(1);
         Files.write(cluster.getDataDirectory(0).resolve("commit-index"), new byte[] {1}, StandardOpenOption.WRITE);
@@ -294,14 +396,14 @@ final class MissingLogTest {
     @Test
     void truncatesTornEntryOfTrustedSingleServer() throws IOException {
         createService(1);
-        Files.write(findOpenSegment(), Arrays.copyOf(new byte[] {100, 8, 1, 16, 9}, 4096), StandardOpenOption.APPEND);
+        Files.write(findOpenSegment(0), Arrays.copyOf(new byte[] {100, 8, 1, 16, 9}, 4096), StandardOpenOption.APPEND);
         cluster.isRecoveryGateDisabled = true;
 
         startAndAssertObjects(1);
     }
 
-    private Path findOpenSegment() throws IOException {
-        return cluster.listFiles(0, "raft").stream()
+    private Path findOpenSegment(int index) throws IOException {
+        return cluster.listFiles(index, "raft").stream()
                 .filter(file -> file.getFileName().toString().startsWith("log_inprogress"))
                 .findFirst()
                 .orElseThrow();

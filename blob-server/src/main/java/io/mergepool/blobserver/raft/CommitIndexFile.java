@@ -5,11 +5,12 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 
 /**
- * The index of a single server's last acknowledged log entry. Ratis takes a truncated, zeroed or missing last segment for the
- * end of the log, and no other server could report the entries. The file is written after the entry is durable, so it is a
- * valid lower bound without a sync. Thread-safe.
+ * The index of the last log entry that this server knows to be committed. Ratis takes a truncated, zeroed or missing last
+ * segment for the end of the log. The file is written after the entry is durable, so it is a valid lower bound without a sync.
+ * Thread-safe.
  */
 final class CommitIndexFile {
     /** The index and its bitwise complement. */
@@ -21,14 +22,20 @@ final class CommitIndexFile {
         this.file = dataDirectory.resolve("commit-index");
     }
 
-    /** Throws if a later entry than {@code lastEntryIndex} was acknowledged. A missing or damaged file proves nothing. */
-    synchronized void checkLogEnd(long lastEntryIndex) throws IOException {
+    /** Returns an empty result if the file is missing or damaged. */
+    synchronized OptionalLong readIndex() throws IOException {
         if (!Files.exists(file) || Files.size(file) < FILE_BYTES) {
-            return;
+            return OptionalLong.empty();
         }
         ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
         long commitIndex = content.getLong();
-        if (content.getLong() == ~commitIndex && commitIndex > lastEntryIndex) {
+        return content.getLong() == ~commitIndex ? OptionalLong.of(commitIndex) : OptionalLong.empty();
+    }
+
+    /** Throws if a later entry than {@code lastEntryIndex} was acknowledged. */
+    void checkLogEnd(long lastEntryIndex) throws IOException {
+        long commitIndex = readIndex().orElse(lastEntryIndex);
+        if (commitIndex > lastEntryIndex) {
             throw new IOException("Acknowledged log entries are missing: lastEntryIndex=%d, but %s has commitIndex=%d"
                     .formatted(lastEntryIndex, file, commitIndex));
         }

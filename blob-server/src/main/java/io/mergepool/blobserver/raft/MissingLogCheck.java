@@ -10,8 +10,8 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 
 /**
- * Prevents an election after a majority of the servers has lost its log. The leader's index could be empty or old, and the
- * servers would delete the bodies that it lacks as orphans.
+ * Prevents an election after a majority of the servers has lost its log or the end of it. The leader's index could be empty
+ * or old, and the servers would delete the bodies that it lacks as orphans.
  *
  * <p>No server accepts a body before a majority has stored an entry, so bodies distinguish this state from a first start.
  * A snapshot does not count as a log: it is published only after a later entry, which a majority has stored.
@@ -22,7 +22,7 @@ import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 record MissingLogCheck(int serverCount, boolean isDirectoryTrusted, Supplier<List<RaftStatus>> statusSupplier) {
     /** Throws unless this server may vote for the candidate, which may be this server itself. */
     void checkCandidate(RequestVoteRequestProto request) throws IOException {
-        Optional<String> problem = findProblem();
+        Optional<String> problem = findMissingLogs();
         TermIndexProto lastEntry = request.getCandidateLastEntry();
         List<RaftStatus> statuses = statusSupplier.get();
         List<RaftStatus> statusesWithLog =
@@ -35,6 +35,11 @@ record MissingLogCheck(int serverCount, boolean isDirectoryTrusted, Supplier<Lis
                         .isPresent();
         if (problem.isPresent() && !(isDirectoryTrusted && hasNewestLog)) {
             throw new IOException(problem.get());
+        }
+        // Raft elects no candidate that lacks a committed entry, unless a majority has lost that entry.
+        Optional<String> missingEntries = findMissingEntries(statuses, lastEntry.getIndex());
+        if (missingEntries.isPresent()) {
+            throw new IOException("The candidate's log lacks committed entries: " + missingEntries.get());
         }
         // A trusted directory has no RecoveryGate that would refuse this candidate.
         if (isDirectoryTrusted
@@ -49,6 +54,31 @@ record MissingLogCheck(int serverCount, boolean isDirectoryTrusted, Supplier<Lis
     }
 
     Optional<String> findProblem() {
+        return findMissingLogs().or(this::findTruncatedLogs);
+    }
+
+    private Optional<String> findTruncatedLogs() {
+        List<RaftStatus> statuses = statusSupplier.get();
+        return statuses.stream()
+                .max(RecoveryGate.LOG_ORDER)
+                .filter(_ -> statuses.size() == serverCount)
+                .flatMap(newest -> findMissingEntries(statuses, newest.getLastEntryIndex()))
+                .map(
+                        indexes -> "The newest Raft log lacks committed entries: " + indexes
+                                + ". Restore the raft/ directories. If that is impossible, see Operations in docs/blob-service.md");
+    }
+
+    private Optional<String> findMissingEntries(List<RaftStatus> statuses, long lastEntryIndex) {
+        long commitIndex = statuses.stream()
+                .mapToLong(RaftStatus::getInitialCommitIndex)
+                .max()
+                .orElse(0);
+        return isDirectoryTrusted || commitIndex <= Math.max(0, lastEntryIndex)
+                ? Optional.empty()
+                : Optional.of("lastEntryIndex=%d, commitIndex=%d".formatted(lastEntryIndex, commitIndex));
+    }
+
+    private Optional<String> findMissingLogs() {
         List<RaftStatus> statusesWithoutLog =
                 statusSupplier.get().stream().filter(status -> !hasLog(status)).toList();
         if (statusesWithoutLog.size() < BlobServerConfig.computeMajority(serverCount)

@@ -73,8 +73,10 @@ public final class RaftMember implements Closeable {
     private final boolean hasInitialEntries;
 
     private final MissingLogCheck missingLogCheck;
-    /** Null if there are several servers. */
-    private final @Nullable CommitIndexFile commitIndexFile;
+    private final CommitIndexFile commitIndexFile;
+    private final long initialCommitIndex;
+    /** Null for a single server, which writes the file before each acknowledgement. */
+    private final @Nullable CommitIndexRecorder commitIndexRecorder;
 
     private final Duration uploadTimeout;
     private final RaftServer server;
@@ -99,7 +101,8 @@ public final class RaftMember implements Closeable {
         this.hasInitialBodies = hasBodies.getAsBoolean();
         this.uploadTimeout = config.timing().uploadTimeout();
         List<String> names = config.getServerNames();
-        commitIndexFile = names.size() == 1 ? new CommitIndexFile(config.dataDirectory()) : null;
+        commitIndexFile = new CommitIndexFile(config.dataDirectory());
+        initialCommitIndex = commitIndexFile.readIndex().orElse(0);
         missingLogCheck = new MissingLogCheck(names.size(), config.isRecoveryGateDisabled(), this::listLatestStatuses);
         RecoveryGate gate = new RecoveryGate(
                 names.size(),
@@ -147,8 +150,8 @@ public final class RaftMember implements Closeable {
             division = server.getDivision(GROUP_ID);
             hasInitialEntries = division.getRaftLog().getLastEntryTermIndex() != null;
             checkLogStart();
-            if (commitIndexFile != null) {
-                checkSingleServerLog(commitIndexFile);
+            if (names.size() == 1) {
+                checkSingleServerLog();
             }
             checkMembership(names);
             raftDirectory.syncAll();
@@ -163,6 +166,8 @@ public final class RaftMember implements Closeable {
                             .formatted(directory, Throwables.getRootCause(error).getMessage(), advice),
                     error);
         }
+        commitIndexRecorder =
+                names.size() == 1 ? null : new CommitIndexRecorder(commitIndexFile, this::getAppliedIndex);
         isStarted = true;
         requestHandler = new RaftRequestHandler(division, gate, raftDirectory);
         Threads.scheduleRepeatedly(snapshotScheduler, SNAPSHOT_CHECK_INTERVAL, this::replaceDamagedSnapshot);
@@ -190,12 +195,12 @@ public final class RaftMember implements Closeable {
     }
 
     /** A single server elects itself without a {@link MissingLogCheck}. It accepts no body before it has committed a command. */
-    private void checkSingleServerLog(CommitIndexFile indexFile) throws IOException {
+    private void checkSingleServerLog() throws IOException {
         long lastCommandIndex = findLastCommandIndex();
         if (lastCommandIndex < 0 && hasInitialBodies) {
             throw new IOException("Bodies are stored, but the log is empty. Mount or restore the directory");
         }
-        indexFile.checkLogEnd(lastCommandIndex);
+        commitIndexFile.checkLogEnd(lastCommandIndex);
     }
 
     /** Returns at least the snapshot's index. Skips the entries of elections, which a refused start may have added. */
@@ -222,6 +227,7 @@ public final class RaftMember implements Closeable {
                 : RaftStatus.newBuilder()
                         .setLastEntryIndex(-1)
                         .setHasInitialBodies(hasInitialBodies)
+                        .setInitialCommitIndex(initialCommitIndex)
                         .build();
         return Stream.concat(
                         Stream.of(localStatus),
@@ -313,7 +319,7 @@ public final class RaftMember implements Closeable {
             throw new IOException("The entry was not confirmed", reply.getException());
         }
         raftDirectory.syncLogDirectory();
-        if (commitIndexFile != null) {
+        if (commitIndexRecorder == null) {
             commitIndexFile.writeIndex(reply.getLogIndex());
         }
         return CommandBatchResult.parseFrom(reply.getMessage().getContent().toByteArray());
@@ -359,6 +365,8 @@ public final class RaftMember implements Closeable {
                 .setHasInitialBodies(hasInitialBodies)
                 .setHasNoBodies(!hasBodies.getAsBoolean())
                 .setIsLogMissing(isLogMissing)
+                .setInitialCommitIndex(
+                        commitIndexRecorder == null || commitIndexRecorder.hasAppliedEntry() ? 0 : initialCommitIndex)
                 .setUnresponsiveLeaderName(getLeaderName()
                         .filter(name -> !name.equals(server.getId().toString())
                                 && !peers.getPeer(name).canLead())
@@ -399,7 +407,9 @@ public final class RaftMember implements Closeable {
     public void close() throws IOException {
         snapshotScheduler.shutdownNow();
         FutureTask<RaftServer> closing = new FutureTask<>(() -> {
-            server.close();
+            try (var _ = commitIndexRecorder) {
+                server.close();
+            }
             return server;
         });
         Threads.createFactory("blob-raft-close").newThread(closing).start();

@@ -1,5 +1,6 @@
 package io.mergepool.blobserver.raft;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.protocol.blob.RaftStatus;
@@ -42,6 +43,23 @@ final class MissingLogCheckTest {
 
         assertThatThrownBy(() -> check.checkCandidate(createRequest(5))).hasMessageContaining("missing on 3 of 5");
         check.checkCandidate(createRequest(9));
+    }
+
+    @Test
+    void refusesCandidateBelowHighestReportedCommitIndexUnlessTrusted() throws IOException {
+        List<RaftStatus> statuses = new ArrayList<>(List.of(
+                createStatus(1, 8),
+                createStatus(1, 8),
+                createStatus(1, 5).toBuilder().setInitialCommitIndex(9).build()));
+        MissingLogCheck check = new MissingLogCheck(3, false, () -> statuses);
+        assertThatThrownBy(() -> check.checkCandidate(createRequest(8))).hasMessageContaining("commitIndex=9");
+        assertThat(check.findProblem().orElseThrow()).contains("lastEntryIndex=8, commitIndex=9");
+        new MissingLogCheck(3, true, () -> statuses).checkCandidate(createRequest(8));
+
+        statuses.set(0, createStatus(1, 9));
+
+        check.checkCandidate(createRequest(9));
+        assertThat(check.findProblem()).isEmpty();
     }
 
     private static RaftStatus createStatus(long lastEntryTerm, long lastEntryIndex) {
