@@ -10,6 +10,6 @@
 
 **Cost:** A follower that restarts between receiving a snapshot and its next entry also counts as having no log. If a second of three servers has an empty disk then, the election needs the flag.
 
-**Left:** By the code, a majority that loses only its last segments is not detected.
+**Left:** The loss of only the last segments needs [another check](bug-blob-majority-loses-last-segments.md).
 
 **Tests:** `MissingLogTest.electsNoLeaderFromSnapshotsWithoutLogSegments`, `electsRemainingLogInsteadOfSnapshotsIfTrusted` and `restoresLogSegmentsOfOneServer`.

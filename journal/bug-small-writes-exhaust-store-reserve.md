@@ -12,6 +12,8 @@
 
 **Cost:** One header on most PUTs. A full store refuses small writes as it does large ones. A quarter of the reserve, instead of half, is exclusive to `If-Match` writes. Nodes of an earlier release send no header, so all their small objects count as `CONTROL`.
 
-**Left:** By the code, the manifests of new tables and the records of `DROP TABLE` can still exhaust the share of `CONTROL`, at 8 KiB each of at least 64 MiB by default.
+**Open:** The manifests of new shards, the log slots of their claims and of those after `TRUNCATE` and `ADD COLUMN`, and by the code the records of `DROP TABLE`, can still exhaust the share of `CONTROL`. Each takes 8 KiB of at least 64 MiB by default. A stream whose checkpoint exceeds 3 KiB cannot trim those slots. With a share of 9 MiB and 136 shards, the first timeout came at the 34th `CREATE TABLE` of 16 shards, the 99th `ADD COLUMN` and the 118th `TRUNCATE` of 4 shards. `DROP TABLE` then timed out after 15 s in the first case, and took 12 s in the others. A query on another table succeeded, and writes resumed once space was freed. `FullStoreTest.startsNodeAfterManyShardCreations` and `startsNodeAfterManyTruncations` are expected failures.
+
+No classification of the uploads fixes it. A takeover needs the same claim as `TRUNCATE`, a refused slot blocks the later ones, and `TRUNCATE` and `DROP TABLE` must be accepted because they free space. A lower class for new manifests would only cover `CREATE TABLE`, and a node that waits for a refused manifest also refuses a `TRUNCATE` that needs a flush. A fix needs checkpoints that span several small slots, which changes the stored format.
 
 **Tests:** `ReplicaTest.acceptsNewLeaseAfterSmallSlotsHaveFilledService`, `acceptsNewLeaseWhileHalfOfReserveIsUsed`, `appliesUploadClassOnPeers` and `keepsDelayedReplicasOutOfReserve`, `FullStoreTest.refusesSmallWriteAndNeedsOnlyControlObjectsForTakeoverAndDrop` and `StatementStoreTest.limitsReserveOfFullStoreForAllRecordsButDropTable`. On real processes, one-row `INSERT`s filled one server with a limit of 48 MiB, and three with disks of 384 MiB. Queries, a node's restart and `DROP TABLE` succeeded, and writes resumed. They also did after the upgrade of a full 0.2.0 store, which created `catalog-version`.
