@@ -17,4 +17,4 @@ pending entries in one.
 
 **Cost.** None.
 
-**Test.** `FullStoreTest.storesEntriesWithoutRowsInControlObjects`.
+**Tests.** `FullStoreTest.storesEntriesWithoutRowsInControlObjects` and `splitsResentEntriesOfOneShardIntoControlObjects`.
