@@ -16,6 +16,7 @@ import io.mergepool.frontend.FlightSqlService;
 import io.mergepool.frontend.flight.RowCountTickets;
 import io.mergepool.frontend.statement.StatementStore;
 import io.mergepool.memory.MemoryManager;
+import io.mergepool.node.LateRecordEraser.TenantIdentity;
 import io.mergepool.node.admin.AdminAuthorization;
 import io.mergepool.node.admin.AdminGrpcService;
 import io.mergepool.node.admin.TableMaintenance;
@@ -110,17 +111,22 @@ final class StorageNode implements Incarnation {
     private final PeerGrpcService peerService;
     private final QueryEngine queryEngine;
     private final QueryGrpcService queryService;
+    private final LateRecordEraser lateRecordEraser;
     private final Server server;
     private final String address;
     private volatile boolean isStopping;
 
-    /** @param fatalErrorHandler receives a broken invariant, after which the node must not continue */
+    /**
+     * @param earlierTenants the previous incarnation's {@link #listPendingTenants}
+     * @param fatalErrorHandler receives a broken invariant, after which the node must not continue
+     */
     StorageNode(
             NodeSettings settings,
             ObjectStore store,
             FileCache fileCache,
             MemoryManager memory,
             MeterRegistry registry,
+            Set<TenantIdentity> earlierTenants,
             Consumer<Throwable> fatalErrorHandler)
             throws IOException {
         InetSocketAddress bindAddress = resolvePort(settings.listener().getServiceAddress(settings.tls()));
@@ -212,6 +218,9 @@ final class StorageNode implements Incarnation {
         queryService = new QueryGrpcService(queryEngine);
         StatementStore statements = new StatementStore(store, BucketLayout.getStatementPrefix(settings.groupName()));
         new StatementSweeper(statements, host, controlLoop, backgroundThreads).scheduleSweep();
+        lateRecordEraser = new LateRecordEraser(() -> catalog.readSnapshot().getMessage(), statements, earlierTenants);
+        catalog.addChangeListener(
+                snapshot -> lateRecordEraser.handleCatalogChange(snapshot.getMessage(), host.isLeaseValid()));
         new RetentionEnforcer(catalog, peers, host, operations, store.getHealth(), controlLoop, backgroundThreads)
                 .schedulePass();
         catalog.addChangeListener(new CacheEraser(fileCache, controlLoop)::handleCatalogChange);
@@ -268,11 +277,17 @@ final class StorageNode implements Incarnation {
         membership.joinGroup(isDrained);
         // Joining may have replaced the group id.
         jobQueue.start();
+        lateRecordEraser.schedulePasses(controlLoop, backgroundThreads);
         LOGGER.info("Joined the group: node_id={} address={}", host.getNodeId(), address);
     }
 
     boolean isReady() {
         return !isStopping && membership.isReady() && !host.getTermination().isDone();
+    }
+
+    /** Returns the tenants whose statement records this process may store after their deletion. */
+    Set<TenantIdentity> listPendingTenants() {
+        return lateRecordEraser.listPendingTenants();
     }
 
     String getAddress() {

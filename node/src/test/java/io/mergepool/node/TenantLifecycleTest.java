@@ -20,6 +20,7 @@ import io.mergepool.protocol.TenantUpdate;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -41,6 +42,7 @@ class TenantLifecycleTest {
     @AutoClose
     private TestGroup group;
 
+    private StorageNode adminNode;
     private StorageNode node;
     private String token;
     private MergepoolClient client;
@@ -48,7 +50,7 @@ class TenantLifecycleTest {
     @BeforeEach
     void startGroup(@TempDir Path directory) throws IOException {
         group = new TestGroup(directory);
-        group.startNode("a");
+        adminNode = group.startNode("a");
         node = group.startNode("b");
         token = group.createTenant("shop");
         client = group.connect(node, token);
@@ -147,6 +149,35 @@ class TenantLifecycleTest {
         statement.exceptionally(_ -> null).join();
 
         assertThat(group.listKeys()).noneMatch(key -> key.contains("tenant-shop"));
+    }
+
+    @Test
+    void rejoinedNodeRemovesRecordThatItStoredAfterDeletion(@TempDir Path cacheDirectory) throws Exception {
+        StoreGate gate = group.holdRequests("b"::equals, "putIfAbsent", "/tenant-shop/");
+        CompletableFuture<Void> statement = CompletableFuture.runAsync(
+                () -> client.executeWithId("p", 2, "TRUNCATE t"), Thread::startVirtualThread);
+        gate.arrival().join();
+        node.close();
+        deleteTenant();
+        group.connect(adminNode, group.createTenant("shop")).executeWithId("p", 1, CREATE_SQL);
+        List<String> successorKeys = listStatementKeys();
+        gate.release().complete(null);
+        statement.exceptionally(_ -> null).join();
+        assertThat(listStatementKeys()).hasSizeGreaterThan(successorKeys.size());
+
+        group.setCacheDirectory(cacheDirectory);
+        group.rejoinNode("b", node);
+
+        while (!successorKeys.containsAll(listStatementKeys())) {
+            Thread.sleep(10);
+        }
+        assertThat(listStatementKeys()).isNotEmpty().isEqualTo(successorKeys);
+    }
+
+    private List<String> listStatementKeys() {
+        return group.listKeys().stream()
+                .filter(key -> key.contains("/tenant-shop/"))
+                .toList();
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.common.Secrets;
 import io.mergepool.common.TlsSettings;
 import io.mergepool.memory.MemoryManager;
+import io.mergepool.node.LateRecordEraser.TenantIdentity;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.NodeReference;
 import io.mergepool.protocol.StoreLocation;
@@ -91,7 +92,19 @@ final class TestGroup implements AutoCloseable {
         return node;
     }
 
+    /** Starts the incarnation that follows the closed {@code previous} in one process. */
+    void rejoinNode(String name, StorageNode previous) throws IOException {
+        createNode(name, new ListenerOptions(), 1_000_000, previous.listPendingTenants())
+                .start(false);
+    }
+
     StorageNode createNode(String name, ListenerOptions listener, long maxBacklogRowCount) throws IOException {
+        return createNode(name, listener, maxBacklogRowCount, Set.of());
+    }
+
+    private StorageNode createNode(
+            String name, ListenerOptions listener, long maxBacklogRowCount, Set<TenantIdentity> earlierTenants)
+            throws IOException {
         NodeSettings settings = new NodeSettings(
                 "default",
                 name,
@@ -112,6 +125,7 @@ final class TestGroup implements AutoCloseable {
                 fileCache,
                 memoryFactory.get(),
                 new SimpleMeterRegistry(),
+                earlierTenants,
                 fatalErrors::add);
         resources.add(node);
         return node;

@@ -241,8 +241,8 @@ public final class StatementStore {
         }
     }
 
-    /** @param isNameTaken whether the deleted tenant still has its name, so that no listed object is a successor's */
-    public void deleteTenantObjects(String tenantName, BooleanSupplier isNameTaken) {
+    /** @param isDeletionSafe called after each listing; returns true only if no listed object can be a successor's */
+    public void deleteTenantObjects(String tenantName, BooleanSupplier isDeletionSafe) {
         for (List<Integer> partitions :
                 Lists.partition(IntStream.range(0, PARTITION_COUNT).boxed().toList(), SWEEP_CONCURRENCY)) {
             List<String> keys = partitions.stream()
@@ -252,7 +252,7 @@ public final class StatementStore {
                     .flatMap(listing -> awaitResponse(listing).stream())
                     .map(ObjectStore.ObjectSummary::key)
                     .toList();
-            if (!keys.isEmpty() && isNameTaken.getAsBoolean()) {
+            if (!keys.isEmpty() && isDeletionSafe.getAsBoolean()) {
                 awaitResponse(store.delete(keys));
             }
         }
