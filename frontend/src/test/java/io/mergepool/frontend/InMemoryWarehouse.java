@@ -191,6 +191,9 @@ final class InMemoryWarehouse implements Warehouse {
     public void fenceDefinition(long definitionId) {}
 
     @Override
+    public void awaitRenamesFrom(String tenantName, String tableName) {}
+
+    @Override
     public void awaitOutdatedChanges(long tableId) {}
 
     @Override

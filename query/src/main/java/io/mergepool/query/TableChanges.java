@@ -45,6 +45,9 @@ public interface TableChanges {
      */
     void awaitOutdatedChanges(long tableId);
 
+    /** Returns once no node resolves {@code tableName}, which the caller has found missing, to a table that is being renamed. */
+    void awaitRenamesFrom(String tenantName, String tableName);
+
     /** Does nothing if there is no such table. */
     void dropTable(long definitionId, long tableId, String tableName);
 

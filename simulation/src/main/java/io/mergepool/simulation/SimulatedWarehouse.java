@@ -236,6 +236,9 @@ record SimulatedWarehouse(SimulatedCluster cluster, Coroutine coroutine, Supplie
     }
 
     @Override
+    public void awaitRenamesFrom(String tenantName, String tableName) {throw createUnsupportedError();}
+
+    @Override
     public void awaitOutdatedChanges(long tableId) {
         throw createUnsupportedError();
     }

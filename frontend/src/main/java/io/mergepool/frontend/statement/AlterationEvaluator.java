@@ -32,6 +32,7 @@ final class AlterationEvaluator {
                 session.warehouse().awaitOutdatedChanges(0);
                 return record;
             }
+            session.warehouse().awaitRenamesFrom(session.tenantName(), statement.tableName());
             throw SqlErrors.createTableNotFound(statement.tableName());
         }
         TableAlteration.Builder alteration = TableAlteration.newBuilder()
@@ -47,10 +48,11 @@ final class AlterationEvaluator {
                                 .setScale(addition.type().scale())
                                 .setIsNullable(true));
             case AlterationSyntax.DropColumn drop -> {
-                if (drop.ignoresMissing()
-                        && ColumnNames.findColumn(table.schema().columns(), drop.name()) < 0) {
+                if (ColumnNames.findColumn(table.schema().columns(), drop.name()) < 0) {
                     session.warehouse().awaitOutdatedChanges(table.tableId());
-                    return record;
+                    if (drop.ignoresMissing()) {
+                        return record;
+                    }
                 }
                 int columnIndex = resolveColumn(table, drop.name());
                 if (table.schema().keyColumnIndexes().contains(columnIndex)) {

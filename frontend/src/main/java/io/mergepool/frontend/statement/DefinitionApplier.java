@@ -31,6 +31,9 @@ record DefinitionApplier(Session session, StatementRecord record, boolean hasOth
             if (hasOtherAttempts && isRefusal(record, error) && !tryFence()) {
                 return;
             }
+            if (error.getCode() == ErrorCode.NOT_FOUND) {
+                session.warehouse().awaitRenamesFrom(session.tenantName(), record.getTableName());
+            }
             if (!(record.getIgnoresMissingTable() && error.getCode() == ErrorCode.NOT_FOUND)
                     && !(record.getCreateTable().getIgnoresExisting() && error.getCode() == ErrorCode.ALREADY_EXISTS)) {
                 throw error;

@@ -183,6 +183,7 @@ record RecordEvaluator(
                     .setDropsTable(true)
                     .setIgnoresMissingTable(drop.ignoresMissing());
         }
+        session.warehouse().awaitRenamesFrom(session.tenantName(), drop.tableName());
         if (!drop.ignoresMissing()) {
             throw SqlErrors.createTableNotFound(drop.tableName());
         }

@@ -33,6 +33,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Creates, finds and drops a group's tables. Methods may block. */
 public final class Tables {
@@ -104,6 +105,7 @@ public final class Tables {
         snapshot.findTable(tenantName, tableName)
                 .filter(table -> table.entry().getIsDropping())
                 .ifPresent(table -> awaitRemoval(table.definition()));
+        selectPendingRenames(snapshot, tenantName, tableName).forEach(renames::awaitRename);
         Predicate<CatalogSnapshot> isMissing =
                 current -> checkTableCreation(current, request, tableName, schema, shardCount, tableId);
         CatalogTable entry = CatalogTable.newBuilder()
@@ -154,7 +156,11 @@ public final class Tables {
         }
         request.caller().checkToken(snapshot);
         String tenantName = request.getTenantName();
-        if (snapshot.findTable(tenantName, tableName).isPresent()) {
+        // The caller has awaited earlier renames, so the table of a pending one had tableName during the call.
+        if (snapshot.findTable(tenantName, tableName).isPresent()
+                || selectPendingRenames(snapshot, tenantName, tableName)
+                        .findAny()
+                        .isPresent()) {
             throw new MergepoolException(ErrorCode.ALREADY_EXISTS, "Table " + tableName + " already exists");
         }
         List<TableDefinition> tables = listTables(snapshot, tenantName);
@@ -192,6 +198,19 @@ public final class Tables {
     /** Blocks until no node runs a change of the table's rows under a name that has changed its meaning. */
     public void awaitOutdatedChanges(long tableId) {
         barrier.awaitConfirmations(RunningOperations.selectTable(tableId));
+    }
+
+    /** Blocks until no node resolves {@code tableName} to a table that, in this node's catalog, has another name. */
+    public void awaitRenamesFrom(String tenantName, String tableName) {
+        selectPendingRenames(catalog.getSnapshot(), tenantName, tableName).forEach(renames::awaitRename);
+    }
+
+    private static Stream<CatalogTable> selectPendingRenames(
+            CatalogSnapshot snapshot, String tenantName, String previousName) {
+        return snapshot.getMessage().getTablesList().stream()
+                .filter(entry -> entry.hasPendingRenameId()
+                        && entry.getTenantName().equals(tenantName)
+                        && Identifiers.isSameName(entry.getPreviousName(), previousName));
     }
 
     /** Blocks until no node runs or starts the request with {@code requestHash} on {@code table}, under any name. */

@@ -234,6 +234,11 @@ public final class GroupWarehouse implements Warehouse {
     }
 
     @Override
+    public void awaitRenamesFrom(String tenantName, String tableName) {
+        tables.awaitRenamesFrom(tenantName, tableName);
+    }
+
+    @Override
     public void awaitOutdatedChanges(long tableId) {
         tables.awaitOutdatedChanges(tableId);
     }
