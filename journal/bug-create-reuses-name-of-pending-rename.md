@@ -13,4 +13,4 @@ statement that lost its table after its evaluation reported the name as missing 
 
 **Cost.** They wait as long as the rename. A `CREATE TABLE` that began before the rename gets `ALREADY_EXISTS`.
 
-**Test.** `PendingRenameTest`.
+**Test.** `PendingRenameTest`, of whose 6 cases 5 fail without the fix.

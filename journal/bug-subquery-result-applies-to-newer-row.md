@@ -14,8 +14,8 @@ besides the keys, and the owners evaluate the current version against those. The
 
 **Second fix.** That load still lost 1 of 3,286 orders, because each shard's snapshot is taken at its own time: the source's could precede
 both inserts, and the target's follow them. The planner now marks the target's scan, and all nodes take its snapshots
-[before any starts the read barrier of the sources](../docs/query-engine.md#snapshots-of-an-update-or-delete). A subquery on the target's table reads a
-second snapshot. Five shapes of cleanup ran under a feed on three real nodes, one run each:
+[before any starts the read barrier of the sources](../docs/query-engine.md#snapshots-of-an-update-or-delete). A subquery on the target's table first read a
+second snapshot, which [was undone](bug-self-join-matches-own-version.md). Before that, five shapes of cleanup ran under a feed on three real nodes, one run each:
 
 | Fault | Rows wrongly changed before | After |
 |---|---|---|
@@ -33,9 +33,8 @@ Two other options were rejected on paper:
 **Open.** Both cases can change a row that no serial order would, and need one snapshot across shards, which the logs do not provide.
 
 - The sources are not simultaneous with each other, as before.
-- After 16 rounds with writes, a source is newer than the target. A row that is deleted in the last round and inserted again before the
-  statement is applied then matches `id NOT IN (SELECT max(id) FROM t GROUP BY c)`. The second fix introduced this for subqueries on the
-  statement's own table. It did not occur in 1,202 such statements beside 7,817 reinsertions.
+- After 16 rounds with writes, the shards of the statement's own table are not simultaneous, as before. Reading that table as its target
+  snapshot plus the keys inserted since would cover an orphan cleanup, and was not tried.
 
 **Not changed.** As in PostgreSQL at `READ COMMITTED`, a row that matched is changed even if a source has changed since.
 
@@ -45,5 +44,6 @@ each. A `DELETE` can now end with `PARTLY_APPLIED` if a concurrent write changes
 
 **Test.** In `ConcurrentMutationsTest`, all 11 cases of `changesOnlyRowsThatMatchedInSnapshot`,
 `updateWithoutMatchInSnapshotChangesNothing` and `subqueryResultDoesNotApplyToRowWrittenAfterSourceChange` fail without the fix.
-All 6 cases of `rowInsertedBetweenSnapshotsOfTwoNodesIsNotDeleted` fail without the second fix, as do 7 of `SnapshotOrderTest` and 7 of
-`QuerySnapshotTest`, whose `valueThatMovesBetweenSourcesIsFound` is an expected failure.
+All 6 cases of `rowInsertedBetweenSnapshotsOfTwoNodesIsNotDeleted` fail without the second fix, as do cases of `SnapshotOrderTest` and of
+`QuerySnapshotTest`, whose `valueThatMovesBetweenSourcesIsFound` is an expected failure, as is
+`SnapshotOrderTest.sourceScanOfTargetTableHasEveryEarlierWrite`.

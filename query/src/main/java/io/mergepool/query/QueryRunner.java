@@ -7,8 +7,8 @@ import io.mergepool.query.plan.TableStatistics;
 /** Runs plans on a node group's tables, wherever their shards are. Thread-safe. Errors are MergepoolExceptions. */
 public interface QueryRunner {
     /**
-     * Blocks until the first batch exists. All scans of a shard read one snapshot, except that target scans share one that
-     * may be older. Cancelling the current gRPC context, or closing the result from any thread, stops the work on all nodes.
+     * Blocks until the first batch exists. All scans of a shard read one snapshot. Cancelling the current gRPC context,
+     * or closing the result from any thread, stops the work on all nodes.
      */
     BatchIterator executeQuery(PlanNode plan, QueryOptions options);
 

@@ -13,6 +13,7 @@ import io.mergepool.query.expression.Expression;
 import io.mergepool.query.plan.JoinKey;
 import io.mergepool.query.plan.JoinKind;
 import io.mergepool.query.plan.PlanNode;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
@@ -118,13 +119,39 @@ class SnapshotOrderTest {
     }
 
     @Test
-    void sourceScanOfTargetTableReadsLaterSnapshot() {
+    void sourceScanOfTargetTableReadsTargetSnapshots() {
         group.snapshotListener = this::writeCustomersThenOrders;
 
         assertThat(group.runPlan(createAntiJoin(createScan(orders, true), createScan(orders, false))))
                 .isEmpty();
         assertThat(group.runPlan(createAntiJoin(createScan(orders, false), createScan(orders, true))))
-                .isNotEmpty();
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(
+            value = "The snapshots of a table that is written during every round are not simultaneous",
+            isIntermittent = true)
+    void sourceScanOfTargetTableHasEveryEarlierWrite() {
+        group.snapshotListener = this::writeCustomersThenOrders;
+        PlanNode plan = new PlanNode.Join(
+                JoinKind.SEMI,
+                createScan(orders, false),
+                createScan(orders, true),
+                List.of(new JoinKey(0, 0, false)),
+                Expression.TRUE,
+                1,
+                1);
+
+        for (int runIndex = 0; runIndex < 5; runIndex++) {
+            List<Long> ids = group.runPlan(plan).stream()
+                    .map(row -> (Long) row[0])
+                    .sorted()
+                    .toList();
+
+            long earlierRowCount = ids.getLast() / ROWS_PER_WRITE * ROWS_PER_WRITE;
+            assertThat(ids.stream().filter(id -> id < earlierRowCount).count()).isEqualTo(earlierRowCount);
+        }
     }
 
     @Test

@@ -30,10 +30,7 @@ final class FragmentSnapshots {
     }
 
     List<ShardSnapshot> getSnapshots(PlanNode.Scan scan) {
-        return List.copyOf(
-                scan.isTarget() && message.hasTargetTableId()
-                        ? targetSnapshots
-                        : snapshotsByTableId.get(scan.table().tableId()));
+        return List.copyOf(snapshotsByTableId.get(scan.table().tableId()));
     }
 
     /** Call once, after the read barrier of the shards. With a target table, it blocks until every node has its snapshots. */
@@ -49,8 +46,9 @@ final class FragmentSnapshots {
      * Starts the read barrier of the sources after all nodes have their target snapshots. The sources thus include every write
      * that was acknowledged before a visible target row was written.
      *
-     * <p>Every round gives that order. A target row that is written during a round is missed, although a source may select it, as
-     * in {@code k = (SELECT max(k) FROM t)}. Such a round is repeated, with its snapshots of the table as the target snapshots.
+     * <p>Every round gives that order for other tables. The target table is a source with that order, and has each row that a source
+     * selects, only if it is not written during the round. Otherwise the round is repeated, with its snapshots of the table as the
+     * target snapshots.
      */
     private void acquireTargetBeforeSources(QueryCluster cluster, long targetTableId) {
         // The target table is last, so that its sequences cover the acquisition of the other snapshots.
@@ -74,6 +72,9 @@ final class FragmentSnapshots {
             needsRound = combineFlagOfAllNodes(
                     !listSequences(targetSnapshots).equals(listSequences(snapshotsByTableId.get(targetTableId))));
         }
+        // With two snapshots of one shard, a self-join would match a row with another version of itself.
+        snapshotsByTableId.replaceValues(targetTableId, targetSnapshots).forEach(ShardSnapshot::close);
+        targetSnapshots = List.of();
     }
 
     /** Blocks until every node has called it, and returns whether {@code flag} is true on any. */

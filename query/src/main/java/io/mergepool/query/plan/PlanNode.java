@@ -18,8 +18,8 @@ public sealed interface PlanNode {
      * The columns {@code columnIndexes}, possibly none, of the rows for which {@code filter} is true.
      *
      * @param filter refers to the columns of the table, not to those of the output
-     * @param isTarget whether it reads the rows that an UPDATE or DELETE may change. No other scan of the plan, even of the
-     *     same table, reads an older state. All target scans of a plan have the same {@code table}
+     * @param isTarget whether it reads the rows that an UPDATE or DELETE may change. No scan of another
+     *     table reads an older state. All target scans of a plan have the same {@code table}
      */
     record Scan(TableDefinition table, List<Integer> columnIndexes, Expression filter, boolean isTarget)
             implements PlanNode {
