@@ -1,6 +1,7 @@
 package io.mergepool.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.testsupport.ExpectedFailure;
@@ -46,6 +47,25 @@ class LoadRerunTest {
     @Test
     void recognizesRepeatOfLoadAfterTableRename() throws IOException {
         assertRerunIsSkipped(0, 1, "ALTER TABLE events RENAME TO renamed", "renamed");
+    }
+
+    @Test
+    @ExpectedFailure("A node counts dropped columns toward its request limit, but load cannot see them")
+    void loadsLargeFileAfterManyDroppedColumns() throws IOException {
+        String tenantName = cluster.createTenantWithOrders();
+        StringBuilder createSql = new StringBuilder("CREATE TABLE events (id BIGINT PRIMARY KEY");
+        StringBuilder dropSql = new StringBuilder();
+        for (int index = 0; index < 85; index++) {
+            createSql.append(", c%d INT".formatted(index));
+            dropSql.append("; ALTER TABLE events DROP COLUMN c").append(index);
+        }
+        cluster.runCommand("sql", "--tenant", tenantName, createSql + ") WITH (shard_count = 1)" + dropSql)
+                .requireOutput();
+        Path file = Files.writeString(directory.resolve("events.csv"), "id\n" + "1\n".repeat(110_000));
+
+        assertThatCode(() -> cluster.runCommand("load", "--tenant", tenantName, "--table=events", file.toString())
+                        .requireOutput())
+                .doesNotThrowAnyException();
     }
 
     /** Loads two batches with one key, deletes that key, runs {@code alterSql}, and loads them into {@code rerunTableName}. */

@@ -21,6 +21,13 @@ final class ColumnMatcher {
 
     private static final Pattern NAME_STEM = Pattern.compile("(?s)[\\p{L}\\p{N}](.*[\\p{L}\\p{N}\\p{M}])?");
 
+    /** Keeps the marks that distinguish words, such as Indic and Thai vowel signs, and NUL, which shows a wrong encoding. */
+    private static final Pattern NON_WORD_CHARACTER =
+            Pattern.compile("[^\\p{L}\\p{N}\\p{M}\\x00]|[\\p{M}&&[\\p{IsInherited}\\p{IsHebrew}]]");
+
+    private static final Pattern NON_SYMBOL_CHARACTER = Pattern.compile("[^\\p{Sc}\\p{Sm}\\p{So}%#]");
+    private static final Pattern NON_ALPHANUMERIC_CHARACTER = Pattern.compile("[^\\p{L}\\p{N}]");
+
     private final List<Field> columns;
     private final Consumer<String> noteSink;
     private final boolean ignoresExtraColumns;
@@ -45,7 +52,38 @@ final class ColumnMatcher {
     /** Returns the index of the table column for {@code name}, or NO_COLUMN. */
     int findColumn(String name) {
         int columnIndex = findUniqueColumn(name, Identifiers::normalizeName);
-        return columnIndex == NO_COLUMN ? findUniqueColumn(name, ColumnMatcher::normalizeName) : columnIndex;
+        if (columnIndex != NO_COLUMN) {
+            return columnIndex;
+        }
+        columnIndex = findUniqueColumn(name, text -> normalizeName(text, NON_ALPHANUMERIC_CHARACTER));
+        return columnIndex == NO_COLUMN
+                        || hasNameConflict(name, columns.get(columnIndex).getName())
+                ? NO_COLUMN
+                : columnIndex;
+    }
+
+    /** Symbols conflict only if both names have some, so that "Price ($)" matches price. */
+    private static boolean hasNameConflict(String name, String columnName) {
+        String symbols = normalizeName(name, NON_SYMBOL_CHARACTER);
+        String columnSymbols = normalizeName(columnName, NON_SYMBOL_CHARACTER);
+        return !normalizeName(name, NON_WORD_CHARACTER).equals(normalizeName(columnName, NON_WORD_CHARACTER))
+                || (!symbols.isEmpty() && !columnSymbols.isEmpty() && !symbols.equals(columnSymbols));
+    }
+
+    /** Returns the indexes of the table columns that {@code names} match. */
+    BitSet findColumns(List<String> names) {
+        BitSet columnIndexes = new BitSet();
+        names.stream()
+                .mapToInt(this::findColumn)
+                .filter(index -> index != NO_COLUMN)
+                .forEach(columnIndexes::set);
+        return columnIndexes;
+    }
+
+    boolean hasRequiredColumns(BitSet columnIndexes) {
+        return IntStream.range(0, columns.size())
+                .allMatch(
+                        index -> columnIndexes.get(index) || columns.get(index).isNullable());
     }
 
     /** Like {@link #findColumn}, but refuses an unknown name unless extra columns are ignored. */
@@ -159,9 +197,8 @@ final class ColumnMatcher {
         return matches.length == 1 && !normalizedName.isEmpty() ? matches[0] : NO_COLUMN;
     }
 
-    private static String normalizeName(String name) {
-        return Normalizer.normalize(name, Normalizer.Form.NFKC)
-                .toLowerCase(Locale.ROOT)
-                .replaceAll("[^\\p{L}\\p{N}]", "");
+    private static String normalizeName(String name, Pattern ignoredCharacter) {
+        String lowerCaseName = Normalizer.normalize(name, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
+        return ignoredCharacter.matcher(lowerCaseName).replaceAll("");
     }
 }

@@ -174,11 +174,7 @@ final class CsvSource implements RowSource {
                 if (record == null) {
                     break;
                 }
-                long score = record.getFields().stream()
-                        .map(matcher::findColumn)
-                        .filter(columnIndex -> columnIndex != ColumnMatcher.NO_COLUMN)
-                        .distinct()
-                        .count();
+                long score = matcher.findColumns(record.getFields()).cardinality();
                 if (score > bestLayout.score()) {
                     bestLayout = new Layout(layout.delimiter(), recordIndex, score, isPadded(record));
                 }
@@ -274,8 +270,12 @@ final class CsvSource implements RowSource {
     }
 
     private int[] readHeader() {
+        List<CsvRecord> titleRows = new ArrayList<>();
         for (int recordIndex = 0; recordIndex < layout.recordIndex(); recordIndex++) {
-            readRecord();
+            CsvRecord titleRow = readRecord();
+            if (titleRow != null) {
+                titleRows.add(titleRow);
+            }
         }
         CsvRecord header = readRecord();
         if (header == null) {
@@ -288,6 +288,7 @@ final class CsvSource implements RowSource {
                                     matcher.describeColumns(), InvalidInputException.quoteValue(header.getField(0))));
         }
         if (layout.recordIndex() > 0) {
+            checkTitleRows(titleRows, header);
             noteSink.accept("Skipped the lines above the header on line " + lineNumber + ".");
         }
         if (header.getField(0).isBlank()) {
@@ -295,6 +296,30 @@ final class CsvSource implements RowSource {
         }
         headerNames = header.getFields();
         return matcher.matchHeader(headerNames);
+    }
+
+    /** Refuses {@code titleRows} that may be a header and its data rows. The last one has no data row to lose. */
+    private void checkTitleRows(List<CsvRecord> titleRows, CsvRecord header) {
+        CsvRecord lastRow = titleRows.getLast();
+        int lastRowLineCount = String.join(",", lastRow.getFields()).split("\r\n|[\r\n]", -1).length;
+        boolean followsBlankRow = header.getStartingLineNumber() > lastRow.getStartingLineNumber() + lastRowLineCount;
+        for (CsvRecord row : titleRows.subList(0, titleRows.size() - 1)) {
+            BitSet columns = matcher.findColumns(row.getFields());
+            long nameCount = countNonBlankFields(row);
+            boolean hasOnlyColumnNames = nameCount > 1 && nameCount == columns.cardinality();
+            boolean mayHaveHeaderAsDataRow = !followsBlankRow
+                    && nameCount >= countNonBlankFields(header)
+                    && row.getFieldCount() == header.getFieldCount();
+            if (matcher.hasRequiredColumns(columns) && (hasOnlyColumnNames || mayHaveHeaderAsDataRow)) {
+                throw new InvalidInputException(
+                        "the header is ambiguous, because line %d also names columns of the table; remove the lines above the header, or give it the column names %s"
+                                .formatted(row.getStartingLineNumber(), matcher.describeColumns()));
+            }
+        }
+    }
+
+    private static long countNonBlankFields(CsvRecord record) {
+        return record.getFields().stream().filter(field -> !field.isBlank()).count();
     }
 
     private @Nullable CsvRecord readRecord() {

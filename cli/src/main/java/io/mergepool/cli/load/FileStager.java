@@ -194,7 +194,11 @@ public final class FileStager {
     private RowSource openSource(Path file) throws IOException {
         // Chunk boundaries must not depend on how far an earlier pass has read.
         matcher.clearMatchedColumns();
-        return switch (options.format == null ? detectFormat(file) : options.format) {
+        FileFormat format = options.format == null ? detectFormat(file) : options.format;
+        if (format != FileFormat.PARQUET) {
+            TextFile.checkEncoding(file, options.encoding);
+        }
+        return switch (format) {
             case CSV -> CsvSource.open(file, options, matcher, notes::add);
             case JSONL -> new JsonSource(file, options, matcher);
             case PARQUET -> new ParquetSource(file, matcher);

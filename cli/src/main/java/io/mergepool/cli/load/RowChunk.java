@@ -92,6 +92,12 @@ final class RowChunk {
                             && Double.isFinite(number.doubleValue())) {
                         value = ValueConverter.removeBinaryError(number);
                     }
+                    if (rawValue != null
+                            && value instanceof BigDecimal number
+                            && vectors[index] instanceof DecimalVector decimals
+                            && decimals.getScale() == 0) {
+                        ValueConverter.checkIntegerExponent(rawValue, number);
+                    }
                     if (rawValue instanceof Float number
                             && value != null
                             && vectors[index] instanceof DecimalVector decimals) {

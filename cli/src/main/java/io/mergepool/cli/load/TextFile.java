@@ -11,8 +11,10 @@ import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.ProxyInputStream;
 
@@ -23,6 +25,25 @@ record TextFile(Reader reader, CountingInputStream fileStream, long sizeBytes) {
 
     // No valid text has an unpaired surrogate, so ValueConverter can report invalid bytes by line and column.
     private static final String INVALID_BYTES_MARKER = "\uDC00";
+
+    private static final int SAMPLE_CHARACTER_COUNT = 4096;
+    private static final Pattern SEPARATOR = Pattern.compile("[,;|\t\r\n]");
+    private static final Pattern SEPARATOR_WITHOUT_LEADING_NUL = Pattern.compile("(?<!\\x00)" + SEPARATOR);
+    private static final Pattern SEPARATOR_WITHOUT_TRAILING_NUL = Pattern.compile(SEPARATOR + "(?!\\x00)");
+
+    /** Refuses UTF-16 that is decoded as another encoding, which puts a NUL on the same side of every separator. */
+    static void checkEncoding(Path file, Charset encoding) throws IOException {
+        try (Reader reader = open(file, encoding).reader()) {
+            char[] buffer = new char[SAMPLE_CHARACTER_COUNT];
+            String sample = new String(buffer, 0, IOUtils.read(reader, buffer));
+            if (SEPARATOR.matcher(sample).find()
+                    && (!SEPARATOR_WITHOUT_LEADING_NUL.matcher(sample).find()
+                            || !SEPARATOR_WITHOUT_TRAILING_NUL.matcher(sample).find())) {
+                throw new InvalidInputException(
+                        "the text has NUL characters, like UTF-16 without a byte order mark; pass the file's --encoding, such as UTF-16LE or UTF-16BE");
+            }
+        }
+    }
 
     static TextFile open(Path file, Charset encoding) throws IOException {
         CountingInputStream fileStream = new CountingInputStream(Files.newInputStream(file));

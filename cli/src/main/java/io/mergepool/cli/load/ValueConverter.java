@@ -36,6 +36,12 @@ record ValueConverter(NumberParser numbers, DateTimeParser dateTimes, EpochParse
 
     private static final int MAX_EXACT_FLOAT_DIGIT_COUNT = 6;
 
+    /** A spreadsheet's default format rounds numbers from this magnitude on. */
+    private static final BigDecimal MIN_ROUNDED_TEXT_INTEGER = new BigDecimal("1e11");
+
+    /** JSON writers also use an exponent for smaller doubles, but keep all their digits. */
+    private static final BigDecimal MIN_ROUNDED_JSON_INTEGER = BigDecimal.valueOf(1L << 53);
+
     private static final int NANOS_PER_MICROSECOND = 1_000;
 
     @Nullable
@@ -143,13 +149,27 @@ record ValueConverter(NumberParser numbers, DateTimeParser dateTimes, EpochParse
         BigDecimal decimal = parseDecimal(text);
         // A spreadsheet saves 123456789012 as 1.23457E+11.
         if (value instanceof String && decimal.scale() < 0) {
-            throw createError(value, "may have lost digits to its exponent; save the column as plain digits");
+            throw createExponentError(value);
         }
+        checkIntegerExponent(value, decimal);
         try {
             return decimal.longValueExact();
         } catch (ArithmeticException _) {
             throw createError(value, "is not a whole number within the column's range");
         }
+    }
+
+    /** Refuses a large {@code number} if an exponent replaces its last digits in the file's {@code value}. */
+    static void checkIntegerExponent(Object value, BigDecimal number) {
+        if (number.scale() < 0
+                && ((value instanceof String && number.abs().compareTo(MIN_ROUNDED_TEXT_INTEGER) >= 0)
+                        || (value instanceof NumberLiteral && number.abs().compareTo(MIN_ROUNDED_JSON_INTEGER) >= 0))) {
+            throw createExponentError(value);
+        }
+    }
+
+    private static InvalidInputException createExponentError(Object value) {
+        return createError(value, "may have lost digits to its exponent; save the column as plain digits");
     }
 
     /** Returns a BigDecimal for a number that may be a large integer, so that JavaValues refuses to round it. */

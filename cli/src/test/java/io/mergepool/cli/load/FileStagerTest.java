@@ -327,6 +327,88 @@ class FileStagerTest {
         assertThat(stageFile(compressedFile)).isEqualTo(EXPECTED_ROWS);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            UTF-16LE | k,v~A1,x               | --format=csv
+            UTF-16BE | k,v~A1,x~              | --ignore-extra-columns
+            UTF-16BE | k,v~A1,本~             | --format=csv
+            UTF-32BE | k,v~A1,x~              | --format=csv
+            UTF-16LE | Иван,x                 | --no-header
+            UTF-16BE | A1,x~                  | --no-header
+            UTF-16LE | {"k": "A1", "v": "x"}~ | --format=jsonl
+            """)
+    void requiresEncodingOfUtf16WithoutByteOrderMark(Charset encoding, String lines, String flag) throws IOException {
+        String content = lines.replace('~', '\n');
+        Path file = Files.writeString(directory.resolve("encoded"), content, encoding);
+
+        assertThatThrownBy(() -> stageFile(TEXT_SCHEMA, file, flag)).hasMessageContaining("--encoding");
+        assertThat(stageFile(TEXT_SCHEMA, file, flag, "--encoding=" + encoding))
+                .hasSize(1)
+                .isEqualTo(stageText(TEXT_SCHEMA, content, flag));
+    }
+
+    @Test
+    void keepsNulCharactersInUtf8Values() throws IOException {
+        assertThat(stageText(TEXT_SCHEMA, "k,v\na\0,b\0\n")).containsExactly(List.of("a\0", "b\0"));
+        assertThat(stageText(TEXT_SCHEMA, "a,\0\n", "--no-header")).containsExactly(List.of("a", "\0"));
+    }
+
+    @Test
+    void refusesAmbiguousHeader() {
+        assertThatThrownBy(() -> stageText(TEXT_SCHEMA, "k,label\na,x\nk,V\nb,y\n"))
+                .hasMessageContaining("line 3: the header is ambiguous, because line 1");
+        assertThatThrownBy(() -> stageText("order_id,note\n1,a\n\norder_id,note,rate\n2,b,1\n"))
+                .hasMessageContaining("line 4: the header is ambiguous, because line 1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            k~by region~
+            k,~by region,~
+            v,2~author,Lee~
+            k,all~author,Lee~~
+            k,all~author,Lee~,~
+            K,Label~
+            """)
+    void skipsTitleRowsThatContainColumnName(String titleLines) throws IOException {
+        assertThat(stageText(TEXT_SCHEMA, titleLines.replace('~', '\n') + "k,v\na,x\n"))
+                .containsExactly(List.of("a", "x"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"दिन,दान", "ปี,ปู", "price $,price €", "age>18,age<18", "margin $,margin %"})
+    void refusesNameWithDifferentVowelSignsOrSymbols(String columnName, String headerName) {
+        assertThatThrownBy(() -> stageNamedColumn(columnName, headerName))
+                .hasMessageContaining("the table has no column '" + headerName + "'");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"जन्म_दिन,जन्म दिन", "price,Price ($)", "price $,Price", "price_$,Price ($)", "il,İl", "café,cafe\u0301"
+    })
+    void matchesNameWithoutConflictingSymbols(String columnName, String headerName) throws IOException {
+        assertThat(stageNamedColumn(columnName, headerName)).containsExactly(List.of("a", "x"));
+    }
+
+    private List<List<Object>> stageNamedColumn(String columnName, String headerName) throws IOException {
+        Schema schema = new Schema(
+                List.of(TEXT_SCHEMA.findField("k"), Field.nullable(columnName, MinorType.VARCHAR.getType())));
+        return stageText(schema, "k," + headerName + "\na,x\n");
+    }
+
+    @Test
+    void refusesLargeIntegerWhoseExponentReplacesDigits() throws IOException {
+        Schema schema = new Schema(List.of(Field.notNullable("k", new ArrowType.Decimal(20, 0, 128))));
+
+        assertThatThrownBy(() -> stageText(schema, "k\n1.23457E+11")).hasMessageContaining("may have lost digits");
+        assertThatThrownBy(() -> stageText(schema, "{\"k\": -1.152921505e+18}"))
+                .hasMessageContaining("may have lost digits");
+        assertThatThrownBy(() -> stageText("{\"order_id\": 1.152921505e+18}"))
+                .hasMessageContaining("may have lost digits");
+        assertThat(stageText(schema, "k\n1.5e3\n1.23456789012E+11"))
+                .isEqualTo(stageText(schema, "k\n1500\n123456789012"));
+        assertThat(stageText("{\"order_id\": 1.7699535E12}")).isEqualTo(stageText("order_id\n1769953500000"));
+    }
+
     @Test
     void readsEarlierBatchesAgainWhenLastRowSettlesDateOrder() throws IOException {
         int rowCount = 250_000;
