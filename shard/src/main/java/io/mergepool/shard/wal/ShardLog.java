@@ -283,7 +283,10 @@ public final class ShardLog {
         inFlightAppendCount++;
         context.handleResult(
                 follower.connection.callLeader(LogRequest.newBuilder()
-                        .setOwnerAppend(OwnerAppend.newBuilder().setShard(id).addAllEntries(entries))),
+                        .setOwnerAppend(OwnerAppend.newBuilder()
+                                .setShard(id)
+                                .addAllEntries(entries)
+                                .setNextSlot(nextSlot))),
                 _ -> {
                     if (hasAttachment(lastEntry.getAttachment())) {
                         handleStoredAppend(lastEntry.getAppendNumber());

@@ -58,7 +58,7 @@ final class StreamAdmission {
         for (BatchPiece piece : append.getPiecesList()) {
             StreamShard shard =
                     shards.get(id.setShardIndex(piece.getShardIndex()).build());
-            if (isFull || shard == null || !shard.isOpen || !takeCredit(shard, piece)) {
+            if (isFull || shard == null || !shard.isOpen || isOwnerBeyondLogEnd(shard) || !takeCredit(shard, piece)) {
                 response.addDeclinedShardIndexes(piece.getShardIndex());
                 continue;
             }
@@ -76,6 +76,21 @@ final class StreamAdmission {
         } else {
             pipeline.runAfterCommit(() -> result.complete(response.build()));
         }
+    }
+
+    void recordOwnerPosition(ShardId id, long nextSlot) {
+        StreamShard shard = shards.get(id);
+        if (shard != null) {
+            shard.ownerNextSlot = Math.max(shard.ownerNextSlot, nextSlot);
+        }
+    }
+
+    /**
+     * Returns whether no owner would replay an entry in the open slot. All slots below an owner's {@code next_slot} were
+     * committed, so either this leader has been replaced or the log was rolled back.
+     */
+    private boolean isOwnerBeyondLogEnd(StreamShard shard) {
+        return shard.ownerNextSlot > pipeline.getOpenSlot();
     }
 
     private boolean takeCredit(StreamShard shard, BatchPiece piece) {
@@ -119,6 +134,7 @@ final class StreamAdmission {
 
     /** Logs each entry of an attachment once and in order, and none after the first entry of a later attachment. */
     void appendForOwner(OwnerAppend append, CompletableFuture<LogResponse> result) {
+        recordOwnerPosition(append.getShard(), append.getNextSlot());
         if (shards.containsKey(append.getShard())) {
             addOwnerEntries(append, result);
             return;
@@ -152,6 +168,17 @@ final class StreamAdmission {
                                 manifest.getLog().getNextSlot()));
     }
 
+    private MergepoolException createRollbackError(StreamShard shard) {
+        return new MergepoolException(
+                ErrorCode.CORRUPT_DATA,
+                "The log of record %s was rolled back: it ends before slot %d, but shard %s has next_slot=%d"
+                        .formatted(
+                                StoredStream.getRecordKey(term.getStream().prefix()),
+                                pipeline.getOpenSlot(),
+                                BucketLayout.formatShard(shard.id),
+                                shard.ownerNextSlot));
+    }
+
     private void addOwnerEntries(OwnerAppend append, CompletableFuture<LogResponse> result) {
         if (pipeline.isFull()) {
             refuseAppend(append, "too many bytes are waiting for the store", result);
@@ -163,6 +190,11 @@ final class StreamAdmission {
             return;
         }
         StreamShard shard = shards.get(append.getShard());
+        if (shard != null && isOwnerBeyondLogEnd(shard)) {
+            MergepoolException error = createRollbackError(shard);
+            term.confirmDamage(() -> result.completeExceptionally(error));
+            return;
+        }
         for (LogEntry entry : append.getEntriesList()) {
             if (shard != null && entry.getAttachment() < shard.attachment) {
                 refuseAppend(append, "it has a later attachment", result);

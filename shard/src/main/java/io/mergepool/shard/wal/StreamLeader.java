@@ -192,6 +192,10 @@ final class StreamLeader {
         } else if (request.hasOwnerAppend()) {
             serving.admission().appendForOwner(request.getOwnerAppend(), call.result());
         } else {
+            request.getFetch()
+                    .getPositionsList()
+                    .forEach(position ->
+                            serving.admission().recordOwnerPosition(position.getShard(), position.getNextSlot()));
             call.result()
                     .complete(serving.delivery()
                             .answerFetch(request.getFetch())

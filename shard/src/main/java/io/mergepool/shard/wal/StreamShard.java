@@ -36,6 +36,9 @@ final class StreamShard {
     /** Whether the log lacks the current values of room and the overcommit. */
     boolean hasUnloggedCredit;
 
+    /** The highest {@code next_slot} that an owner has sent in this term. */
+    long ownerNextSlot;
+
     long lastCreditNanos;
     long lastFetchNanos;
     long lastFetchAttachment;

@@ -1,0 +1,135 @@
+package io.mergepool.simulation;
+
+import static io.mergepool.simulation.ScriptedCluster.SHARD;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.protocol.DirectAppend;
+import io.mergepool.protocol.Manifest;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.ledger.LedgerStates;
+import io.mergepool.shard.wal.GroupLog;
+import io.mergepool.store.StoredMessages;
+import io.mergepool.testsupport.ExpectedFailure;
+import java.time.Duration;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** A log stream is rolled back, so that it ends before the {@code next_slot} of a shard's manifest or owner. */
+class LogRollbackTest {
+    private static final String STREAM_PREFIX = BucketLayout.getStreamPrefix(SimulatedCluster.GROUP_NAME, 0);
+    private static final ShardId OTHER_SHARD =
+            SHARD.toBuilder().setShardIndex(1).build();
+    private static final int LOST_SLOT_COUNT = 20;
+
+    private final ScriptedCluster script = new ScriptedCluster();
+    private final Simulator simulator = script.simulator;
+    private final SimulatedBucket bucket = script.cluster.bucket;
+    private final SimulatedNode firstLeader = script.owner;
+
+    /** Writes and flushes rows, kills the leader, and restores the stream's objects from before those rows. */
+    private void rollBackLog() {
+        simulator.advanceTime(Duration.ofSeconds(2));
+        Map<String, byte[]> earlierObjects = bucket.listKeys(STREAM_PREFIX).stream()
+                .collect(Collectors.toMap(
+                        Function.identity(), key -> bucket.readObject(key).orElseThrow()));
+        for (int id = 0; id < LOST_SLOT_COUNT; id++) {
+            script.upsertRows(1, id);
+        }
+        script.requestCompaction(false);
+        firstLeader.process.kill();
+        bucket.removeListener(script.cluster.bucketChecker);
+        bucket.getContents().delete(bucket.listKeys(STREAM_PREFIX)).join();
+        earlierObjects.forEach(script::putObject);
+    }
+
+    private void acquireShardRepeatedly() {
+        for (int index = 0; index < 90; index++) {
+            var _ = script.owner.host.acquireShard(SHARD);
+            simulator.advanceTime(Duration.ofMillis(500));
+        }
+    }
+
+    private void assertDirectAppendIsDeclined() {
+        DirectAppend append = DirectAppend.newBuilder()
+                .setTableId(SHARD.getTableId())
+                .setProducer(LedgerStates.createRequest(ScriptedCluster.createRequestId("producer", 1)))
+                .addPieces(GroupLog.createPiece(SHARD.getShardIndex(), BatchCodec.encode(script.createUpserts(2, 0))))
+                .build();
+        assertThat(simulator
+                        .waitForResult(script.owner.host.appendDirectly(0, append))
+                        .getDeclinedShardIndexesList())
+                .containsExactly(SHARD.getShardIndex());
+    }
+
+    private void assertRollbackIsReported() {
+        acquireShardRepeatedly();
+        assertThatThrownBy(script::queryRows)
+                .hasMessageContainingAll(LogDamage.RECORD_KEY, "was rolled back")
+                .matches(error -> MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA));
+    }
+
+    @Test
+    void failsShardUntilLogReachesManifestPosition() {
+        rollBackLog();
+        script.owner = script.startNode("second");
+
+        assertRollbackIsReported();
+        assertDirectAppendIsDeclined();
+
+        script.createShard(OTHER_SHARD, "tenant");
+        for (int id = 0; id < 2 * LOST_SLOT_COUNT; id++) {
+            simulator.waitForResult(
+                    script.owner.host.write(OTHER_SHARD, BatchCodec.encode(script.createUpserts(1, id)), null));
+        }
+        acquireShardRepeatedly();
+        script.upsertRows(3, 1);
+        script.owner.process.kill();
+        script.owner = script.startNode("third");
+        acquireShardRepeatedly();
+        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
+    }
+
+    @Test
+    void acknowledgesNoWriteBelowPositionOfRunningOwner() {
+        simulator.waitForResult(firstLeader.host.releaseShard(SHARD));
+        script.acquireOnNewNode("second");
+        rollBackLog();
+        simulator.advanceTime(Duration.ofSeconds(5));
+
+        assertDirectAppendIsDeclined();
+        assertThatThrownBy(() -> script.upsertRows(2, 0))
+                .matches(error -> MergepoolException.hasCode(error, ErrorCode.UNAVAILABLE));
+        assertRollbackIsReported();
+    }
+
+    @Test
+    void dropsShardWhosePositionIsBeyondLogEnd() {
+        rollBackLog();
+        script.owner = script.startNode("second");
+        assertRollbackIsReported();
+
+        simulator.waitForResult(script.owner.host.dropShard(SHARD));
+
+        String key = BucketLayout.getManifestKey(SHARD);
+        assertThat(StoredMessages.decodeMessage(key, bucket.readObject(key).orElseThrow(), Manifest.parser())
+                        .getIsDropped())
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedFailure("A new leader accepts writes for a silent owner without reading the shard's manifest")
+    void acknowledgesNoWriteBeforeOwnerReportsPosition() {
+        rollBackLog();
+        script.owner = script.startNode("second");
+        script.createShard(OTHER_SHARD, "tenant");
+
+        assertDirectAppendIsDeclined();
+    }
+}
