@@ -304,14 +304,16 @@ class ConcurrentMutationsTest {
         client.execute("""
                 INSERT INTO t SELECT i, i
                 FROM (SELECT a.k + 20 * b.k + 400 * c.k + 8000 * d.k AS i FROM t a, t b, t c, t d) numbers""");
+        client.execute("INSERT INTO t SELECT k + 160000, n + 160000 FROM t");
+        client.execute("INSERT INTO t SELECT k + 320000, n + 320000 FROM t WHERE k < 30000");
 
         assertThat(client.execute("UPDATE t SET n = n + 1 WHERE n NOT IN (SELECT k FROM t WHERE k < %d)"
                         .formatted(excludedRowCount)))
-                .isEqualTo(160_000 - excludedRowCount);
+                .isEqualTo(350_000 - excludedRowCount);
 
         assertThat(client.queryRows("SELECT n - k, min(k), max(k) FROM t GROUP BY 1 ORDER BY 1"))
                 .containsExactly(
-                        List.of(0L, 0L, excludedRowCount - 1L), List.of(1L, (long) excludedRowCount, 159_999L));
+                        List.of(0L, 0L, excludedRowCount - 1L), List.of(1L, (long) excludedRowCount, 349_999L));
     }
 
     @Test

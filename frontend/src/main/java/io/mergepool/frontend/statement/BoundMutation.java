@@ -1,7 +1,5 @@
 package io.mergepool.frontend.statement;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.mergepool.format.ColumnType;
@@ -37,6 +35,7 @@ import io.mergepool.storage.scan.RowMutation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +59,8 @@ public final class BoundMutation implements RowMutation {
     /** The same for a filter that computes text, in which each call can hold a value of the maximum size. */
     private static final int MAX_TEXT_FILTER_NODE_COUNT = 12;
 
+    private static final Comparator<ByteString> KEY_ORDER = ByteString.unsignedLexicographicalComparator();
+
     private final Session session;
     private final TableSchema schema;
     private final List<ColumnType> types;
@@ -69,8 +70,8 @@ public final class BoundMutation implements RowMutation {
     private final Map<Integer, Expression> decodedPreconditions = new HashMap<>();
     private final Map<Integer, RowBatch> decodedArguments = new HashMap<>();
 
-    /** The changes that select whole keys, by key. The others are in {@link #rangeChangeIndexes}. */
-    private final ListMultimap<ByteString, KeyUse> usesByKey = ArrayListMultimap.create();
+    /** The changes that select whole keys, sorted by key. The others are in {@link #rangeChangeIndexes}. */
+    private final List<KeyUse> keyUses = new ArrayList<>();
 
     private final List<Integer> rangeChangeIndexes = new ArrayList<>();
 
@@ -82,7 +83,7 @@ public final class BoundMutation implements RowMutation {
     private volatile BooleanSupplier cancellationCheck = () -> false;
     private volatile StatementTimer timer;
 
-    private record KeyUse(int changeIndex, int keyIndex) {}
+    private record KeyUse(ByteString key, int changeIndex, int keyIndex) {}
 
     /** The candidates that a change may match and, if it has keys, the index of each one's key. */
     private record Selection(List<Integer> rowIndexes, List<Integer> keyIndexes) {}
@@ -97,12 +98,13 @@ public final class BoundMutation implements RowMutation {
         for (int changeIndex = 0; changeIndex < entries.size(); changeIndex++) {
             List<ByteString> keys = entries.get(changeIndex).getKeysList();
             for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
-                usesByKey.put(keys.get(keyIndex), new KeyUse(changeIndex, keyIndex));
+                keyUses.add(new KeyUse(keys.get(keyIndex), changeIndex, keyIndex));
             }
             if (keys.isEmpty()) {
                 rangeChangeIndexes.add(changeIndex);
             }
         }
+        keyUses.sort(Comparator.comparing(KeyUse::key, KEY_ORDER));
 
         ScanRequest.Builder request = rangeChangeIndexes.isEmpty()
                 ? ScanRequest.newBuilder().addAllKeys(listKeys())
@@ -171,8 +173,34 @@ public final class BoundMutation implements RowMutation {
                                 rangeChangeIndexes.stream()
                                         .map(index -> retainKeyConditions(
                                                 getChange(index).condition())),
-                                usesByKey.keySet().stream().map(this::createKeyCondition))
+                                streamDistinctKeys().map(this::createKeyCondition))
                         .toList());
+    }
+
+    private Stream<ByteString> streamDistinctKeys() {
+        return IntStream.range(0, keyUses.size())
+                .filter(index -> index == 0
+                        || !keyUses.get(index)
+                                .key()
+                                .equals(keyUses.get(index - 1).key()))
+                .mapToObj(index -> keyUses.get(index).key());
+    }
+
+    private List<KeyUse> findKeyUses(ByteString key) {
+        int startIndex = 0;
+        int endIndex = keyUses.size();
+        while (startIndex < endIndex) {
+            int middleIndex = (startIndex + endIndex) >>> 1;
+            if (KEY_ORDER.compare(keyUses.get(middleIndex).key(), key) < 0) {
+                startIndex = middleIndex + 1;
+            } else {
+                endIndex = middleIndex;
+            }
+        }
+        while (endIndex < keyUses.size() && keyUses.get(endIndex).key().equals(key)) {
+            endIndex++;
+        }
+        return keyUses.subList(startIndex, endIndex);
     }
 
     private Expression createKeyCondition(ByteString key) {
@@ -198,11 +226,7 @@ public final class BoundMutation implements RowMutation {
     /** A request without keys would read the whole table, so if no change can match, this returns an arbitrary one. */
     private List<ByteString> listKeys() {
         if (!entries.isEmpty()) {
-            return usesByKey.keySet().stream()
-                    .map(ByteString::toByteArray)
-                    .sorted(Arrays::compareUnsigned)
-                    .map(ByteString::copyFrom)
-                    .toList();
+            return streamDistinctKeys().toList();
         }
         List<ScalarValue> key = schema.keyColumnIndexes().stream()
                 .map(columnIndex -> types.get(columnIndex).isBytes()
@@ -341,12 +365,11 @@ public final class BoundMutation implements RowMutation {
                 IntStream.range(0, candidates.rowCount()).boxed().toList();
         rangeChangeIndexes.forEach(
                 changeIndex -> selectionsByChangeIndex.put(changeIndex, new Selection(allRowIndexes, List.of())));
-        if (!usesByKey.isEmpty()) {
+        if (!keyUses.isEmpty()) {
             BytesVector keys = keyCodec.encodeKeys(candidates);
             for (int rowIndex : allRowIndexes) {
                 int start = keys.getStart(rowIndex);
-                for (KeyUse use :
-                        usesByKey.get(ByteString.copyFrom(keys.data(), start, keys.getEnd(rowIndex) - start))) {
+                for (KeyUse use : findKeyUses(ByteString.copyFrom(keys.data(), start, keys.getEnd(rowIndex) - start))) {
                     Selection selection = selectionsByChangeIndex.computeIfAbsent(
                             use.changeIndex(), _ -> new Selection(new ArrayList<>(), new ArrayList<>()));
                     selection.rowIndexes().add(rowIndex);

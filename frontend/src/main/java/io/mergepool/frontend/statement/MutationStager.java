@@ -16,7 +16,11 @@ final class MutationStager {
     private final Session session;
     private final TableDefinition table;
     private final PartStager parts;
-    private @Nullable MutationMessage lastPart;
+
+    /** Held encoded, because a parsed key takes several times its encoded size. */
+    private @Nullable ByteString lastPart;
+
+    private Map<Integer, ByteString> lastPartByShard = Map.of();
 
     MutationStager(Session session, TableDefinition table, PartStager parts) {
         this.session = session;
@@ -26,12 +30,11 @@ final class MutationStager {
 
     void addPart(MutationMessage part) {
         if (lastPart != null) {
-            session.warehouse()
-                    .checkShards(table, MutationCodec.splitByShard(table, lastPart), null)
-                    .join();
-            parts.writePart(lastPart.toByteString(), lastPart.getSerializedSize());
+            session.warehouse().checkShards(table, lastPartByShard, null).join();
+            parts.writePart(lastPart, lastPart.size());
         }
-        lastPart = part;
+        lastPart = part.toByteString();
+        lastPartByShard = MutationCodec.splitByShard(table, part);
     }
 
     /**
@@ -41,12 +44,9 @@ final class MutationStager {
      * @param prefersAtomic whether a statement for one shard changes no row if it has to skip one
      */
     StatementRecord.Changes.Builder finishMutation(@Nullable RequestId requestId, boolean prefersAtomic) {
-        MutationMessage part = requireNonNull(lastPart);
-        Map<Integer, ByteString> mutationsByShard = MutationCodec.splitByShard(table, part);
-        session.warehouse().checkShards(table, mutationsByShard, requestId).join();
-        boolean isAtomic = prefersAtomic && mutationsByShard.size() == 1 && !parts.hasWrittenParts();
-        return parts.finishChanges(part.toByteString(), part.getSerializedSize())
-                .setIsMutation(true)
-                .setIsAtomic(isAtomic);
+        ByteString part = requireNonNull(lastPart);
+        session.warehouse().checkShards(table, lastPartByShard, requestId).join();
+        boolean isAtomic = prefersAtomic && lastPartByShard.size() == 1 && !parts.hasWrittenParts();
+        return parts.finishChanges(part, part.size()).setIsMutation(true).setIsAtomic(isAtomic);
     }
 }

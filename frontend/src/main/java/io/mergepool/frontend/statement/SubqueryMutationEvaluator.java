@@ -30,6 +30,9 @@ final class SubqueryMutationEvaluator {
     /** The heap size up to which the results of subqueries become constants, which every shard receives. */
     private static final int MAX_SUBQUERY_BYTES = 8 << 20;
 
+    /** The heap size of the keys that may arrive before the last result of a subquery. */
+    private static final int MAX_PENDING_KEY_BYTES = 16 << 20;
+
     private final Session session;
     private final String sql;
     private final SubqueryMutation mutation;
@@ -92,7 +95,7 @@ final class SubqueryMutationEvaluator {
             if (results.size() == expectedRowCount) {
                 return results;
             }
-            if (keyMemory.getUsedBytes() > UpdateEvaluator.KEYED_PART_BYTES) {
+            if (keyMemory.getUsedBytes() > MAX_PENDING_KEY_BYTES) {
                 return null;
             }
         }
@@ -104,14 +107,18 @@ final class SubqueryMutationEvaluator {
     private void encodeParts(
             MutationMessage.Entry.Builder entry, BatchIterator batches, Consumer<MutationMessage> parts) {
         try (MemoryReservation memory = session.createReservation(MemoryUse.STATEMENT)) {
+            KeyedPartSize partSize = new KeyedPartSize(memory);
             for (RowBatch keys = readKeys(batches); keys != null; keys = readKeys(batches)) {
-                if (memory.getUsedBytes() >= UpdateEvaluator.KEYED_PART_BYTES) {
+                if (partSize.isFull()) {
                     parts.accept(MutationMessage.newBuilder().addEntries(entry).build());
                     entry.clearKeys();
-                    memory.setBytes(0);
+                    partSize.startNextPart();
                 }
-                memory.reserveBytes(UpdateEvaluator.estimatePartBytes(keys));
-                entry.addAllKeys(MutationCodec.encodeKeys(mutation.table().schema(), keys));
+                MutationMessage.Entry encodedKeys = MutationMessage.Entry.newBuilder()
+                        .addAllKeys(MutationCodec.encodeKeys(mutation.table().schema(), keys))
+                        .build();
+                partSize.addRows(keys, encodedKeys.getSerializedSize());
+                entry.addAllKeys(encodedKeys.getKeysList());
             }
             parts.accept(
                     entry.getKeysCount() == 0
@@ -135,8 +142,7 @@ final class SubqueryMutationEvaluator {
     private long addPendingKeys(RowBatch batch) {
         RowBatch keys = selectRows(batch, SubqueryMutation.KEY_TAG, countColumnIndex + 1, types.size());
         if (keys.rowCount() > 0) {
-            RowStager.splitRows(keys, UpdateEvaluator.KEYED_PART_BYTES / RowStager.COPY_COUNT)
-                    .forEach(pendingKeys::add);
+            RowStager.splitRows(keys, KeyedPartSize.MAX_BATCH_BYTES).forEach(pendingKeys::add);
         }
         return RowBatches.estimateSizeBytes(keys);
     }

@@ -4,7 +4,6 @@ import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowBatch;
-import io.mergepool.format.batch.RowBatches;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.MutationMessage;
@@ -20,11 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the queries that an INSERT, UPDATE or DELETE contains, when its {@link PlannedUpdate} asks for their result. */
 public record UpdateEvaluator(Session session, String sql) {
-    /** The heap size of one part of a keyed mutation, and that of the objects for each of its keys. */
-    static final int KEYED_PART_BYTES = 16 << 20;
-
-    private static final int KEY_BYTES = 150;
-
     public PlannedUpdate toPlannedUpdate(StatementPlan plan) {
         return switch (plan) {
             case StatementPlan.Insert insert ->
@@ -77,25 +71,22 @@ public record UpdateEvaluator(Session session, String sql) {
         }
     }
 
-    /** Returns the heap size that {@code rows}, which start with keys, add to a part. */
-    static long estimatePartBytes(RowBatch rows) {
-        return RowStager.COPY_COUNT * RowBatches.estimateSizeBytes(rows) + (long) KEY_BYTES * rows.rowCount();
-    }
-
     private void evaluateKeys(StatementPlan.KeyedMutation mutation, Consumer<MutationMessage> parts) {
         try (MemoryReservation memory = session.createReservation(MemoryUse.STATEMENT);
                 BatchIterator batches = session.executeQuery(mutation.rowPlan(), sql)) {
             MutationMessage.Builder part = MutationMessage.newBuilder();
+            KeyedPartSize partSize = new KeyedPartSize(memory);
             for (RowBatch batch = batches.readBatch(); batch != null; batch = batches.readBatch()) {
-                for (RowBatch rows : RowStager.splitRows(batch, KEYED_PART_BYTES / RowStager.COPY_COUNT)) {
-                    if (memory.getUsedBytes() >= KEYED_PART_BYTES) {
+                for (RowBatch rows : RowStager.splitRows(batch, KeyedPartSize.MAX_BATCH_BYTES)) {
+                    if (partSize.isFull()) {
                         parts.accept(part.build());
                         part.clear();
-                        memory.setBytes(0);
+                        partSize.startNextPart();
                     }
-                    memory.reserveBytes(estimatePartBytes(rows));
-                    part.addEntries(MutationCodec.encodeKeyedChange(
-                            mutation.table().schema(), mutation.precondition(), mutation.change(), rows));
+                    MutationMessage.Entry entry = MutationCodec.encodeKeyedChange(
+                            mutation.table().schema(), mutation.precondition(), mutation.change(), rows);
+                    partSize.addRows(rows, entry.getSerializedSize());
+                    part.addEntries(entry);
                 }
             }
             parts.accept(part.build());
