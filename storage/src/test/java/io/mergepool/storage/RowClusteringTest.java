@@ -16,6 +16,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import io.mergepool.format.key.KeyCodec;
+import io.mergepool.format.vector.Values;
 
 /** Checks which rows are clustered and what memory they take. {@link ShardTableModelTest} checks the answers. */
 final class RowClusteringTest {
@@ -62,6 +65,25 @@ final class RowClusteringTest {
         }
 
         assertThat(listRunRowCounts()).containsExactly(8 * ROW_COUNT, 4 * ROW_COUNT, ROW_COUNT);
+    }
+
+    /** The last write makes the snapshot's lookups search the runs. If each visited all later hidden rows, that would be 10^11 steps. */
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void findsAllKeysOfSnapshotWithHiddenRun() {
+        int rowCount = 450_000;
+        publishRows(rowCount, sequence -> sequence % rowCount, _ -> "hidden");
+        clusterRows(POLICY);
+        publishRows(rowCount, sequence -> sequence % rowCount, _ -> "visible");
+
+        try (ShardSnapshot snapshot = table.acquireSnapshot()) {
+            publishRows(rowCount, sequence -> sequence % rowCount, _ -> "later");
+            KeyCodec keyCodec = new KeyCodec(SCHEMA);
+            for (long sequence = rowCount + 1; sequence <= 2L * rowCount; sequence++) {
+                byte[] key = keyCodec.encodePrefix(List.of(Values.createScalar(sequence % rowCount)));
+                assertThat(snapshot.findVisibleRow(key)).isEqualTo(snapshot.memoryRows.getRow(sequence));
+            }
+        }
     }
 
     @Test

@@ -84,11 +84,19 @@ public final class MemoryKeyCursor extends KeyCursor {
             while (nextIndex < run.getRowCount()) {
                 rowSequence = run.getSequence(nextIndex++);
                 if (snapshot.isMemoryRowVisible(rowSequence)) {
-                    snapshot.memoryRows.readKey(rowSequence, this);
-                    return Keys.isBelowBound(keyData, keyStart, keyEnd, bounds.end());
+                    return readKeyAndCheckBound();
+                }
+                // Without this check, a lookup of one key would visit every hidden row that follows it.
+                if (bounds.end().length > 0 && !readKeyAndCheckBound()) {
+                    return false;
                 }
             }
             return false;
+        }
+
+        private boolean readKeyAndCheckBound() {
+            snapshot.memoryRows.readKey(rowSequence, this);
+            return Keys.isBelowBound(keyData, keyStart, keyEnd, bounds.end());
         }
     }
 
