@@ -10,12 +10,14 @@ import io.mergepool.query.Session;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.sql.bind.StatementPlanner;
 import io.mergepool.sql.parse.SqlParser;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,8 +47,13 @@ class KeyedPartsTest {
     }
 
     private static List<Integer> countKeysByPart(String sql) {
+        return countKeysByPart(sql, 600 << 20);
+    }
+
+    private static List<Integer> countKeysByPart(String sql, long queryMemoryBytes) {
+        SqlLimits limits = new SqlLimits(queryMemoryBytes, Duration.ofMinutes(5), Duration.ofMinutes(5));
         Session session = new Session(
-                server.warehouse, server.queries, SqlLimits.createDefault(), server.memory, "acme", () -> false);
+                server.warehouse, server.queries, limits, server.memory, "acme", () -> false);
         PlannedUpdate.Mutation mutation = (PlannedUpdate.Mutation) new UpdateEvaluator(session, sql)
                 .toPlannedUpdate(StatementPlanner.planStatement(
                         SqlParser.parseStatement(sql),
@@ -76,6 +83,13 @@ class KeyedPartsTest {
         List<Integer> keyCounts = countKeysByPart(sqlTemplate.formatted(ROW_COUNT));
         assertThat(keyCounts).hasSize(2);
         assertThat(keyCounts.getFirst() + keyCounts.getLast()).isEqualTo(ROW_COUNT);
+    }
+
+    @Test
+    void limitsKeyCountOnSmallNode() {
+        assertThat(countKeysByPart("DELETE FROM t WHERE n IN (SELECT id FROM rates)", (512 << 20) / 3))
+                .hasSize(4)
+                .allMatch(keyCount -> keyCount < 100_000);
     }
 
     /** Each row has about 1 KiB. Distinct values reach the encoded limit of 4 MiB, and equal ones the decoded limit of 16 MiB. */

@@ -12,6 +12,11 @@ final class KeyedPartSize {
     /** About the number of narrow rows that a shard changes atomically. */
     private static final int MAX_KEY_COUNT = 300_000;
 
+    /** A node with less query memory has smaller parts, so that concurrent ones leave memory for their changed rows. */
+    private static final int QUERY_MEMORY_BYTES_PER_KEY = 2048;
+
+    private static final int MIN_KEY_COUNT = 90_000;
+
     /** An owner reserves a multiple of the encoded size, and cannot refuse it. */
     private static final int MAX_ENCODED_BYTES = 4 << 20;
 
@@ -22,11 +27,14 @@ final class KeyedPartSize {
     private static final long MAX_ENCODING_OVERHEAD_BYTES = 37;
 
     private final MemoryReservation memory;
+    private final int maxKeyCount;
     private int keyCount;
     private long decodedBytes;
     private long encodedBytes;
 
     KeyedPartSize(MemoryReservation memory) {
+        this.maxKeyCount =
+                Math.clamp(memory.getLimitBytes() / QUERY_MEMORY_BYTES_PER_KEY, MIN_KEY_COUNT, MAX_KEY_COUNT);
         this.memory = memory;
     }
 
@@ -39,7 +47,7 @@ final class KeyedPartSize {
     }
 
     boolean isFull() {
-        return keyCount >= MAX_KEY_COUNT
+        return keyCount >= maxKeyCount
                 || decodedBytes >= RowStager.PART_BYTES
                 || Math.min(encodedBytes, decodedBytes + MAX_ENCODING_OVERHEAD_BYTES * keyCount) >= MAX_ENCODED_BYTES;
     }
