@@ -52,8 +52,7 @@ class KeyedPartsTest {
 
     private static List<Integer> countKeysByPart(String sql, long queryMemoryBytes) {
         SqlLimits limits = new SqlLimits(queryMemoryBytes, Duration.ofMinutes(5), Duration.ofMinutes(5));
-        Session session = new Session(
-                server.warehouse, server.queries, limits, server.memory, "acme", () -> false);
+        Session session = new Session(server.warehouse, server.queries, limits, server.memory, "acme", () -> false);
         PlannedUpdate.Mutation mutation = (PlannedUpdate.Mutation) new UpdateEvaluator(session, sql)
                 .toPlannedUpdate(StatementPlanner.planStatement(
                         SqlParser.parseStatement(sql),

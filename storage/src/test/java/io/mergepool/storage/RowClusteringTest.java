@@ -6,6 +6,8 @@ import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.RowBatchBuilder;
+import io.mergepool.format.key.KeyCodec;
+import io.mergepool.format.vector.Values;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.storage.cache.InMemoryFileCache;
 import io.mergepool.storage.memtable.ClusteringPolicy;
@@ -17,8 +19,6 @@ import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import io.mergepool.format.key.KeyCodec;
-import io.mergepool.format.vector.Values;
 
 /** Checks which rows are clustered and what memory they take. {@link ShardTableModelTest} checks the answers. */
 final class RowClusteringTest {
