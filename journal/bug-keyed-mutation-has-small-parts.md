@@ -12,8 +12,9 @@ Uncorrelated subqueries now [send keys too](bug-subquery-result-applies-to-newer
 `BoundMutation` holds its keys in a sorted list instead of a multimap.
 
 **Failed attempt.** With 300,000 keys on a node of 512 MiB, statements of six tenants on 320,000 rows each did not end in 200 s;
-they took 63 s before. That run still had the [quadratic lookups](bug-lookup-visits-hidden-rows.md), so its cause is unproven. An owner
+they took 63 s before. A second run, without the [quadratic lookups](bug-lookup-visits-hidden-rows.md), also timed out. The cause is unproven, but an owner
 reserves 48 MB for such a part and cannot refuse it, so the key limit now follows `--query-memory-bytes`, down to 90,000.
+The same statements then took 77 s.
 
 **Cost.** A part of 300,000 keys reserves about 40 MB while it is built, instead of 16 MiB.
 

@@ -79,7 +79,7 @@ final class RowClusteringTest {
         try (ShardSnapshot snapshot = table.acquireSnapshot()) {
             publishRows(rowCount, sequence -> sequence % rowCount, _ -> "later");
             KeyCodec keyCodec = new KeyCodec(SCHEMA);
-            for (long sequence = rowCount + 1; sequence <= 2L * rowCount; sequence++) {
+            for (long sequence = rowCount; sequence < 2L * rowCount; sequence++) {
                 byte[] key = keyCodec.encodePrefix(List.of(Values.createScalar(sequence % rowCount)));
                 assertThat(snapshot.findVisibleRow(key)).isEqualTo(snapshot.memoryRows.getRow(sequence));
             }
