@@ -1,5 +1,6 @@
 package io.mergepool.cli;
 
+import com.google.common.base.Utf8;
 import io.mergepool.client.MergepoolClient;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -8,6 +9,8 @@ import java.io.PrintWriter;
 import java.io.StringReader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
@@ -53,6 +56,11 @@ final class SqlCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        // The JVM decodes an invalid byte of an argument as U+FFFD.
+        if (script != null && script.contains("\uFFFD") && !isCommandLineValidUtf8()) {
+            throw new IOException("STATEMENT is not valid UTF-8 at character %d. No statement has run"
+                    .formatted(script.indexOf('\uFFFD') + 1));
+        }
         PrintWriter output = spec.commandLine().getOut();
         PrintWriter errors = spec.commandLine().getErr();
         try (MergepoolClient client =
@@ -72,5 +80,11 @@ final class SqlCommand implements Callable<Integer> {
                     "Standard input is not valid UTF-8. The statements whose results are printed have run");
         }
         return 0;
+    }
+
+    /** Returns false also if the operating system does not expose the arguments' bytes. */
+    private static boolean isCommandLineValidUtf8() throws IOException {
+        Path commandLineFile = Path.of("/proc/self/cmdline");
+        return Files.isReadable(commandLineFile) && Utf8.isWellFormed(Files.readAllBytes(commandLineFile));
     }
 }

@@ -6,10 +6,12 @@ import io.mergepool.common.MergepoolException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import org.jline.reader.EndOfFileException;
 import org.jline.reader.LineReader;
 import org.jline.reader.LineReaderBuilder;
+import org.jline.reader.Reference;
 import org.jline.reader.UserInterruptException;
 import org.jline.terminal.Terminal;
 import org.jline.terminal.TerminalBuilder;
@@ -34,11 +36,7 @@ final class SqlShell {
         try (Terminal terminal = TerminalBuilder.builder().system(true).build()) {
             Thread shellThread = Thread.currentThread();
             terminal.handle(Terminal.Signal.INT, _ -> shellThread.interrupt());
-            LineReader reader = LineReaderBuilder.builder()
-                    .terminal(terminal)
-                    // Otherwise "!" and "\" in SQL would be rewritten.
-                    .option(LineReader.Option.DISABLE_EVENT_EXPANSION, true)
-                    .build();
+            LineReader reader = createLineReader(terminal);
             errors.println(HELP);
             boolean isOpen = true;
             while (isOpen) {
@@ -52,6 +50,18 @@ final class SqlShell {
                 }
             }
         }
+    }
+
+    static LineReader createLineReader(Terminal terminal) {
+        LineReader reader = LineReaderBuilder.builder()
+                .terminal(terminal)
+                // Otherwise "!" and "\" in SQL would be rewritten.
+                .option(LineReader.Option.DISABLE_EVENT_EXPANSION, true)
+                .build();
+        // The default binding is completion, which discards the tab.
+        Objects.requireNonNull(reader.getKeyMaps().get(LineReader.MAIN))
+                .bind(new Reference(LineReader.SELF_INSERT), "\t");
+        return reader;
     }
 
     /** Returns false if the user quits. {@code input} holds several lines after a paste. */
