@@ -109,6 +109,38 @@ class JdbcDriverTest {
     }
 
     @Test
+    void driverRefusesNumberThatOverflowsDouble() throws SQLException {
+        try (PreparedStatement query = connection.prepareStatement("SELECT CAST(? AS DOUBLE), '1e400'")) {
+            for (Object value : List.of(new BigDecimal("1e400"), "-1e400")) {
+                assertThatThrownBy(() -> query.setObject(1, value, Types.DOUBLE))
+                        .hasMessageContaining("Overflow");
+            }
+            query.setObject(1, Float.NEGATIVE_INFINITY, Types.DOUBLE);
+            ResultSet result = query.executeQuery();
+
+            assertThat(result.next()).isTrue();
+            assertThat(result.getFloat(1)).isEqualTo(Float.NEGATIVE_INFINITY);
+            assertThatThrownBy(() -> result.getDouble(2)).hasMessageContaining("Overflow");
+            assertThatThrownBy(() -> result.getFloat(2)).hasMessageContaining("Overflow");
+        }
+    }
+
+    @Test
+    void nodeRefusesDecimalParameterThatOverflowsDouble() throws SQLException {
+        try (PreparedStatement query = connection.prepareStatement("SELECT CAST(? AS DOUBLE)")) {
+            for (String value : List.of("1E+400", "-1E+999999999")) {
+                query.setBigDecimal(1, new BigDecimal(value));
+                assertThatThrownBy(query::executeQuery).hasMessageContaining(value);
+            }
+            query.setBigDecimal(1, new BigDecimal(Double.MAX_VALUE));
+            ResultSet result = query.executeQuery();
+
+            assertThat(result.next()).isTrue();
+            assertThat(result.getDouble(1)).isEqualTo(Double.MAX_VALUE);
+        }
+    }
+
+    @Test
     void appliesBatchOfUpdatesInOrderAcrossShards() throws SQLException {
         statement.execute("INSERT INTO t (k, n, s) VALUES (0, 0, ''), (1, 0, ''), (2, 0, ''), (3, 0, ''), (4, 0, '')");
         try (PreparedStatement update =

@@ -118,7 +118,11 @@ final class ResultValues {
     }
 
     private static double toDouble(Object value) {
-        return (value instanceof Number number ? number : toDecimal(value)).doubleValue();
+        double result = (value instanceof Number number ? number : toDecimal(value)).doubleValue();
+        if (Double.isInfinite(result) && !(value instanceof Double || value instanceof Float)) {
+            throw new ArithmeticException("Overflow");
+        }
+        return result;
     }
 
     private static float toFloat(double value) {

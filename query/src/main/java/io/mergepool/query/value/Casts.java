@@ -235,7 +235,12 @@ public final class Casts {
 
     private static double castToDouble(Object value) {
         if (value instanceof Number number) {
-            return number.doubleValue();
+            double result = number.doubleValue();
+            if (Double.isInfinite(result) && number instanceof BigDecimal) {
+                // toString keeps the exponent, which formatValue would expand to digits.
+                throw createCastError(number.toString(), ColumnType.DOUBLE);
+            }
+            return result;
         }
         return switch (value.toString().strip().toLowerCase(Locale.ROOT)) {
             case "nan" -> Double.NaN;
