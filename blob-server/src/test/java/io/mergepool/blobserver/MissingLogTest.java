@@ -18,6 +18,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -145,6 +146,52 @@ final class MissingLogTest {
         cluster.startServer(1);
         assertFails(cluster.createClient(ELECTION_PERIOD, 0, 1).list(""), ErrorCode.UNAVAILABLE);
         startAndAssertObjects(3);
+    }
+
+    @Test
+    void electsRemainingLogThatHasSnapshot() throws IOException {
+        createServiceWithSnapshots();
+        unmountDirectory(0, "raft");
+        unmountDirectory(1, "raft");
+
+        assertRecoveryFromLastServer();
+    }
+
+    @Test
+    void electsNoLogPrefixAfterInterruptedRecovery() throws IOException {
+        createServiceWithLaterSegment();
+        cluster.isRecoveryGateDisabled = true;
+        for (int index = 0; index < 2; index++) {
+            damageOpenSegment(index, SegmentDamage.MISSING);
+            unmountDirectory(index, GROUP_DIRECTORY);
+            cluster.startServer(index);
+            cluster.stopServer(index);
+            // Leaves the state of an interrupted catch-up: a start without a log, then a prefix.
+            mountDirectory(index, GROUP_DIRECTORY);
+        }
+
+        assertRecoveryFromLastServer();
+
+        assertThat(readText(cluster.createClient(), "later")).isEqualTo("value");
+    }
+
+    @Test
+    void startsTrustedMajorityWithoutThirdServerAfterCatchUp() throws IOException {
+        cluster = new TestCluster(directory, 3);
+        cluster.isRecoveryGateDisabled = true;
+        cluster.startAll();
+        TestCluster.waitUntil(
+                "no server has a recovery marker",
+                () -> IntStream.range(0, 3)
+                        .noneMatch(index ->
+                                Files.exists(cluster.getDataDirectory(index).resolve("raft/recovery-marker"))));
+        writeObjectsAndStop(3);
+
+        cluster.startServer(0);
+        cluster.startServer(1);
+
+        assertThat(cluster.createClient(Duration.ofSeconds(60), 0, 1).list("").join())
+                .hasSize(3);
     }
 
     /** Like {@link #createService}, but each server also has a snapshot, which precedes the objects. */

@@ -74,6 +74,7 @@ public final class MetadataService implements Closeable {
                     getFailure().complete("The index lists objects, but bodies/ has none. Mount or restore it");
                 } else {
                     catchUpIndex = response.getLogIndex();
+                    scheduleRetry(this::deleteRecoveryMarkerAfterCatchUp);
                 }
                 return;
             }
@@ -83,6 +84,14 @@ public final class MetadataService implements Closeable {
             }
             scheduleRetry(() -> requestCatchUpIndex(attemptNumber + 1));
         });
+    }
+
+    private void deleteRecoveryMarkerAfterCatchUp() {
+        if (hasAppliedCatchUpIndex()) {
+            raft.deleteRecoveryMarker();
+        } else {
+            scheduleRetry(this::deleteRecoveryMarkerAfterCatchUp);
+        }
     }
 
     /** A single server cannot fetch them, and a later mount of bodies/ would hide the writes that it accepted meanwhile. */

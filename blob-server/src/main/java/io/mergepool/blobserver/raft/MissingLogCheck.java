@@ -5,6 +5,7 @@ import io.mergepool.protocol.blob.RaftStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
@@ -17,9 +18,14 @@ import org.apache.ratis.proto.RaftProtos.TermIndexProto;
  * A snapshot does not count as a log: it is published only after a later entry, which a majority has stored.
  *
  * @param isDirectoryTrusted whether the newest remaining log may be elected nevertheless, once all servers have reported
+ * @param hasRecoveryMarker returns whether this server has a {@link RecoveryMarkerFile}
  * @param statusSupplier returns the latest status of this server and of each one that has answered it
  */
-record MissingLogCheck(int serverCount, boolean isDirectoryTrusted, Supplier<List<RaftStatus>> statusSupplier) {
+record MissingLogCheck(
+        int serverCount,
+        boolean isDirectoryTrusted,
+        BooleanSupplier hasRecoveryMarker,
+        Supplier<List<RaftStatus>> statusSupplier) {
     /** Throws unless this server may vote for the candidate, which may be this server itself. */
     void checkCandidate(RequestVoteRequestProto request) throws IOException {
         Optional<String> problem = findMissingLogs();
@@ -46,6 +52,29 @@ record MissingLogCheck(int serverCount, boolean isDirectoryTrusted, Supplier<Lis
                 && lastEntry.getTerm() <= 0
                 && statusesWithLog.stream().anyMatch(RaftStatus::getHasInitialBodies)) {
             throw new IOException("The candidate's log is empty, but another server has a log and bodies");
+        }
+        if (requiresNewestLog()) {
+            checkNoLogIsNewer(statuses, lastEntry);
+        }
+    }
+
+    /** Returns whether this server votes only for the newest log, and only after all servers have reported. */
+    boolean requiresNewestLog() {
+        return isDirectoryTrusted && hasRecoveryMarker.getAsBoolean();
+    }
+
+    private void checkNoLogIsNewer(List<RaftStatus> statuses, TermIndexProto lastEntry) throws IOException {
+        if (statuses.size() < serverCount) {
+            throw new IOException("Recovering: statusCount=%d, serverCount=%d".formatted(statuses.size(), serverCount));
+        }
+        RaftStatus candidate = RaftStatus.newBuilder()
+                .setLastEntryTerm(lastEntry.getTerm())
+                .setLastEntryIndex(lastEntry.getIndex())
+                .build();
+        if (statuses.stream()
+                .anyMatch(status -> hasLog(status) && RecoveryGate.LOG_ORDER.compare(candidate, status) < 0)) {
+            throw new IOException(
+                    "The candidate's log is older than another server's: lastEntryIndex=" + lastEntry.getIndex());
         }
     }
 

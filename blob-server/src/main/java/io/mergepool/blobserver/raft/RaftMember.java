@@ -72,6 +72,7 @@ public final class RaftMember implements Closeable {
     /** Distinguishes lost segments from a log that Ratis has emptied because it has received a snapshot. */
     private final boolean hasInitialEntries;
 
+    private final RecoveryMarkerFile recoveryMarker;
     private final MissingLogCheck missingLogCheck;
     private final CommitIndexFile commitIndexFile;
     private final long initialCommitIndex;
@@ -103,7 +104,10 @@ public final class RaftMember implements Closeable {
         List<String> names = config.getServerNames();
         commitIndexFile = new CommitIndexFile(config.dataDirectory());
         initialCommitIndex = commitIndexFile.readIndex().orElse(0);
-        missingLogCheck = new MissingLogCheck(names.size(), config.isRecoveryGateDisabled(), this::listLatestStatuses);
+        Path directory = config.dataDirectory().resolve("raft");
+        recoveryMarker = new RecoveryMarkerFile(directory);
+        missingLogCheck = new MissingLogCheck(
+                names.size(), config.isRecoveryGateDisabled(), recoveryMarker::isPresent, this::listLatestStatuses);
         RecoveryGate gate = new RecoveryGate(
                 names.size(),
                 config.isRecoveryGateDisabled(),
@@ -119,7 +123,6 @@ public final class RaftMember implements Closeable {
         leaderStall = new StallDetector(config.timing().electionTimeout().multipliedBy(2));
         diskStall = new StallDetector(config.timing().electionTimeout().multipliedBy(10));
         stateMachine = new IndexStateMachine(index);
-        Path directory = config.dataDirectory().resolve("raft");
         raftDirectory = new RaftDirectory(directory.resolve(GROUP_ID.getUuid().toString()));
         raftDirectory.deleteIncompleteSnapshots();
         transport = new RaftTransport(peers, gate, raftDirectory);
@@ -152,6 +155,8 @@ public final class RaftMember implements Closeable {
             checkLogStart();
             if (names.size() == 1) {
                 checkSingleServerLog();
+            } else if (config.isRecoveryGateDisabled() && !hasInitialEntries) {
+                recoveryMarker.createFile();
             }
             checkMembership(names);
             raftDirectory.syncAll();
@@ -240,6 +245,11 @@ public final class RaftMember implements Closeable {
     /** Returns the cause if a {@link MissingLogCheck} prevents elections. */
     Optional<String> findMissingLogProblem() {
         return missingLogCheck.findProblem();
+    }
+
+    /** Requires that this server has caught up. */
+    void deleteRecoveryMarker() {
+        recoveryMarker.deleteFile();
     }
 
     /** A leader reads its snapshot only for a follower that is far behind, and would send a damaged one without end. */

@@ -120,7 +120,7 @@ final class RaftRequestHandler implements AutoCloseable {
         CheckedSupplier<RequestVoteReplyProto, IOException> vote =
                 () -> division.getRaftServer().requestVote(request);
         // A pre-vote promises nothing.
-        return request.getPreVote() ? vote.get() : callWithLock(vote);
+        return gate.adjustVoteReply(request.getPreVote() ? vote.get() : callWithLock(vote));
     }
 
     private InstallSnapshotReplyProto handleSnapshot(ByteString message) throws IOException {

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,16 @@ final class RecoveryGate {
         if (!request.getPreVote() && request.getCandidateTerm() <= bound.getTerm()) {
             throw new IOException("This server may have voted in term=" + request.getCandidateTerm());
         }
+    }
+
+    /**
+     * A Ratis candidate that has a snapshot ignores a vote whose lastEntry denotes an empty log, but counts one without that
+     * field. A recovery needs those votes, and {@link MissingLogCheck#requiresNewestLog} makes them safe.
+     */
+    RequestVoteReplyProto adjustVoteReply(RequestVoteReplyProto reply) {
+        return missingLogCheck.requiresNewestLog()
+                ? reply.toBuilder().clearLastEntry().build()
+                : reply;
     }
 
     private RaftStatus getLowerBound() throws IOException {

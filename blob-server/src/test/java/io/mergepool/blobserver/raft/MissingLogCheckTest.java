@@ -23,7 +23,8 @@ final class MissingLogCheckTest {
                 .setLastEntryIndex(9)
                 .setHasInitialBodies(true)
                 .build();
-        MissingLogCheck check = new MissingLogCheck(3, true, () -> List.of(emptyStatus, emptyStatus, intactStatus));
+        MissingLogCheck check =
+                new MissingLogCheck(3, true, () -> false, () -> List.of(emptyStatus, emptyStatus, intactStatus));
 
         assertThatThrownBy(() -> check.checkCandidate(RequestVoteRequestProto.getDefaultInstance()))
                 .hasMessageContaining("The candidate's log is empty");
@@ -36,7 +37,7 @@ final class MissingLogCheckTest {
     void electsOnlyNewestRemainingLogAfterAllServersHaveReported() throws IOException {
         List<RaftStatus> statuses = new ArrayList<>(
                 List.of(createStatus(-1, -1), createStatus(-1, -1), createStatus(-1, -1), createStatus(1, 5)));
-        MissingLogCheck check = new MissingLogCheck(5, true, () -> statuses);
+        MissingLogCheck check = new MissingLogCheck(5, true, () -> false, () -> statuses);
         assertThatThrownBy(() -> check.checkCandidate(createRequest(5))).hasMessageContaining("missing on 3 of 5");
 
         statuses.add(createStatus(1, 9));
@@ -51,15 +52,28 @@ final class MissingLogCheckTest {
                 createStatus(1, 8),
                 createStatus(1, 8),
                 createStatus(1, 5).toBuilder().setInitialCommitIndex(9).build()));
-        MissingLogCheck check = new MissingLogCheck(3, false, () -> statuses);
+        MissingLogCheck check = new MissingLogCheck(3, false, () -> false, () -> statuses);
         assertThatThrownBy(() -> check.checkCandidate(createRequest(8))).hasMessageContaining("commitIndex=9");
         assertThat(check.findProblem().orElseThrow()).contains("lastEntryIndex=8, commitIndex=9");
-        new MissingLogCheck(3, true, () -> statuses).checkCandidate(createRequest(8));
+        new MissingLogCheck(3, true, () -> false, () -> statuses).checkCandidate(createRequest(8));
 
         statuses.set(0, createStatus(1, 9));
 
         check.checkCandidate(createRequest(9));
         assertThat(check.findProblem()).isEmpty();
+    }
+
+    @Test
+    void requiresAllStatusesAndNewestLogWithRecoveryMarker() throws IOException {
+        List<RaftStatus> statuses = new ArrayList<>(List.of(createStatus(1, 5), createStatus(1, 5)));
+        MissingLogCheck check = new MissingLogCheck(3, true, () -> true, () -> statuses);
+        assertThatThrownBy(() -> check.checkCandidate(createRequest(5))).hasMessageContaining("statusCount=2");
+        new MissingLogCheck(3, true, () -> false, () -> statuses).checkCandidate(createRequest(5));
+
+        statuses.add(createStatus(1, 9));
+
+        assertThatThrownBy(() -> check.checkCandidate(createRequest(5))).hasMessageContaining("lastEntryIndex=5");
+        check.checkCandidate(createRequest(9));
     }
 
     private static RaftStatus createStatus(long lastEntryTerm, long lastEntryIndex) {

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class RecoveryGateTest {
     private final List<RaftStatus> reports = new ArrayList<>();
-    private final MissingLogCheck missingLogCheck = new MissingLogCheck(3, false, List::of);
+    private final MissingLogCheck missingLogCheck = new MissingLogCheck(3, false, () -> false, List::of);
 
     private void addReport(long term, long lastEntryTerm, long lastEntryIndex) {
         reports.add(RaftStatus.newBuilder()
