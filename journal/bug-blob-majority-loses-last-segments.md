@@ -26,3 +26,6 @@ are then those of a service that stopped earlier, during the uploads.
 **Tests.** `MissingLogTest.electsNoLeaderUntilLastSegmentIsRestored`, `restoresLastSegmentsOfMajorityFromIntactServer` and
 `acceptsLossOfLastSegmentsAfterOneTrustedStart`, and `MissingLogCheckTest.refusesCandidateBelowHighestReportedCommitIndexUnlessTrusted`.
 `MissingLogTest.servesNoEarlierStateWithoutLastSegmentsAndCommitIndexes` is an expected failure.
+
+`restoresLastSegmentsOfMajorityFromIntactServer` first kept the log of a fixed server, and failed once under load. That server was a follower that
+had not received the last committed entry, so the refusal was right. The test now keeps the leader's log.

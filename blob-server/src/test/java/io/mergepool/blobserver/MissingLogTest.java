@@ -299,8 +299,8 @@ final class MissingLogTest {
         }
     }
 
-    /** Like {@link #createService}, but the key "later" is in a later segment than the other keys. */
-    private void createServiceWithLaterSegment() throws IOException {
+    /** Like {@link #createService}, but the key "later" is in a later segment than the other keys. Returns the leader's index. */
+    private int createServiceWithLaterSegment() throws IOException {
         createService(3);
         cluster.startAll().createClient().put("later", encodeText("value")).join();
         TestCluster.waitUntil("all servers have all entries", () -> cluster.sumMetric("objects") == 12);
@@ -309,6 +309,7 @@ final class MissingLogTest {
         for (int offset = 1; offset <= 3; offset++) {
             cluster.stopServer((leaderIndex + offset) % 3);
         }
+        return leaderIndex;
     }
 
     @ParameterizedTest
@@ -334,9 +335,10 @@ final class MissingLogTest {
 
     @Test
     void restoresLastSegmentsOfMajorityFromIntactServer() throws IOException {
-        createServiceWithLaterSegment();
-        damageOpenSegment(0, SegmentDamage.MISSING);
-        damageOpenSegment(1, SegmentDamage.TRUNCATED);
+        // Only the leader is certain to have every committed entry.
+        int leaderIndex = createServiceWithLaterSegment();
+        damageOpenSegment((leaderIndex + 1) % 3, SegmentDamage.MISSING);
+        damageOpenSegment((leaderIndex + 2) % 3, SegmentDamage.TRUNCATED);
 
         assertThat(readText(cluster.startAll().createClient(), "later")).isEqualTo("value");
     }

@@ -10,6 +10,7 @@ import io.mergepool.query.Session;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.sql.bind.StatementPlanner;
 import io.mergepool.sql.parse.SqlParser;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -89,6 +90,13 @@ class KeyedPartsTest {
         assertThat(countKeysByPart("DELETE FROM t WHERE n IN (SELECT id FROM rates)", (512 << 20) / 3))
                 .hasSize(4)
                 .allMatch(keyCount -> keyCount < 100_000);
+    }
+
+    @Test
+    @ExpectedFailure("A node with less than 600 MiB of query memory splits a statement below 300,000 narrow rows")
+    void keepsDocumentedRowCountInOnePartOnSmallNode() {
+        assertThat(countKeysByPart("DELETE FROM t WHERE n IN (SELECT id FROM rates) AND k < 300000", (512 << 20) / 3))
+                .hasSize(1);
     }
 
     /** Each row has about 1 KiB. Distinct values reach the encoded limit of 4 MiB, and equal ones the decoded limit of 16 MiB. */
