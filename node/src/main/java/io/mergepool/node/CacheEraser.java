@@ -1,36 +1,39 @@
 package io.mergepool.node;
 
 import io.mergepool.common.EventLoop;
-import io.mergepool.node.catalog.CatalogSnapshot;
+import io.mergepool.protocol.GroupCatalog;
 import io.mergepool.storage.cache.FileCache;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
-/** Erases what the file cache still holds of a deleted tenant, once its tables have left the catalog. */
+/** Erases what the file cache still holds of a deleted tenant, once its tables have left the catalog. All incarnations of a process share one instance, because a deletion does not wait for a node without a lease. */
 final class CacheEraser {
     /** Queries that were running at the deletion keep their files open for a while. */
     private static final List<Duration> DELAYS = List.of(Duration.ofSeconds(2), Duration.ofMinutes(20));
 
     private final FileCache cache;
     private final EventLoop loop;
-    private Set<String> tenantNames = Set.of();
+    private Map<String, Long> tenantIdsByName = Map.of();
 
+    /** @param loop must outlive every incarnation */
     CacheEraser(FileCache cache, EventLoop loop) {
         this.cache = cache;
         this.loop = loop;
     }
 
-    synchronized void handleCatalogChange(CatalogSnapshot snapshot) {
-        Set<String> currentNames = new HashSet<>();
-        snapshot.getMessage()
-                .getTenantsList()
-                .forEach(tenant -> currentNames.add(tenant.getPolicy().getTenantName()));
-        snapshot.getMessage().getTablesList().forEach(table -> currentNames.add(table.getTenantName()));
-        if (!currentNames.containsAll(tenantNames)) {
+    synchronized void handleCatalogChange(GroupCatalog catalog) {
+        Map<String, Long> currentIdsByName = new HashMap<>();
+        catalog.getTenantsList()
+                .forEach(tenant -> currentIdsByName.put(tenant.getPolicy().getTenantName(), tenant.getTenantId()));
+        catalog.getTablesList()
+                .forEach(table -> currentIdsByName.putIfAbsent(
+                        table.getTenantName(), tenantIdsByName.getOrDefault(table.getTenantName(), 0L)));
+        // A node that skips catalog versions can see a new tenant under the name of a deleted one.
+        if (!currentIdsByName.entrySet().containsAll(tenantIdsByName.entrySet())) {
             DELAYS.forEach(delay -> loop.schedule(delay, cache::eraseClosedFiles));
         }
-        tenantNames = currentNames;
+        tenantIdsByName = currentIdsByName;
     }
 }

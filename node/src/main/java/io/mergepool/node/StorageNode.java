@@ -124,6 +124,7 @@ final class StorageNode implements Incarnation {
             NodeSettings settings,
             ObjectStore store,
             FileCache fileCache,
+            CacheEraser cacheEraser,
             MemoryManager memory,
             MeterRegistry registry,
             Set<TenantIdentity> earlierTenants,
@@ -223,7 +224,7 @@ final class StorageNode implements Incarnation {
                 snapshot -> lateRecordEraser.handleCatalogChange(snapshot.getMessage(), host.isLeaseValid()));
         new RetentionEnforcer(catalog, peers, host, operations, store.getHealth(), controlLoop, backgroundThreads)
                 .schedulePass();
-        catalog.addChangeListener(new CacheEraser(fileCache, controlLoop)::handleCatalogChange);
+        catalog.addChangeListener(snapshot -> cacheEraser.handleCatalogChange(snapshot.getMessage()));
         sql = new FlightSqlService(
                 new GroupWarehouse(
                         catalog,

@@ -4,6 +4,7 @@ import io.mergepool.common.ListenerOptions;
 import io.mergepool.common.SecurityOptions;
 import io.mergepool.common.ShutdownSignal;
 import io.mergepool.common.StatusServer;
+import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.common.ThreadScheduling;
 import io.mergepool.frontend.SqlOptions;
 import io.mergepool.memory.MemoryManager;
@@ -145,7 +146,9 @@ public final class StorageNodeCommand implements Callable<Integer> {
                 S3ObjectStore store = S3ObjectStore.createForQueries(
                         settings.storeLocation(), settings.secrets(), settings.tls(), status.getRegistry());
                 BlockCache fileCache =
-                        new BlockCache(store, dataDirectory.resolve("cache"), cacheBytes, downloadBytesPerSecond)) {
+                        new BlockCache(store, dataDirectory.resolve("cache"), cacheBytes, downloadBytesPerSecond);
+                ThreadEventLoop eraserLoop = new ThreadEventLoop("cache-eraser", StorageNodeCommand::haltProcess)) {
+            CacheEraser cacheEraser = new CacheEraser(fileCache, eraserLoop);
             fileCache.registerMetrics(status.getRegistry());
             store.checkAndMonitor(status, signal);
             AtomicReference<Supplier<Set<TenantIdentity>>> pendingTenants = new AtomicReference<>(Set::of);
@@ -156,6 +159,7 @@ public final class StorageNodeCommand implements Callable<Integer> {
                                 settings,
                                 store,
                                 fileCache,
+                                cacheEraser,
                                 memory,
                                 registry,
                                 Objects.requireNonNull(pendingTenants.get()).get(),

@@ -32,6 +32,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A call acts only for the tenant and token with which it began. */
 @Timeout(120)
@@ -152,7 +154,7 @@ class TenantLifecycleTest {
     }
 
     @Test
-    void rejoinedNodeRemovesRecordThatItStoredAfterDeletion(@TempDir Path cacheDirectory) throws Exception {
+    void rejoinedNodeRemovesRecordThatItStoredAfterDeletion() throws Exception {
         StoreGate gate = group.holdRequests("b"::equals, "putIfAbsent", "/tenant-shop/");
         CompletableFuture<Void> statement = CompletableFuture.runAsync(
                 () -> client.executeWithId("p", 2, "TRUNCATE t"), Thread::startVirtualThread);
@@ -165,13 +167,29 @@ class TenantLifecycleTest {
         statement.exceptionally(_ -> null).join();
         assertThat(listStatementKeys()).hasSizeGreaterThan(successorKeys.size());
 
-        group.setCacheDirectory(cacheDirectory);
         group.rejoinNode("b", node);
 
         while (!successorKeys.containsAll(listStatementKeys())) {
             Thread.sleep(10);
         }
         assertThat(listStatementKeys()).isNotEmpty().isEqualTo(successorKeys);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rejoinedNodeErasesCacheAfterDeletion(boolean isNameReused) throws Exception {
+        node.close();
+        deleteTenant();
+        if (isNameReused) {
+            group.createTenant("shop");
+        }
+        assertThat(group.erasedCacheNodeNames).doesNotContain("b");
+
+        group.rejoinNode("b", node);
+
+        while (!group.erasedCacheNodeNames.contains("b")) {
+            Thread.sleep(10);
+        }
     }
 
     private List<String> listStatementKeys() {

@@ -9,6 +9,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ListenerOptions;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.Secrets;
+import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.common.TlsSettings;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.node.LateRecordEraser.TenantIdentity;
@@ -20,6 +21,7 @@ import io.mergepool.query.SqlLimits;
 import io.mergepool.shard.wal.LogConfiguration;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.storage.cache.BlockCache;
+import io.mergepool.storage.cache.FileCache;
 import io.mergepool.store.InMemoryObjectStore;
 import io.mergepool.store.ObjectStore;
 import io.mergepool.store.StoreHealth;
@@ -29,6 +31,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +44,8 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /** Storage nodes on real sockets and one in-memory bucket, without a pool. Clients do not retry. */
 final class TestGroup implements AutoCloseable {
+    private record ProcessCache(BlockCache fileCache, CacheEraser eraser) {}
+
     final InMemoryObjectStore store = new InMemoryObjectStore();
     /** The nodes whose requests the store never answers. */
     final Set<String> disconnectedNodeNames = ConcurrentHashMap.newKeySet();
@@ -48,10 +53,14 @@ final class TestGroup implements AutoCloseable {
     /** The nodes whose requests the store denies, as with a 403. */
     final Set<String> deniedNodeNames = ConcurrentHashMap.newKeySet();
 
+    /** The nodes that have called {@link FileCache#eraseClosedFiles}. */
+    final Set<String> erasedCacheNodeNames = ConcurrentHashMap.newKeySet();
+
     Supplier<MemoryManager> memoryFactory = MemoryManager::createUnlimited;
 
     final Secrets secrets;
     private final List<AutoCloseable> resources = new ArrayList<>();
+    private final Map<StorageNode, ProcessCache> cachesByNode = new ConcurrentHashMap<>();
     private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
 
     private final AtomicReference<Runnable> statementRecordAction = new AtomicReference<>();
@@ -94,16 +103,34 @@ final class TestGroup implements AutoCloseable {
 
     /** Starts the incarnation that follows the closed {@code previous} in one process. */
     void rejoinNode(String name, StorageNode previous) throws IOException {
-        createNode(name, new ListenerOptions(), 1_000_000, previous.listPendingTenants())
+        createNode(name, new ListenerOptions(), 1_000_000, previous.listPendingTenants(), cachesByNode.get(previous))
                 .start(false);
     }
 
     StorageNode createNode(String name, ListenerOptions listener, long maxBacklogRowCount) throws IOException {
-        return createNode(name, listener, maxBacklogRowCount, Set.of());
+        return createNode(name, listener, maxBacklogRowCount, Set.of(), createCache(name));
+    }
+
+    private ProcessCache createCache(String nodeName) {
+        BlockCache fileCache = new BlockCache(store, directory.resolve(nodeName), 1 << 28, 1 << 30);
+        resources.add(fileCache);
+        ThreadEventLoop eraserLoop = new ThreadEventLoop("cache-eraser", fatalErrors::add);
+        resources.add(eraserLoop);
+        FileCache recordingCache = Reflection.newProxy(FileCache.class, (_, method, arguments) -> {
+            if (method.getName().equals("eraseClosedFiles")) {
+                erasedCacheNodeNames.add(nodeName);
+            }
+            return method.invoke(fileCache, arguments);
+        });
+        return new ProcessCache(fileCache, new CacheEraser(recordingCache, eraserLoop));
     }
 
     private StorageNode createNode(
-            String name, ListenerOptions listener, long maxBacklogRowCount, Set<TenantIdentity> earlierTenants)
+            String name,
+            ListenerOptions listener,
+            long maxBacklogRowCount,
+            Set<TenantIdentity> earlierTenants,
+            ProcessCache cache)
             throws IOException {
         NodeSettings settings = new NodeSettings(
                 "default",
@@ -117,17 +144,17 @@ final class TestGroup implements AutoCloseable {
                 Duration.ofHours(1),
                 LogConfiguration.DEFAULT.putsPerSecond(),
                 SqlLimits.createDefault());
-        BlockCache fileCache = new BlockCache(store, directory.resolve(name), 1 << 28, 1 << 30);
-        resources.add(fileCache);
         StorageNode node = new StorageNode(
                 settings,
                 interceptStore(name),
-                fileCache,
+                cache.fileCache(),
+                cache.eraser(),
                 memoryFactory.get(),
                 new SimpleMeterRegistry(),
                 earlierTenants,
                 fatalErrors::add);
         resources.add(node);
+        cachesByNode.put(node, cache);
         return node;
     }
 
