@@ -10,8 +10,9 @@ import java.util.Map;
 
 /** Erases what the file cache still holds of a deleted tenant, once its tables have left the catalog. All incarnations of a process share one instance, because a deletion does not wait for a node without a lease. */
 final class CacheEraser {
-    /** Queries that were running at the deletion keep their files open for a while. */
-    private static final List<Duration> DELAYS = List.of(Duration.ofSeconds(2), Duration.ofMinutes(20));
+    /** A shard that was prefetched for a takeover keeps its files open for 10 s, and a running query for longer. */
+    private static final List<Duration> DELAYS =
+            List.of(Duration.ofSeconds(2), Duration.ofSeconds(20), Duration.ofMinutes(20));
 
     private final FileCache cache;
     private final EventLoop loop;
