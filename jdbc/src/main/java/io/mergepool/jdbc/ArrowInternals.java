@@ -4,16 +4,20 @@ import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Set;
+import java.util.concurrent.Executors;
+import org.apache.arrow.driver.jdbc.ArrowFlightConnection;
 import org.apache.arrow.driver.jdbc.ArrowFlightJdbcFlightStreamResultSet;
 import org.apache.arrow.driver.jdbc.ArrowFlightJdbcVectorSchemaRootResultSet;
 import org.apache.arrow.driver.jdbc.ArrowFlightMetaImpl;
 import org.apache.arrow.driver.jdbc.ArrowFlightPreparedStatement;
 import org.apache.arrow.driver.jdbc.client.ArrowFlightSqlClientHandler;
 import org.apache.arrow.driver.jdbc.client.CloseableEndpointStreamPair;
+import org.apache.arrow.driver.jdbc.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import org.apache.arrow.driver.jdbc.shaded.org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.driver.jdbc.shaded.org.apache.calcite.avatica.Meta;
 import org.apache.arrow.driver.jdbc.utils.FlightEndpointDataQueue;
@@ -26,6 +30,7 @@ final class ArrowInternals {
     private static final Field STREAM_QUEUE_FIELD;
     private static final Field OPEN_STREAMS_FIELD;
     private static final Field TRANSFORMER_FIELD;
+    private static final Field EXECUTOR_FIELD;
     private static final Method LOAD_BATCH_METHOD;
     private static final Method GET_FLIGHT_STATEMENT_METHOD;
 
@@ -36,6 +41,7 @@ final class ArrowInternals {
             STREAM_QUEUE_FIELD = ArrowFlightJdbcFlightStreamResultSet.class.getDeclaredField("flightEndpointDataQueue");
             OPEN_STREAMS_FIELD = FlightEndpointDataQueue.class.getDeclaredField("endpointsToClose");
             TRANSFORMER_FIELD = ArrowFlightJdbcFlightStreamResultSet.class.getDeclaredField("transformer");
+            EXECUTOR_FIELD = ArrowFlightConnection.class.getDeclaredField("executorService");
             LOAD_BATCH_METHOD = ArrowFlightJdbcVectorSchemaRootResultSet.class.getDeclaredMethod(
                     "populateData", VectorSchemaRoot.class);
             GET_FLIGHT_STATEMENT_METHOD =
@@ -47,6 +53,7 @@ final class ArrowInternals {
                         STREAM_QUEUE_FIELD,
                         OPEN_STREAMS_FIELD,
                         TRANSFORMER_FIELD,
+                        EXECUTOR_FIELD,
                         LOAD_BATCH_METHOD,
                         GET_FLIGHT_STATEMENT_METHOD
                     },
@@ -57,6 +64,15 @@ final class ArrowInternals {
     }
 
     private ArrowInternals() {}
+
+    /**
+     * Gives each concurrent stream read of the unused {@code connection} a thread. In the Arrow driver's fixed pool, a
+     * queued read cannot observe its cancellation. Closing {@code connection} shuts the pool down.
+     */
+    static void useCachedThreadPool(Connection connection) throws ReflectiveOperationException {
+        EXECUTOR_FIELD.set(
+                connection, Executors.newCachedThreadPool(new DefaultThreadFactory("mergepool-jdbc-reader")));
+    }
 
     /** Returns the batch that holds the current row of {@code result}. */
     static VectorSchemaRoot getBatch(ResultSet result) throws ReflectiveOperationException {

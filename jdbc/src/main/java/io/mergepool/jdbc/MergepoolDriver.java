@@ -51,6 +51,7 @@ public final class MergepoolDriver implements Driver {
             return new Execution().runWithTimeout(DriverManager.getLoginTimeout(), () -> {
                 ArrowConnection connection = new ArrowConnection(arrowDriver.connect(toArrowUrl(url), arrowProperties));
                 openedConnection.set(connection);
+                ArrowInternals.useCachedThreadPool(connection.getConnection());
                 return new ConnectionHandler(connection, url.replaceFirst("[?;].*", "")).getProxy();
             });
         } catch (SQLException error) {

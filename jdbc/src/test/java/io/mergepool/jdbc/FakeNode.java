@@ -37,6 +37,7 @@ final class FakeNode extends FlightServiceGrpc.FlightServiceImplBase implements 
         HANDSHAKE,
         ACTION,
         METADATA,
+        READ,
         WRITE
     }
 
@@ -99,6 +100,9 @@ final class FakeNode extends FlightServiceGrpc.FlightServiceImplBase implements 
 
     @Override
     public void doGet(Flight.Ticket ticket, StreamObserver<Flight.FlightData> responses) {
+        if (isSilent(Call.READ, responses)) {
+            return;
+        }
         try (RootAllocator allocator = new RootAllocator();
                 VectorSchemaRoot root = VectorSchemaRoot.create(createSchema("payer", "payee"), allocator)) {
             root.getFieldVectors().forEach(vector -> ((VarCharVector) vector).setSafe(0, new Text(vector.getName())));

@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
+import java.sql.Statement;
 import java.util.concurrent.FutureTask;
 import org.apache.arrow.driver.jdbc.shaded.io.grpc.Metadata;
 import org.apache.arrow.driver.jdbc.shaded.io.grpc.Status;
@@ -60,6 +62,28 @@ class SilentNodeTest {
         node.silentCall = Call.ACTION;
         connection.close();
         assertThat(statement.isClosed()).isTrue();
+    }
+
+    @Test
+    void runsAndTimesOutQueriesWhileAnotherReadBlocks() throws Exception {
+        node.silentCall = Call.READ;
+        Statement blockedStatement = connection.createStatement();
+        FutureTask<ResultSet> blockedQuery = new FutureTask<>(() -> blockedStatement.executeQuery("SELECT 1"));
+        Thread.ofPlatform().start(blockedQuery);
+        node.silentCallStarted.await();
+
+        try (Statement query = connection.createStatement()) {
+            query.setQueryTimeout(1);
+            assertThatThrownBy(() -> query.executeQuery("SELECT 2")).isInstanceOf(SQLTimeoutException.class);
+
+            node.silentCall = Call.WRITE;
+            query.setQueryTimeout(0);
+            assertThat(query.executeQuery("SELECT 3").next()).isTrue();
+        }
+
+        assertThat(blockedQuery).isNotDone();
+        blockedStatement.close();
+        assertThatThrownBy(blockedQuery::get).cause().hasFieldOrPropertyWithValue("SQLState", "HY008");
     }
 
     @Test
