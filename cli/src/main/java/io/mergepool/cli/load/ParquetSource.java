@@ -4,6 +4,8 @@ import com.google.common.base.Throwables;
 import io.mergepool.format.parquet.ForeignParquetReader;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,9 @@ final class ParquetSource implements RowSource {
     private final ForeignParquetReader file;
     private final ColumnMatcher matcher;
     private int[] columnIndexes = new int[0];
+    /** If present, it follows the stored columns in {@code columnIndexes}. */
+    private @Nullable PandasRangeIndex rangeIndex;
+
     private long rowNumber;
 
     ParquetSource(Path path, ColumnMatcher matcher) throws IOException {
@@ -22,7 +27,12 @@ final class ParquetSource implements RowSource {
     @Override
     public boolean readRow(@Nullable Object[] values) {
         if (rowNumber == 0) {
-            columnIndexes = matcher.matchHeader(file.getColumnNames());
+            List<String> names = new ArrayList<>(file.getColumnNames());
+            rangeIndex = findRangeIndex();
+            if (rangeIndex != null) {
+                names.add(rangeIndex.name());
+            }
+            columnIndexes = matcher.matchHeader(names);
         }
         try {
             rowNumber++;
@@ -44,7 +54,21 @@ final class ParquetSource implements RowSource {
         }
     }
 
+    /** Returns the file's range index if it matches a table column that no stored column matches. */
+    private @Nullable PandasRangeIndex findRangeIndex() {
+        PandasRangeIndex index = PandasRangeIndex.parseMetadata(
+                file.findMetadataValue(PandasRangeIndex.METADATA_KEY), file.getRowCount());
+        int columnIndex = index == null ? ColumnMatcher.NO_COLUMN : matcher.findColumn(index.name());
+        return columnIndex != ColumnMatcher.NO_COLUMN
+                        && file.getColumnNames().stream().noneMatch(name -> matcher.findColumn(name) == columnIndex)
+                ? index
+                : null;
+    }
+
     private @Nullable Object readValue(int index) {
+        if (rangeIndex != null && index == columnIndexes.length - 1) {
+            return rangeIndex.getValue(rowNumber - 1);
+        }
         if (file.isNested(index)) {
             throw new InvalidInputException("column %s is nested; expected a single value"
                     .formatted(InvalidInputException.quoteValue(

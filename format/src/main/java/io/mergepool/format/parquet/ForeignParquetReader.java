@@ -39,7 +39,7 @@ public final class ForeignParquetReader implements Closeable {
     public ForeignParquetReader(Path path) throws IOException {
         LIBRARY_LOGGER.setLevel(Level.WARNING);
         try {
-            this.file = ParquetFileReader.open(InputFile.of(path));
+            this.file = ParquetFileReader.open(new ForeignInputFile(InputFile.of(path)));
         } catch (IOException | RuntimeException error) {
             throw new IOException("invalid Parquet file: " + error.getMessage(), error);
         }
@@ -73,6 +73,11 @@ public final class ForeignParquetReader implements Closeable {
 
     public long getRowCount() {
         return file.getFileMetaData().numRows();
+    }
+
+    /** Returns the value of {@code key} in the footer's key-value metadata, or null. */
+    public @Nullable String findMetadataValue(String key) {
+        return file.getFileMetaData().keyValueMetadata().get(key);
     }
 
     /** Returns whether the column is a list, a map or a struct. */
