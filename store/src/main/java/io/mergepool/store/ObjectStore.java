@@ -63,6 +63,12 @@ public interface ObjectStore {
     /** Writes with {@code If-Match}. The result is as for {@link #putIfAbsent}; a missing key fails the condition. */
     CompletableFuture<Optional<String>> putIfMatch(String key, ByteBuffer body, String expectedEtag);
 
+    /** See {@link #put(String, ByteBuffer, TransferClass)}. CONTROL stands for REPLACEMENT. */
+    default CompletableFuture<Optional<String>> putIfMatch(
+            String key, ByteBuffer body, String expectedEtag, TransferClass uploadClass) {
+        return putIfMatch(key, body, expectedEtag);
+    }
+
     CompletableFuture<Optional<StoredObject>> get(String key);
 
     /** Reads exactly {@code length} bytes. Fails with NOT_FOUND if the key is missing. */

@@ -94,7 +94,13 @@ final class S3Bucket implements ObjectStore, AutoCloseable {
 
     @Override
     public CompletableFuture<Optional<String>> putIfMatch(String key, ByteBuffer body, String expectedEtag) {
-        return writeObject(conditionalWritePool, key, body, Map.of("If-Match", expectedEtag), TransferClass.CONTROL);
+        return putIfMatch(key, body, expectedEtag, TransferClass.CONTROL);
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> putIfMatch(
+            String key, ByteBuffer body, String expectedEtag, TransferClass uploadClass) {
+        return writeObject(conditionalWritePool, key, body, Map.of("If-Match", expectedEtag), uploadClass);
     }
 
     private CompletableFuture<Optional<String>> writeObject(

@@ -125,7 +125,13 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public CompletableFuture<Optional<String>> putIfMatch(String key, ByteBuffer body, String expectedEtag) {
-        return sendWrite(body, content -> bucket.putIfMatch(key, content, expectedEtag));
+        return putIfMatch(key, body, expectedEtag, TransferClass.CONTROL);
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> putIfMatch(
+            String key, ByteBuffer body, String expectedEtag, TransferClass uploadClass) {
+        return sendWrite(body, content -> bucket.putIfMatch(key, content, expectedEtag, uploadClass));
     }
 
     /** Sends no hedge, because the caller may reuse {@code body} after the first success. */

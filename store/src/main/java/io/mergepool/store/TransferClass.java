@@ -21,7 +21,7 @@ public enum TransferClass {
 
     public static final int MAX_CONTROL_BYTES = 4 << 10;
 
-    /** Has the name of the class of a new object of up to {@link #MAX_CONTROL_BYTES}. The default is {@link #CONTROL}. */
+    /** Has the name of the class of a replacement, or of a new object of up to {@link #MAX_CONTROL_BYTES}. The default is {@link #CONTROL}. */
     public static final String HEADER_NAME = "x-mergepool-small-upload-class";
 
     private static final int MAX_SMALL_BYTES = 256 << 10;
@@ -30,11 +30,11 @@ public enum TransferClass {
         return classifyUpload(hasIfMatch, hasIfNoneMatch, sizeBytes, CONTROL);
     }
 
-    /** Returns {@code smallUploadClass} for a new object of up to {@link #MAX_CONTROL_BYTES}. */
+    /** Returns {@code smallUploadClass} for a new object of up to {@link #MAX_CONTROL_BYTES}, and for a replacement unless it is CONTROL. */
     public static TransferClass classifyUpload(
             boolean hasIfMatch, boolean hasIfNoneMatch, long sizeBytes, TransferClass smallUploadClass) {
         if (hasIfMatch) {
-            return REPLACEMENT;
+            return smallUploadClass == CONTROL ? REPLACEMENT : smallUploadClass;
         }
         if (sizeBytes <= MAX_CONTROL_BYTES) {
             return smallUploadClass;

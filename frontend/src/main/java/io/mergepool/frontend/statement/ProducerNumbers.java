@@ -105,7 +105,7 @@ public final class ProducerNumbers {
                 .build()));
         return (version.etag() == null
                         ? store.putIfAbsent(key, body, uploadClass)
-                        : store.putIfMatch(key, body, version.etag()))
+                        : store.putIfMatch(key, body, version.etag(), uploadClass))
                 .thenCompose(etag -> etag.isPresent()
                         ? CompletableFuture.completedFuture(null)
                         : startRead()

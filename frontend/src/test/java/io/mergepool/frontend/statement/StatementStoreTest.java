@@ -45,6 +45,29 @@ class StatementStoreTest {
     }
 
     @Test
+    void limitsReserveOfFullStoreForEveryWriteOfBatchNumber() {
+        List<TransferClass> effectiveClasses = new ArrayList<>();
+        StatementStore observedStore = new StatementStore(
+                Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
+                    if (arguments[arguments.length - 1] instanceof TransferClass uploadClass) {
+                        boolean hasIfMatch = method.getName().equals("putIfMatch");
+                        effectiveClasses.add(TransferClass.classifyUpload(hasIfMatch, !hasIfMatch, 100, uploadClass));
+                    }
+                    return method.invoke(bucket, arguments);
+                }),
+                "statements/");
+
+        for (long batchNumber = 1; batchNumber <= 2; batchNumber++) {
+            observedStore
+                    .readProducerNumbers("shop", "p")
+                    .raiseBatchNumber("t", batchNumber, Long.MAX_VALUE, TransferClass.CRITICAL)
+                    .join();
+        }
+
+        assertThat(effectiveClasses).containsExactly(TransferClass.CRITICAL, TransferClass.CRITICAL);
+    }
+
+    @Test
     void limitsReserveOfFullStoreForAllRecordsButDropTable() {
         List<Object> uploadClasses = new ArrayList<>();
         StatementStore observedStore = new StatementStore(
