@@ -99,6 +99,17 @@ class KeyedPartsTest {
                 .hasSize(1);
     }
 
+    /** The values have about 3 MiB. */
+    @Test
+    void limitsEncodedBytesOnSmallNode() {
+        String sql =
+                "UPDATE t SET body = u.body FROM (SELECT k, '%s' || k AS body FROM t WHERE k < 25000) u WHERE u.k = t.k"
+                        .formatted("x".repeat(100));
+
+        assertThat(countKeysByPart(sql, (512 << 20) / 3)).hasSize(1);
+        assertThat(countKeysByPart(sql, (256 << 20) / 3)).hasSize(2);
+    }
+
     /** Each row has about 1 KiB. Distinct values reach the encoded limit of 4 MiB, and equal ones the decoded limit of 16 MiB. */
     @ParameterizedTest
     @CsvSource({"k, 4000, 8400", "step, 16000, 21000"})

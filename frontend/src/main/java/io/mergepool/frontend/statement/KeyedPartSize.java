@@ -20,6 +20,9 @@ final class KeyedPartSize {
     /** An owner reserves a multiple of the encoded size, and cannot refuse it. */
     private static final int MAX_ENCODED_BYTES = 4 << 20;
 
+    private static final int MIN_ENCODED_BYTES = 1 << 20;
+    private static final int QUERY_MEMORY_BYTES_PER_ENCODED_BYTE = 40;
+
     /** The heap size of the objects for one key while its part is built and split by shard. */
     private static final int KEY_OVERHEAD_BYTES = 90;
 
@@ -28,6 +31,7 @@ final class KeyedPartSize {
 
     private final MemoryReservation memory;
     private final int maxKeyCount;
+    private final int maxEncodedBytes;
     private int keyCount;
     private long decodedBytes;
     private long encodedBytes;
@@ -35,6 +39,8 @@ final class KeyedPartSize {
     KeyedPartSize(MemoryReservation memory) {
         this.maxKeyCount =
                 Math.clamp(memory.getLimitBytes() / QUERY_MEMORY_BYTES_PER_KEY, MIN_KEY_COUNT, MAX_KEY_COUNT);
+        this.maxEncodedBytes = Math.clamp(
+                memory.getLimitBytes() / QUERY_MEMORY_BYTES_PER_ENCODED_BYTE, MIN_ENCODED_BYTES, MAX_ENCODED_BYTES);
         this.memory = memory;
     }
 
@@ -49,7 +55,7 @@ final class KeyedPartSize {
     boolean isFull() {
         return keyCount >= maxKeyCount
                 || decodedBytes >= RowStager.PART_BYTES
-                || Math.min(encodedBytes, decodedBytes + MAX_ENCODING_OVERHEAD_BYTES * keyCount) >= MAX_ENCODED_BYTES;
+                || Math.min(encodedBytes, decodedBytes + MAX_ENCODING_OVERHEAD_BYTES * keyCount) >= maxEncodedBytes;
     }
 
     void startNextPart() {
