@@ -11,3 +11,6 @@
 **Cost:** A file is now refused if that table column cannot hold the integers.
 
 **Test:** `ParquetSourceTest.readsRangeIndexOnlyForAbsentTableColumn`.
+
+Another independent model tester showed that pyarrow keeps the range when it sorts a file or casts it to another file's schema. `load` then gives
+the rows the same wrong numbers as pandas does. The file does not show this, so `load` prints a note whenever it uses a range.

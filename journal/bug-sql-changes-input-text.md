@@ -13,3 +13,6 @@
 **Cost:** Without `/proc`, or if another argument is invalid, an intended U+FFFD is refused too; standard input accepts it.
 
 **Test:** `SqlInputTest.refusesLatin1Argument` and `shellKeepsTypedTabs`. Both fail without the fix.
+
+Another independent model tester found that the shell still stored U+FFFD for Latin-1 input. The shell now exits with an error at that character, so
+that the later lines of a pasted statement do not run either. An intended U+FFFD needs an argument or standard input (`SqlInputTest.shellStopsAtInvalidUtf8`).

@@ -176,6 +176,17 @@ final class MissingLogTest {
     }
 
     @Test
+    void electsNoShortenedLogAtTrustedStart() throws IOException {
+        createServiceWithLaterSegment();
+        damageOpenSegment(0, SegmentDamage.MISSING);
+        damageOpenSegment(1, SegmentDamage.MISSING);
+
+        assertRecoveryFromLastServer();
+
+        assertThat(readText(cluster.createClient(), "later")).isEqualTo("value");
+    }
+
+    @Test
     void startsTrustedMajorityWithoutThirdServerAfterCatchUp() throws IOException {
         cluster = new TestCluster(directory, 3);
         cluster.isRecoveryGateDisabled = true;

@@ -65,7 +65,11 @@ final class SqlShell {
     }
 
     /** Returns false if the user quits. {@code input} holds several lines after a paste. */
-    private boolean handleInput(String input) throws IOException {
+    boolean handleInput(String input) throws IOException {
+        // The terminal's reader decodes an invalid byte as U+FFFD.
+        if (input.contains("\uFFFD")) {
+            throw new IOException("The input is not valid UTF-8, or contains U+FFFD. Its statement has not run");
+        }
         String command = splitter.isInsideStatement() ? "" : input.strip();
         if (command.matches("(?i)(\\\\q|\\\\?quit|\\\\?exit);?")) {
             return false;

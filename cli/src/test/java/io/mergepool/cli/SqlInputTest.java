@@ -2,9 +2,12 @@ package io.mergepool.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.util.List;
 import java.util.Map;
 import org.jline.terminal.Size;
@@ -25,6 +28,14 @@ class SqlInputTest {
 
             assertThat(SqlShell.createLineReader(terminal).readLine()).isEqualTo(line);
         }
+    }
+
+    @Test
+    void shellStopsAtInvalidUtf8() throws IOException {
+        SqlShell shell = new SqlShell(null, new PrintWriter(new StringWriter()), OutputFormat.CSV);
+
+        assertThatThrownBy(() -> shell.handleInput("INSERT INTO t VALUES ('M\uFFFDller'),"))
+                .hasMessageContaining("not valid UTF-8");
     }
 
     @Test

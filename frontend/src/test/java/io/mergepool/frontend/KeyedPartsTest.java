@@ -106,8 +106,8 @@ class KeyedPartsTest {
                 "UPDATE t SET body = u.body FROM (SELECT k, '%s' || k AS body FROM t WHERE k < 25000) u WHERE u.k = t.k"
                         .formatted("x".repeat(100));
 
-        assertThat(countKeysByPart(sql, (512 << 20) / 3)).hasSize(1);
-        assertThat(countKeysByPart(sql, (256 << 20) / 3)).hasSize(2);
+        assertThat(countKeysByPart(sql, (1024 << 20) / 3)).hasSize(1);
+        assertThat(countKeysByPart(sql, (512 << 20) / 3)).hasSize(2);
     }
 
     /** Each row has about 1 KiB. Distinct values reach the encoded limit of 4 MiB, and equal ones the decoded limit of 16 MiB. */

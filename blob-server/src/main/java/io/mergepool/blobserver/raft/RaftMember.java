@@ -155,7 +155,8 @@ public final class RaftMember implements Closeable {
             checkLogStart();
             if (names.size() == 1) {
                 checkSingleServerLog();
-            } else if (config.isRecoveryGateDisabled() && !hasInitialEntries) {
+            } else if (config.isRecoveryGateDisabled()
+                    && (!hasInitialEntries || division.getRaftLog().getNextIndex() <= initialCommitIndex)) {
                 recoveryMarker.createFile();
             }
             checkMembership(names);

@@ -8,8 +8,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An empty file that exists from a start with --trust-data-directory and no log until the server has caught up. The log
- * may meanwhile be a prefix of the only complete one, also after a restart. Thread-safe.
+ * An empty file that exists from a start with --trust-data-directory and a missing or shortened log until the server has
+ * caught up. The log may meanwhile be a prefix of the only complete one, also after a restart. Thread-safe.
  */
 final class RecoveryMarkerFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryMarkerFile.class);

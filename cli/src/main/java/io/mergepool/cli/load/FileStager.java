@@ -201,7 +201,7 @@ public final class FileStager {
         return switch (format) {
             case CSV -> CsvSource.open(file, options, matcher, notes::add);
             case JSONL -> new JsonSource(file, options, matcher);
-            case PARQUET -> new ParquetSource(file, matcher);
+            case PARQUET -> new ParquetSource(file, matcher, notes::add);
         };
     }
 

@@ -7,21 +7,24 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a Parquet file from any writer. */
 final class ParquetSource implements RowSource {
     private final ForeignParquetReader file;
     private final ColumnMatcher matcher;
+    private final Consumer<String> noteSink;
     private int[] columnIndexes = new int[0];
     /** If present, it follows the stored columns in {@code columnIndexes}. */
     private @Nullable PandasRangeIndex rangeIndex;
 
     private long rowNumber;
 
-    ParquetSource(Path path, ColumnMatcher matcher) throws IOException {
+    ParquetSource(Path path, ColumnMatcher matcher, Consumer<String> noteSink) throws IOException {
         this.file = new ForeignParquetReader(path);
         this.matcher = matcher;
+        this.noteSink = noteSink;
     }
 
     @Override
@@ -31,6 +34,10 @@ final class ParquetSource implements RowSource {
             rangeIndex = findRangeIndex();
             if (rangeIndex != null) {
                 names.add(rangeIndex.name());
+                noteSink.accept(
+                        "Column %s is not stored in the file. Its pandas RangeIndex numbers the rows in file order, from %s"
+                                .formatted(
+                                        InvalidInputException.quoteValue(rangeIndex.name()), rangeIndex.getValue(0)));
             }
             columnIndexes = matcher.matchHeader(names);
         }

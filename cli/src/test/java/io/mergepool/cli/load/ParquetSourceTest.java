@@ -61,7 +61,7 @@ class ParquetSourceTest {
     private static List<String> readRows(String fileName) throws IOException {
         List<String> rows = new ArrayList<>();
         try (ParquetSource source = new ParquetSource(
-                directory.resolve(fileName + ".parquet"), new ColumnMatcher(COLUMNS, false, _ -> {}))) {
+                directory.resolve(fileName + ".parquet"), new ColumnMatcher(COLUMNS, false, _ -> {}), _ -> {})) {
             Object[] values = new Object[COLUMNS.size()];
             while (source.readRow(values)) {
                 rows.add(values[0] + "=" + values[1]);

@@ -21,7 +21,7 @@ final class KeyedPartSize {
     private static final int MAX_ENCODED_BYTES = 4 << 20;
 
     private static final int MIN_ENCODED_BYTES = 1 << 20;
-    private static final int QUERY_MEMORY_BYTES_PER_ENCODED_BYTE = 40;
+    private static final int QUERY_MEMORY_BYTES_PER_ENCODED_BYTE = 80;
 
     /** The heap size of the objects for one key while its part is built and split by shard. */
     private static final int KEY_OVERHEAD_BYTES = 90;
