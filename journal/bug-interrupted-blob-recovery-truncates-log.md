@@ -19,3 +19,5 @@ under the rule above now omits that field.
 
 **Tests.** `MissingLogTest.electsRemainingLogThatHasSnapshot`, `MissingLogTest.electsNoLogPrefixAfterInterruptedRecovery`, `MissingLogTest.startsTrustedMajorityWithoutThirdServerAfterCatchUp`
 and `MissingLogCheckTest.requiresAllStatusesAndNewestLogWithRecoveryMarker`.
+
+`RaftRequestHandlerTest` starts a trusted, empty server whose peers never answer, so it waited for a vote without end. Its fixture now deletes the marker.

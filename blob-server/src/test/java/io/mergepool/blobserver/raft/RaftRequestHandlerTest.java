@@ -156,7 +156,10 @@ final class RaftRequestHandlerTest {
         Files.createDirectories(directory.resolve("raft"));
         Network network = closer.register(new Network(TlsSettings.DISABLED, 10));
         Peers peers = closer.register(new Peers(config, "secret", network, closer.register(new Membership(config))));
-        return closer.register(new RaftMember(config, new ObjectIndex(_ -> {}), peers, () -> false));
+        RaftMember member = closer.register(new RaftMember(config, new ObjectIndex(_ -> {}), peers, () -> false));
+        // With the marker, the member would vote only after its peers have reported.
+        member.deleteRecoveryMarker();
+        return member;
     }
 
     private static boolean isAcknowledged(CompletableFuture<ByteString> reply) throws IOException {
