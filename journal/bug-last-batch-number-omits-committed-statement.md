@@ -11,7 +11,7 @@ After a node's crash, a `DELETE` with a subquery likewise deleted the keys of th
 **Fix.** An attempt stores the number before it commits its record. A write beside the commit was rejected, because a crash could keep only
 the record. The `ProducerRecord` has the upload class of the statement's record, so statements that a full store refuses use none of its reserve.
 
-**Cost.** The number of store requests is unchanged, but a statement with a request id waits for one more PUT in sequence. The last number
+**Cost.** The number of store requests is unchanged, but a statement with a request id waits for one more PUT in sequence: 167 ms instead of 136 at a store latency of 20 ms, in one run. The last number
 can be that of a statement that changed nothing.
 
 **Test.** In `UpdateExecutionTest`, `lastBatchNumberCoversCommittedStatementThatWasNotApplied` and

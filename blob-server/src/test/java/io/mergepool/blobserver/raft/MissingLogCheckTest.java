@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.protocol.blob.RaftStatus;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +75,17 @@ final class MissingLogCheckTest {
 
         assertThatThrownBy(() -> check.checkCandidate(createRequest(5))).hasMessageContaining("lastEntryIndex=5");
         check.checkCandidate(createRequest(9));
+    }
+
+    @Test
+    @ExpectedFailure("A server with a later snapshot and no log can later replace the elected log")
+    void refusesCandidateBehindSnapshotOfServerWithoutLog() {
+        RaftStatus snapshotStatus =
+                createStatus(1, 9).toBuilder().setIsLogMissing(true).build();
+        MissingLogCheck check = new MissingLogCheck(
+                3, true, () -> true, () -> List.of(createStatus(1, 5), createStatus(1, 5), snapshotStatus));
+
+        assertThatThrownBy(() -> check.checkCandidate(createRequest(5))).isInstanceOf(IOException.class);
     }
 
     private static RaftStatus createStatus(long lastEntryTerm, long lastEntryIndex) {
