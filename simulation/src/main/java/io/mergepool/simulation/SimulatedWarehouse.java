@@ -236,7 +236,9 @@ record SimulatedWarehouse(SimulatedCluster cluster, Coroutine coroutine, Supplie
     }
 
     @Override
-    public void awaitRenamesFrom(String tenantName, String tableName) {throw createUnsupportedError();}
+    public void awaitRenamesFrom(String tenantName, String tableName) {
+        throw createUnsupportedError();
+    }
 
     @Override
     public void awaitOutdatedChanges(long tableId) {
