@@ -44,6 +44,7 @@
     <!-- Modules whose tests run the vector kernels, as an executor does, set this. -->
     <test.module.options/>
     <test.fork.count>1</test.fork.count>
+    <test.excluded.tags/>
     <error-prone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.*</error-prone.options>
     <test.jvm.options>--add-opens=java.base/java.nio=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED -Xmx4g</test.jvm.options>
   </properties>
@@ -413,6 +414,7 @@
         <configuration>
           <argLine>${test.jvm.options} ${test.module.options}</argLine>
           <forkCount>${test.fork.count}</forkCount>
+          <excludedGroups>${test.excluded.tags}</excludedGroups>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <environmentVariables>
             <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
@@ -435,6 +437,18 @@
   </build>
 
   <profiles>
+    <!-- -Dfast excludes the tests that are marked @SlowTest. -->
+    <profile>
+      <id>fast-tests</id>
+      <activation>
+        <property>
+          <name>fast</name>
+        </property>
+      </activation>
+      <properties>
+        <test.excluded.tags>slow</test.excluded.tags>
+      </properties>
+    </profile>
     <!-- Error Prone checks all sources and NullAway the main sources, unless -Dquick is set. -->
     <profile>
       <id>static-analysis</id>

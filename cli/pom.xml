@@ -108,7 +108,7 @@
           <execution>
             <id>default-test</id>
             <configuration>
-              <excludedGroups>benchmark</excludedGroups>
+              <excludedGroups>benchmark,${test.excluded.tags}</excludedGroups>
             </configuration>
           </execution>
           <!-- A JVM without the shared test cluster, and with the options that bin/mergepool gives bench on two CPUs. -->

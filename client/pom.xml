@@ -18,5 +18,9 @@
       <groupId>org.apache.arrow</groupId>
       <artifactId>flight-sql</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.mergepool</groupId>
+      <artifactId>mergepool-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -18,5 +18,9 @@
       <groupId>io.mergepool</groupId>
       <artifactId>mergepool-store</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.mergepool</groupId>
+      <artifactId>mergepool-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,12 +1,14 @@
 package io.mergepool.blobserver;
 
 import io.mergepool.store.ObjectStore;
+import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 
+@SlowTest
 final class BlobServiceContractTest extends ObjectStoreContract {
     private TestCluster cluster;
     private ObjectStore store;

@@ -5,6 +5,7 @@ import static io.mergepool.blobserver.ObjectStoreContract.readText;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.store.ObjectStore;
+import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Server 1 answers heartbeats, but syncs no body. */
 @Timeout(180)
+@SlowTest
 final class HungBodyDiskTest {
     private static final int OBJECT_COUNT = 4;
 

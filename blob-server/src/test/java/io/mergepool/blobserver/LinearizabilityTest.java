@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.store.ObjectStore;
+import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
  * object's value is then its whole history, so linearizability can be checked without a search.
  */
 @Timeout(240)
+@SlowTest
 final class LinearizabilityTest {
     /** A read that returned {@code ids}, or a write that was acknowledged with them. */
     private record Observation(long startNanos, long endNanos, String ids, boolean isWrite) {}

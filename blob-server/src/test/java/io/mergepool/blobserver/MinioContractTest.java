@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import io.mergepool.store.ObjectStore;
 import io.mergepool.store.S3ObjectStore;
+import io.mergepool.testsupport.SlowTest;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.File;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Checks the S3 client against an independent server. Needs {@code minio} on the PATH, as bin/test arranges. */
 @EnabledIf("isMinioInstalled")
+@SlowTest
 final class MinioContractTest extends ObjectStoreContract {
     private Process minio;
     private S3ObjectStore store;

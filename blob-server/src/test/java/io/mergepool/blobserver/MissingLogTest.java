@@ -11,6 +11,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.mergepool.blobserver.disk.DataDirectory;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.testsupport.ExpectedFailure;
+import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Servers that start without their Raft log, its end, or the bodies that it references. */
 @Timeout(180)
+@SlowTest
 final class MissingLogTest {
     enum SegmentDamage {
         MISSING,

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.mergepool.store.ObjectStore;
+import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Damaged, slow and hung disks under one server's Raft state. */
 @Timeout(180)
 @Isolated("Ratis's code injection is global")
+@SlowTest
 final class RaftDiskFaultTest {
     private static final String RUN_LOG_WORKER = "SegmentedRaftLogWorker.runWorker";
     private static final String APPEND_ENTRIES = "RaftServerImpl.appendEntries";

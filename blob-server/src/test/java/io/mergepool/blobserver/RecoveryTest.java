@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.store.ObjectStore;
+import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Servers that stop, are cut off, or return with an empty or old disk. */
 @Timeout(180)
+@SlowTest
 final class RecoveryTest {
     enum DiskDamage {
         EMPTY,

@@ -13,6 +13,7 @@ import io.mergepool.blobserver.disk.HeaderKey;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.store.ObjectStore;
 import io.mergepool.store.TransferClass;
+import io.mergepool.testsupport.SlowTest;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Placement, repair and deletion of bodies, and space limits. */
 @Timeout(120)
+@SlowTest
 final class ReplicaTest {
     private static final ByteBuffer BODY = ByteBuffer.wrap(createBytes(2_500_000));
     private static final Duration SHORT_INTERVAL = Duration.ofMillis(100);

@@ -9,6 +9,7 @@ import io.mergepool.blobserver.disk.Chunks;
 import io.mergepool.blobserver.disk.DataDirectory;
 import io.mergepool.blobserver.network.TransferBudget;
 import io.mergepool.store.ObjectStore;
+import io.mergepool.testsupport.SlowTest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -49,6 +50,7 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 /** A single server against the SDK with its default settings, and against bad requests and flags. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(120)
+@SlowTest
 final class S3ProtocolTest {
     private static final String BUCKET = TestCluster.BUCKET;
 

@@ -14,6 +14,7 @@ import io.mergepool.blobserver.disk.DataDirectory;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.store.ObjectStore;
 import io.mergepool.testsupport.ExpectedFailure;
+import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks and servers of another service that has the same names and secrets. */
 @Timeout(180)
+@SlowTest
 final class ServiceIdentityTest {
     @TempDir
     private Path directory;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.store.ObjectStore;
+import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.FileSystem;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * body, and a file with one body. bin/create-stored-cluster writes the archive of the current format.
  */
 @Timeout(120)
+@SlowTest
 final class StoredDirectoryTest {
     private static final int CURRENT_FORMAT_VERSION = 3;
     private static final Map<String, Integer> SIZES_BY_KEY =

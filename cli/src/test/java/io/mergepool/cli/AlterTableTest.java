@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.client.MergepoolClient;
+import io.mergepool.testsupport.SlowTest;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 
 /** ALTER TABLE on real nodes, with rows in memory and in base files of every earlier width. */
 @ExtendWith(TestCluster.Shared.class)
+@SlowTest
 class AlterTableTest {
     private static final int ROW_COUNT = 100_000;
 

@@ -7,6 +7,7 @@ import io.mergepool.cluster.LocalCluster;
 import io.mergepool.cluster.ProcessStatus;
 import io.mergepool.cluster.Role;
 import io.mergepool.cluster.Signal;
+import io.mergepool.testsupport.SlowTest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** Follows "Backup and restore" in docs/operations.md, with the commands that it reads from that page. */
+@SlowTest
 class BackupRestoreTest {
     private static final Path MANUAL_FILE = Path.of("../docs/operations.md");
     private static final Pattern SHELL_BLOCK = Pattern.compile("```sh\n(.*?)```", Pattern.DOTALL);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.testsupport.SlowTest;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Runs generated statements on the cluster and in DuckDB, before and after compactions. -Dsql.seedCount and -Dsql.firstSeed select a longer run. */
 @ExtendWith(TestCluster.Shared.class)
+@SlowTest
 class DuckDbComparisonTest {
     private static final int ROW_COUNT = 25;
     private static final int QUERY_COUNT = 400;

@@ -10,6 +10,7 @@ import io.mergepool.cluster.ProcessStatus;
 import io.mergepool.cluster.Role;
 import io.mergepool.cluster.Signal;
 import io.mergepool.store.S3ObjectStore;
+import io.mergepool.testsupport.SlowTest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 @ExtendWith(TestCluster.Shared.class)
+@SlowTest
 class DurabilityTest {
     private final OrdersModel model = new OrdersModel();
 

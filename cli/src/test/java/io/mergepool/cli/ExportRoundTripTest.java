@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.client.BatchWriter;
 import io.mergepool.client.MergepoolClient;
+import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Exports random tables with {@code sql} and loads them back. The property {@code roundTrip.seedCount} runs more seeds. */
 @ExtendWith(TestCluster.Shared.class)
+@SlowTest
 class ExportRoundTripTest {
     private static final List<String> TEXT_PARTS = List.of(
             "",

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.cluster.Role;
+import io.mergepool.testsupport.SlowTest;
 import java.io.StringReader;
 import java.math.BigDecimal;
 import java.sql.BatchUpdateException;
@@ -37,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 @ExtendWith(TestCluster.Shared.class)
+@SlowTest
 class JdbcDriverTest {
     private final TimeZone originalZone = TimeZone.getDefault();
     private final TestCluster cluster;

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.mergepool.cluster.LocalCluster;
 import io.mergepool.cluster.Signal;
 import io.mergepool.store.S3ObjectStore;
+import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 @ExtendWith(TestCluster.Shared.class)
+@SlowTest
 class OperatorCommandsTest {
     private final TestCluster cluster;
     private final OrdersModel model = new OrdersModel();

@@ -9,6 +9,7 @@ import com.google.common.collect.Multisets;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.cluster.Role;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.testsupport.SlowTest;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Compares with DuckDB what {@link DuckDbComparisonTest} cannot reach: races between workers, exchanges between nodes
  * other than the coordinator, and the block summaries of a repeated aggregation. It has the same seeds.
  */
+@SlowTest
 class RepeatedQueryComparisonTest {
     private static final int QUERY_COUNT = 28;
     private static final int RUN_COUNT = 3;

@@ -7,6 +7,7 @@ import io.mergepool.cluster.ProcessStatus;
 import io.mergepool.cluster.Role;
 import io.mergepool.cluster.Signal;
 import io.mergepool.common.Secrets;
+import io.mergepool.testsupport.SlowTest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@SlowTest
 class SecretRotationTest {
     private final OrdersModel model = new OrdersModel();
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
 import io.mergepool.cluster.Role;
+import io.mergepool.testsupport.SlowTest;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 
 /** The stock JDBC driver and pyarrow against real processes. With -Dsql.timing=true it also prints their throughput. */
 @ExtendWith(TestCluster.Shared.class)
+@SlowTest
 class SqlClientsTest {
     private static final String INSERT = "INSERT INTO orders VALUES (DATE '2026-11-11', ?, ?, ?)";
 

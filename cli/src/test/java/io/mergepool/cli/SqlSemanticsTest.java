@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.io.Resources;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.testsupport.SlowTest;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.stream.Collectors;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 
 /** Runs the cases of name resolution, coercion, precedence and conversion in sql-semantics.txt on the cluster. */
 @ExtendWith(TestCluster.Shared.class)
+@SlowTest
 class SqlSemanticsTest {
     private static final String RESULT_PREFIX = "=>";
 

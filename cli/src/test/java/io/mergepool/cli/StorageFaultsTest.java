@@ -28,6 +28,7 @@ import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.TableReference;
 import io.mergepool.protocol.TenantUpdate;
 import io.mergepool.store.S3ObjectStore;
+import io.mergepool.testsupport.SlowTest;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,6 +45,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Faults of storage nodes and their files, on real processes. */
 @ExtendWith(TestCluster.Shared.class)
+@SlowTest
 class StorageFaultsTest {
     private static final Path SMOKE_WORKLOAD = Path.of("../workloads/smoke.json");
 

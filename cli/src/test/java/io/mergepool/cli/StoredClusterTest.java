@@ -13,6 +13,7 @@ import io.mergepool.protocol.TableReference;
 import io.mergepool.store.ObjectStore.ObjectSummary;
 import io.mergepool.store.S3ObjectStore;
 import io.mergepool.store.StoredMessages;
+import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * manifests, base files, delta files with tombstones, and rows that are only in the WAL. From version 2 on it also holds
  * an altered table with a version column, a dropped partition, statement records and request ledgers.
  */
+@SlowTest
 class StoredClusterTest {
     private static final String BUCKET_PREFIX = "bucket/";
     private static final String TOKEN_ENTRY = "tenant-token.txt";

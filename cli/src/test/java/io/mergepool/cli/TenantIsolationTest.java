@@ -18,6 +18,7 @@ import io.mergepool.protocol.QueryList;
 import io.mergepool.protocol.QuerySelection;
 import io.mergepool.protocol.TableReference;
 import io.mergepool.protocol.VerificationRequest;
+import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 @ExtendWith(TestCluster.Shared.class)
+@SlowTest
 class TenantIsolationTest {
     // These accept a tenant's token for its own tables and queries.
     private static final List<String> TENANT_METHODS =

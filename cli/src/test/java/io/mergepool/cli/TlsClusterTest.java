@@ -6,6 +6,7 @@ import io.mergepool.cluster.LocalCluster;
 import io.mergepool.cluster.Role;
 import io.mergepool.common.PrivateFiles;
 import io.mergepool.common.TlsSettings;
+import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
+@SlowTest
 class TlsClusterTest {
     private static final String KEY_STORE_PASSWORD = "test-password";
     private static final String LISTEN_STATE = "0A";

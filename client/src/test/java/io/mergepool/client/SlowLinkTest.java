@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.common.GrpcChannels;
 import io.mergepool.common.TlsSettings;
+import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Timeout;
 
 /** Transfers one message that takes several probe timeouts, with a client that does not retry. */
 @Timeout(120)
+@SlowTest
 class SlowLinkTest {
     private static final int BYTES_PER_SECOND = 300_000;
     private static final long MAX_BURST_NANOS = Duration.ofMillis(300).toNanos();

@@ -2,11 +2,13 @@ package io.mergepool.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@SlowTest
 class DefaultHeapTest {
     private static final long OWN_PID = ProcessHandle.current().pid();
 

@@ -8,6 +8,7 @@ import io.mergepool.common.GrpcChannels;
 import io.mergepool.common.PidFile;
 import io.mergepool.common.StatusServer;
 import io.mergepool.common.TlsSettings;
+import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Tests configuration and process control. The cli module's tests run the real roles. */
+@SlowTest
 class LocalClusterTest {
     private static final ClusterConfiguration DEFAULTS =
             ClusterConfiguration.createBuilder().build();

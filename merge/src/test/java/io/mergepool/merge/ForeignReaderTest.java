@@ -8,6 +8,7 @@ import io.mergepool.format.encoding.Bytes;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
+import io.mergepool.testsupport.SlowTest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -39,6 +40,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads random base files with DuckDB, pyarrow and parquet-java. */
+@SlowTest
 class ForeignReaderTest {
     private static final int SEED_COUNT = Integer.getInteger("mergepool.seedCount", 24);
     /** The last file has separately compressed values. */

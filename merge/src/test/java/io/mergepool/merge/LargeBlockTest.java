@@ -14,6 +14,7 @@ import io.mergepool.format.vector.LongVector;
 import io.mergepool.protocol.Checkpoint;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.MergeSpecification;
+import io.mergepool.testsupport.SlowTest;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A delta file with one large write, which may precede ADD COLUMN statements. */
+@SlowTest
 final class LargeBlockTest {
     private final InMemoryEnvironment environment = new InMemoryEnvironment();
 

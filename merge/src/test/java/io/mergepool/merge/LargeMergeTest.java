@@ -24,6 +24,7 @@ import io.mergepool.format.vector.Values;
 import io.mergepool.protocol.Checkpoint;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.MergeSpecification;
+import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,6 +41,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Sizes that reach several row groups, full dictionaries, read-ahead and several runs of sorted deltas. */
+@SlowTest
 class LargeMergeTest {
     private static final int KEY_COUNT = 1_200_000;
     private static final TableSchema SCHEMA = new TableSchema(

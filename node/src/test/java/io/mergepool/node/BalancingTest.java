@@ -9,6 +9,7 @@ import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.NodeStatus;
 import io.mergepool.testsupport.ExpectedFailure;
+import io.mergepool.testsupport.SlowTest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The first node has a backlog of 800 rows in 8 shards. No pool merges them. */
 @Timeout(180)
+@SlowTest
 class BalancingTest {
     private static final long ROW_COUNT = 800;
 

@@ -9,6 +9,7 @@ import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.testsupport.ExpectedFailure;
+import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** A write changes a row after an UPDATE or DELETE has read and checked it, and before the statement is applied. */
 @Timeout(120)
+@SlowTest
 class ConcurrentMutationsTest {
     @TempDir
     private Path directory;

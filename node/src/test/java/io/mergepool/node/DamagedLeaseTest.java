@@ -8,6 +8,7 @@ import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.ListenerOptions;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.testsupport.ExpectedFailure;
+import io.mergepool.testsupport.SlowTest;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The lease of a stopped process has a flipped bit. */
 @Timeout(120)
+@SlowTest
 class DamagedLeaseTest {
     @TempDir
     private Path directory;

@@ -3,6 +3,7 @@ package io.mergepool.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.client.MergepoolClient;
+import io.mergepool.testsupport.SlowTest;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -10,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@SlowTest
 class DistributedTableTest {
     @Test
     void writesAndReadsAgreeOnTheShardOfAKey(@TempDir Path directory) throws Exception {

@@ -8,6 +8,7 @@ import io.mergepool.common.ListenerOptions;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.NodeStatus;
+import io.mergepool.testsupport.SlowTest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
+@SlowTest
 class DrainTest {
     private TestGroup group;
     private StorageNode firstNode;

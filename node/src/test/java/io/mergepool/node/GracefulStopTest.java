@@ -7,6 +7,7 @@ import io.mergepool.client.BatchWriter;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.client.QueryResult;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -17,6 +18,7 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@SlowTest
 class GracefulStopTest {
     private static final int ROW_COUNT = 40_000;
 

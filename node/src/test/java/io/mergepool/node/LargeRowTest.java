@@ -7,6 +7,7 @@ import com.sun.management.ThreadMXBean;
 import io.mergepool.client.BatchWriter;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.testsupport.ExpectedFailure;
+import io.mergepool.testsupport.SlowTest;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(180)
+@SlowTest
 class LargeRowTest {
     private static final int COLUMN_COUNT = 12;
     private static final int VALUE_BYTES = 1_000_000;

@@ -9,6 +9,7 @@ import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcChannels;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -37,6 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** An attempt continues after another one has received a final error, and after that error's cause has ended. */
 @Timeout(120)
+@SlowTest
 class LateAttemptTest {
     private TestGroup group;
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.client.MergepoolClient;
+import io.mergepool.testsupport.SlowTest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A node that takes no calls confirms a catalog in its lease, and only after the changes that this catalog refuses. */
+@SlowTest
 class LeaseConfirmationTest {
     @Test
     void renameWaitsForInsertOnStoppingNode(@TempDir Path directory) throws Exception {

@@ -13,6 +13,7 @@ import io.mergepool.node.catalog.Catalog;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.store.ObjectStore;
 import io.mergepool.testsupport.ExpectedFailure;
+import io.mergepool.testsupport.SlowTest;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
+@SlowTest
 class MissingCatalogTest {
     private static final String VERSION_KEY = BucketLayout.getCatalogVersionKey("default");
 

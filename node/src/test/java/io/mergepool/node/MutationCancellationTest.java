@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.grpc.Context;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.shard.write.MutationEvaluator;
+import io.mergepool.testsupport.SlowTest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
+@SlowTest
 class MutationCancellationTest {
 
     /** The statement would run until its timeout of 300 s. One of the two coordinators is the shard's owner. */

@@ -27,6 +27,7 @@ import io.mergepool.protocol.RequestId;
 import io.mergepool.query.value.Batches;
 import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.wal.GroupLog;
+import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -50,6 +51,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A change checks its table's name, its columns' names and its setting where it commits. */
 @Timeout(120)
+@SlowTest
 class NameChangeTest {
     private static final String COLUMNS = " (d DATE, k INT, body VARCHAR, PRIMARY KEY (d, k)) PARTITION BY (d)";
 

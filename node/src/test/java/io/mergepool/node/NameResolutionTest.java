@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.client.BatchWriter;
 import io.mergepool.client.MergepoolClient;
+import io.mergepool.testsupport.SlowTest;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@SlowTest
 class NameResolutionTest {
     @Test
     void distinguishesNamesThatDifferInDotlessI(@TempDir Path directory) throws Exception {

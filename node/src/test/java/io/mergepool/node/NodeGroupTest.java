@@ -15,6 +15,7 @@ import io.mergepool.protocol.TableReference;
 import io.mergepool.protocol.TenantReference;
 import io.mergepool.protocol.TenantUpdate;
 import io.mergepool.protocol.VerificationRequest;
+import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,6 +34,7 @@ import picocli.CommandLine;
 
 /** Storage nodes on real sockets and one in-memory bucket, without a pool. Clients do not retry. */
 @Timeout(120)
+@SlowTest
 class NodeGroupTest {
     private static final String CREATE_TABLE =
             "CREATE TABLE items (id BIGINT, amount BIGINT, PRIMARY KEY (id)) WITH (shard_count = 6)";

@@ -21,6 +21,7 @@ import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.PeerServiceGrpc;
 import io.mergepool.protocol.ShardResults;
+import io.mergepool.testsupport.SlowTest;
 import io.netty.channel.EventLoop;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** How the end of a node ends a stream that its caller keeps open. */
 @Timeout(120)
+@SlowTest
 class OpenStreamTest {
     private final NetworkThreads threads = new NetworkThreads();
     private final EventLoop clientThread = threads.selectThread();

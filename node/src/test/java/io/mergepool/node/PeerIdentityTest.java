@@ -11,6 +11,7 @@ import io.mergepool.node.rpc.PeerIdentity;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.PeerServiceGrpc;
 import io.mergepool.shard.BucketLayout;
+import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Two clusters with the same secrets and group name, and separate buckets. */
+@SlowTest
 class PeerIdentityTest {
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(90);
 

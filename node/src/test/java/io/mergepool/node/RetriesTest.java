@@ -9,6 +9,7 @@ import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ListenerOptions;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -32,6 +33,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Repeated requests on two nodes without a pool. Node b has a small backlog bound, and draining it ends its refusals. */
 @Timeout(120)
+@SlowTest
 class RetriesTest {
     private static final String TOTALS = "SELECT count(*), count(DISTINCT k), coalesce(sum(n), 0) FROM t";
 

@@ -9,6 +9,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.TenantDeletion;
 import io.mergepool.protocol.TenantUpdate;
+import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** TRUNCATE, DROP PARTITION, retention, versioned deletes and the deletion of a tenant. */
 @Timeout(120)
+@SlowTest
 class RowRemovalTest {
     @TempDir
     private static Path directory;

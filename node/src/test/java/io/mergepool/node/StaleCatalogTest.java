@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.client.TenantChanges;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.testsupport.SlowTest;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@SlowTest
 class StaleCatalogTest {
     @Test
     void failsWaitingQueryBeforeItsTimeoutWhenStoreDeniesAccess(@TempDir Path directory) throws Exception {

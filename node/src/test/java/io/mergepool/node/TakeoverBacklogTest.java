@@ -9,6 +9,7 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.NodeStatus;
+import io.mergepool.testsupport.SlowTest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each node has one shard, whose backlog no pool merges. */
 @Timeout(180)
+@SlowTest
 class TakeoverBacklogTest {
     private static final int MAX_ROW_COUNT = 1000;
     private static final int BATCH_ROW_COUNT = 100;

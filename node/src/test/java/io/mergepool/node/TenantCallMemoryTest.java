@@ -11,6 +11,7 @@ import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.TableReference;
 import io.mergepool.protocol.VerificationResult;
+import io.mergepool.testsupport.SlowTest;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
+@SlowTest
 class TenantCallMemoryTest {
     @Test
     @Timeout(120)

@@ -17,6 +17,7 @@ import io.mergepool.protocol.TenantDeletion;
 import io.mergepool.protocol.TenantList;
 import io.mergepool.protocol.TenantReference;
 import io.mergepool.protocol.TenantUpdate;
+import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -37,6 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A call acts only for the tenant and token with which it began. */
 @Timeout(120)
+@SlowTest
 class TenantLifecycleTest {
     private static final String CREATE_SQL = "CREATE TABLE t (k INT PRIMARY KEY, body VARCHAR)";
     private static final String LARGE_RESULT_SQL = "SELECT a.body, b.k FROM t a CROSS JOIN t b";

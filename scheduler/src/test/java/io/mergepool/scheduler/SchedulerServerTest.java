@@ -28,6 +28,7 @@ import io.mergepool.protocol.PoolCap;
 import io.mergepool.protocol.PoolServiceGrpc;
 import io.mergepool.protocol.TenantBacklog;
 import io.mergepool.scheduler.autoscale.ExecutorProvider;
+import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -53,6 +54,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The scheduler's listeners over real sockets: authentication, metrics, alert rules and the dashboard. */
 @Timeout(180)
+@SlowTest
 class SchedulerServerTest {
     private static final String MARKUP_NAME = "<img src=x onerror=\"document.title='injected'\">";
     private static final Path ALERT_DIRECTORY = Path.of("..", "deploy", "prometheus");

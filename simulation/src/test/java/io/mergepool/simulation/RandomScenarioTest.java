@@ -2,6 +2,7 @@ package io.mergepool.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergepool.testsupport.SlowTest;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -9,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
+@SlowTest
 class RandomScenarioTest {
     private static final int SEED_COUNT = 150;
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.net.InetAddresses;
 import io.mergepool.cluster.ProcessStatus;
 import io.mergepool.cluster.Role;
+import io.mergepool.testsupport.SlowTest;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
 @EnabledOnOs(OS.LINUX)
+@SlowTest
 final class PartitionProxyTest {
     @Test
     @Timeout(60)

@@ -6,6 +6,7 @@ import io.mergepool.common.VirtualEventLoop;
 import io.mergepool.scheduler.Scheduler;
 import io.mergepool.scheduler.SchedulerConfig;
 import io.mergepool.scheduler.autoscale.ExecutorProvider;
+import io.mergepool.testsupport.SlowTest;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the production scheduler, node client and executor classes together in virtual time. */
+@SlowTest
 class PoolSimulationTest {
     private static final int SLOTS_PER_EXECUTOR = 8;
 

@@ -13,6 +13,7 @@ import io.mergepool.blobserver.network.Peers;
 import io.mergepool.common.StoreLatency;
 import io.mergepool.common.TlsSettings;
 import io.mergepool.protocol.blob.PeerRequest;
+import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -44,6 +45,7 @@ import org.junit.jupiter.api.parallel.Isolated;
 
 /** Sends requests to one member whose peers are loopback listeners that never answer. */
 @Isolated("Ratis's code injection is global")
+@SlowTest
 final class RaftRequestHandlerTest {
     private static final int RACE_COUNT = Integer.getInteger("mergepool.raceCount", 300);
     private static final String RUN_LOG_WORKER = "SegmentedRaftLogWorker.runWorker";

@@ -9,6 +9,7 @@ import io.mergepool.cli.TestPrograms;
 import io.mergepool.client.JavaValues;
 import io.mergepool.common.ValueLimits;
 import io.mergepool.format.parquet.ForeignParquetReader;
+import io.mergepool.testsupport.SlowTest;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -40,6 +41,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import picocli.CommandLine;
 
+@SlowTest
 class FileStagerTest {
     private static final Schema SCHEMA = new Schema(List.of(
             Field.notNullable("order_id", MinorType.BIGINT.getType()),
