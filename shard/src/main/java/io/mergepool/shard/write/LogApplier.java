@@ -1,26 +1,14 @@
 package io.mergepool.shard.write;
 
-import com.google.common.collect.Lists;
-import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.format.batch.BatchCodec;
-import io.mergepool.format.batch.EncodedBatch;
-import io.mergepool.format.batch.RowBatch;
-import io.mergepool.memory.MemoryReservation;
-import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.LogVolume;
-import io.mergepool.protocol.ProducerState;
 import io.mergepool.shard.HostContext;
-import io.mergepool.shard.ledger.RequestLedger;
-import io.mergepool.shard.ledger.RequestLookup;
 import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.shard.ownership.OwnedShard;
-import io.mergepool.shard.ownership.StoredManifest;
 import io.mergepool.shard.wal.Commit;
 import io.mergepool.shard.wal.LogPosition;
 import io.mergepool.shard.wal.ShardLog;
-import io.mergepool.storage.PreparedBatch;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,12 +19,10 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Applies a shard's committed log entries in order: it drops repeated requests, assigns sequences, publishes the rows and
- * passes them to the flusher. The result depends only on the log, so a later owner reaches the same one.
+ * Applies a shard's committed log entries in order: it passes each delivery through the {@link DuplicateFilter} and the
+ * {@link RowPublisher} to the flusher. The result depends only on the log, so a later owner reaches the same one.
  */
 public final class LogApplier implements ShardLog.Subscriber {
     /** The entries of one fetch. The serial executor reads it once the event loop has checked them all. */
@@ -60,39 +46,30 @@ public final class LogApplier implements ShardLog.Subscriber {
         }
     }
 
-    @SuppressWarnings("ArrayRecordComponent")
-    private static final Logger LOGGER = LoggerFactory.getLogger(LogApplier.class);
-
-    private static final Duration LEDGER_RETRY_DELAY = Duration.ofSeconds(1);
     /** A shard that is further behind gives no credit. Its writers then wait for it, which keeps its reads fast. */
     private static final Duration MAX_PUBLICATION_LAG = Duration.ofMillis(500);
-    /** Smaller pieces, as a table with many shards has, are encoded again as one block. Each block costs a merge time. */
-    private static final int MIN_BLOCK_ROW_COUNT = 32;
 
     private final HostContext context;
     private final OwnedShard shard;
+    private final DuplicateFilter duplicateFilter;
+    private final RowPublisher publisher;
     private final Deque<Delivery> uncheckedDeliveries = new ArrayDeque<>();
     private final Deque<Delivery> uncollectedDeliveries = new ArrayDeque<>();
     private final Queue<Delivery> unpublishedDeliveries = new ConcurrentLinkedQueue<>();
     private CompletableFuture<Void> lastPublication = CompletableFuture.completedFuture(null);
-    /** Of the first unchecked entry, while the ledger reads from the store. */
-    private @Nullable RequestLookup waitingLookup;
-
-    private long committedSequence;
     private long firstDiscardedSlot = Long.MAX_VALUE;
     private long lastWriteNanos;
-    /** Serial executor only. Once set, committed rows still reach the flusher but are no longer published. */
-    private @Nullable RuntimeException tableError;
 
     public LogApplier(HostContext context, OwnedShard shard) {
         this.context = context;
         this.shard = shard;
-        this.committedSequence = shard.getManifest().getFlushedSequence();
+        this.duplicateFilter = new DuplicateFilter(context, shard, this::checkDeliveries);
+        this.publisher = new RowPublisher(context, shard);
         this.lastWriteNanos = context.loop.getNanoTime();
     }
 
     public long getCommittedSequence() {
-        return committedSequence;
+        return publisher.getCommittedSequence();
     }
 
     public long getLastWriteNanos() {
@@ -158,68 +135,22 @@ public final class LogApplier implements ShardLog.Subscriber {
         lastWriteNanos = position.arrivalNanos();
         lastPublication = delivery.publication;
         uncheckedDeliveries.add(delivery);
-        if (waitingLookup == null) {
-            checkDeliveries();
+        if (duplicateFilter.isWaitingForStore()) {
+            duplicateFilter.prefetchLedger(delivery.uncheckedEntries);
         } else {
-            prefetchLedger(delivery);
+            checkDeliveries();
         }
     }
 
     private void checkDeliveries() {
         for (Delivery delivery = uncheckedDeliveries.peek(); delivery != null; delivery = uncheckedDeliveries.peek()) {
-            for (; !delivery.uncheckedEntries.isEmpty(); delivery.uncheckedEntries.removeFirst()) {
-                if (!checkEntry(delivery, delivery.uncheckedEntries.getFirst())) {
-                    return;
-                }
+            if (!duplicateFilter.moveNewEntries(delivery.uncheckedEntries, delivery.newEntries)) {
+                return;
             }
-            delivery.firstSequence = committedSequence + 1;
-            delivery.newEntries.forEach(entry -> committedSequence += entry.getRowCount());
-            if (shard.isServing()) {
-                context.metrics.acknowledgedRows.increment((double) (committedSequence + 1 - delivery.firstSequence));
-            }
+            delivery.firstSequence = publisher.assignSequences(delivery.newEntries);
             uncollectedDeliveries.add(uncheckedDeliveries.removeFirst());
             unpublishedDeliveries.add(delivery);
             shard.executeSerially(this::publishDeliveries);
-        }
-    }
-
-    /** Returns false if the ledger has to read from the store first. The check then continues by itself. */
-    private boolean checkEntry(Delivery delivery, LogEntry entry) {
-        RequestLedger ledger = shard.getLedger();
-        if (entry.hasProducer() && entry.getKind() == LogEntry.Kind.BATCH) {
-            RequestLookup lookup = waitingLookup == null ? new RequestLookup(entry.getProducer()) : waitingLookup;
-            CompletableFuture<Void> read = ledger.readRuns(lookup);
-            waitingLookup = read == null ? null : lookup;
-            if (read != null) {
-                prefetchLedger(delivery);
-                context.handleResult(read, _ -> checkDeliveries(), error -> {
-                    LOGGER.warn("Cannot apply the log to {}", StoredManifest.describeShard(shard.getManifest()), error);
-                    if (MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA)) {
-                        shard.releaseUnreadableShard(error);
-                    } else {
-                        context.scheduleTask(LEDGER_RETRY_DELAY, this::checkDeliveries);
-                    }
-                });
-                return false;
-            }
-            if (ledger.findOutcome(lookup) != null) {
-                context.metrics.duplicateWrites.increment();
-                shard.getBacklog().removeUnflushedRows(entry.getRowCount(), entry.getExpandedBytes());
-                return true;
-            }
-            ledger.recordRequest(entry.getProducer());
-        } else if (entry.hasProducer() && !shard.getLog().isOwnEntry(entry)) {
-            ledger.recordRequest(entry.getProducer());
-            context.skippedKeys.restoreKeys(shard.getManifest(), entry);
-        }
-        delivery.newEntries.add(entry);
-        return true;
-    }
-
-    /** Starts the reads of all entries at once, so that they do not wait for the store one after another. */
-    private void prefetchLedger(Delivery delivery) {
-        for (LogEntry entry : delivery.uncheckedEntries) {
-            var _ = shard.getLedger().readRuns(new RequestLookup(entry.getProducer()));
         }
     }
 
@@ -237,7 +168,7 @@ public final class LogApplier implements ShardLog.Subscriber {
         for (Delivery delivery : deliveries) {
             // Set first, so that whoever waits for the publication finds the commit.
             delivery.isPublished = true;
-            if (tableError == null) {
+            if (!publisher.hasFailed()) {
                 delivery.ownWrites.forEach(write -> write.completion().complete(new RequestOutcome(write.rowCount())));
                 delivery.publication.complete(null);
             } else {
@@ -247,56 +178,13 @@ public final class LogApplier implements ShardLog.Subscriber {
     }
 
     private Commit publishEntries(List<Delivery> deliveries) {
-        long rowCount = 0;
-        long expandedBytes = 0;
-        List<byte[]> batches = new ArrayList<>();
-        List<ProducerState> requests = new ArrayList<>();
-        for (Delivery delivery : deliveries) {
-            for (LogEntry entry : delivery.newEntries) {
-                rowCount += entry.getRowCount();
-                expandedBytes += entry.getExpandedBytes();
-                if (entry.getRowCount() > 0) {
-                    batches.add(entry.getRows().toByteArray());
-                }
-                if (entry.hasProducer()) {
-                    requests.add(entry.getProducer());
-                }
-            }
-        }
+        List<LogEntry> entries = deliveries.stream()
+                .flatMap(delivery -> delivery.newEntries.stream())
+                .toList();
         Delivery first = deliveries.getFirst();
         LogPosition position =
                 first.position.withEndSlot(deliveries.getLast().position.endSlot());
-        return new Commit(position, publishBatches(batches, first.firstSequence), rowCount, expandedBytes, requests);
-    }
-
-    /** Returns the blocks to flush, also if the rows could not be published. */
-    private List<byte[]> publishBatches(List<byte[]> batches, long firstSequence) {
-        if (tableError == null && shard.isLoaded()) {
-            try (MemoryReservation memory =
-                    context.environment.memory().createReservation(shard.getTenantName(), MemoryUse.LOG)) {
-                List<byte[]> blocks = new ArrayList<>();
-                long sequence = firstSequence;
-                int startIndex = 0;
-                for (List<EncodedBatch> group : BatchCodec.groupBySize(
-                        Lists.transform(batches, data -> new EncodedBatch(data, 0, data.length)))) {
-                    List<byte[]> pieces = batches.subList(startIndex, startIndex + group.size());
-                    startIndex += group.size();
-                    memory.setBytes(group.stream()
-                            .mapToLong(PreparedBatch::estimatePublicationBytes)
-                            .sum());
-                    RowBatch rows = EncodedBatch.decodeAll(group);
-                    shard.getTable().publish(shard.getTable().prepare(rows), sequence);
-                    sequence += rows.rowCount();
-                    boolean hasSmallPieces = pieces.size() > 1 && rows.rowCount() / pieces.size() < MIN_BLOCK_ROW_COUNT;
-                    blocks.addAll(hasSmallPieces ? List.of(BatchCodec.encode(rows)) : pieces);
-                }
-                return blocks;
-            } catch (RuntimeException error) {
-                tableError = error;
-                shard.handleTableError(error);
-            }
-        }
-        return batches;
+        return publisher.publishEntries(position, entries, first.firstSequence).commit();
     }
 
     /** Passes the published deliveries to the flusher. */
