@@ -100,7 +100,7 @@ final class Attempt {
                 owner.beginAttempt(BeginAttemptRequest.newBuilder()
                         .setJobId(job.getJobId())
                         .setExecutorName(executorName)
-                        .setFormatVersion(StoredMessages.FORMAT_VERSION)
+                        .setFormatVersion(StoredMessages.MERGE_OUTPUT_FORMAT_VERSION)
                         .build()),
                 newGrant -> startWork(newGrant, requestTime),
                 error -> {
@@ -158,7 +158,7 @@ final class Attempt {
             reportError(new MergepoolException(
                     ErrorCode.UNAVAILABLE,
                     "The storage node reads only format version 1, but this executor writes version "
-                            + StoredMessages.FORMAT_VERSION));
+                            + StoredMessages.MERGE_OUTPUT_FORMAT_VERSION));
             return;
         }
         if (isInterruptRequested) {

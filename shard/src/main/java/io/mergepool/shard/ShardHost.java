@@ -80,8 +80,11 @@ public interface ShardHost {
     /**
      * Claims a shard that has no owner, or takes it over from a node whose lease is revoked, and completes when it is
      * served. Idempotent. Fails with NOT_OWNER while another live node owns it, and NOT_FOUND if it is dropped.
+     *
+     * @param homeStreamIndex the log stream of the shard's tenant. A shard from before format version 4 may be in another
+     *     one, which it leaves before it is served
      */
-    CompletableFuture<Void> acquireShard(ShardId shard);
+    CompletableFuture<Void> acquireShard(ShardId shard, int homeStreamIndex);
 
     /** Flushes a shard and clears its owner. Does nothing if this node does not own it. */
     CompletableFuture<Void> releaseShard(ShardId shard);
@@ -140,9 +143,6 @@ public interface ShardHost {
 
     /** Returns the highest batch number of {@code producerId} that the shard has applied, or -1 if there is none. */
     CompletableFuture<Long> findLastBatchNumber(ShardId shard, String producerId);
-
-    /** Chooses the log stream into which this node moves its shards. */
-    void setPreferredStream(int streamIndex);
 
     /** While this node is cut off from the larger part of its group, it resigns from its log streams and claims none. */
     void setIsolated(boolean isIsolated);

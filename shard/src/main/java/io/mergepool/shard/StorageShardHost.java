@@ -248,8 +248,8 @@ public final class StorageShardHost implements ShardHost {
     }
 
     @Override
-    public CompletableFuture<Void> acquireShard(ShardId shard) {
-        return callAsync(() -> shards.acquireShard(shard));
+    public CompletableFuture<Void> acquireShard(ShardId shard, int homeStreamIndex) {
+        return callAsync(() -> shards.acquireShard(shard, homeStreamIndex));
     }
 
     @Override
@@ -302,11 +302,6 @@ public final class StorageShardHost implements ShardHost {
                     .getMutationSequencer()
                     .findOutcome(LedgerStates.createRequest(requestId));
         });
-    }
-
-    @Override
-    public void setPreferredStream(int streamIndex) {
-        shards.log.setPreferredStreamIndex(streamIndex);
     }
 
     @Override

@@ -37,7 +37,7 @@ final class BucketCopy {
                 return;
             }
             node.suspectOtherNodes(shard);
-            var _ = node.host.acquireShard(shard).whenComplete((_, error) -> {
+            var _ = node.acquireShard(shard).whenComplete((_, error) -> {
                 if (error == null) {
                     takeLeaderAddress();
                 } else {

@@ -154,7 +154,11 @@ final class FaultInjector {
                         simulator.drawMillis(0, 1000),
                         () -> blockLink(node.process.getName(), SimulatedNetwork.STORE_NAME, duration));
             }
-            case CHANGE_STREAM -> node.host.setPreferredStream(simulator.random.nextInt(2));
+            case CHANGE_STREAM -> {
+                int streamIndex = simulator.random.nextInt(2);
+                cluster.homeStreams = _ -> streamIndex;
+                placement.assignShard(shard, node.process.getName());
+            }
             case STORE_OUTAGE -> {
                 Duration duration = simulator.drawMillis(0, MAX_FAULT_MILLIS / 2);
                 cluster.getNodes()
@@ -166,7 +170,7 @@ final class FaultInjector {
                         .stepWallClock(simulator.random.nextLong(hasSuspensions ? 0 : -60_000, 60_000));
             case MOVE_SHARD -> placement.assignShard(shard, node.process.getName());
             case CONTEND_FOR_SHARD ->
-                cluster.getNodes().forEach(each -> callNode(each, () -> each.host.acquireShard(shard)));
+                cluster.getNodes().forEach(each -> callNode(each, () -> each.acquireShard(shard)));
             case SUSPECT_NODES -> suspectNodes(node, shard, simulator.random.nextInt(MAX_SUSPICION_COUNT));
             case DAMAGE_DERIVED_DATA -> cluster.getNodes().forEach(this::damageDerivedData);
             case DAMAGE_LOG -> {

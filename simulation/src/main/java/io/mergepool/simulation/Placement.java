@@ -81,6 +81,6 @@ final class Placement {
         if (isAssignedElsewhere) {
             return isOwned ? node.host.releaseShard(shard.id) : CompletableFuture.completedFuture(null);
         }
-        return isOwned ? CompletableFuture.completedFuture(null) : node.host.acquireShard(shard.id);
+        return isOwned ? CompletableFuture.completedFuture(null) : node.acquireShard(shard.id);
     }
 }

@@ -172,7 +172,7 @@ final class RandomScenario {
         long maxIdleMillis = simulator.drawElement(List.of(2000L, 5000L));
         for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
             ReferenceShard reference = createShard(node, FIRST_TABLE_ID, shardIndex, simulator.random.nextInt(1, 4));
-            simulator.waitForResult(node.host.acquireShard(reference.id));
+            simulator.waitForResult(node.acquireShard(reference.id));
             RowBatch counterRow = cluster.table.createBatch(
                     List.of(Map.entry(ReferenceShard.COUNTER_ID, Optional.of(new TestTable.Row(0, 0)))));
             simulator.waitForResult(node.host.write(reference.id, BatchCodec.encode(counterRow), null));

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One node group, its pool and its bucket, with the checkers that watch them. It does nothing until it is driven. */
@@ -38,6 +39,9 @@ final class SimulatedCluster {
 
     /** Applies to the nodes that start later. */
     Supplier<MemoryManager> memoryFactory = MemoryManager::createUnlimited;
+
+    /** Applies to later claims. After a change, shards are in another stream, as after an upgrade from format version 3. */
+    ToIntFunction<ShardId> homeStreams = _ -> 0;
 
     private final Function<String, ShardHostConfiguration> configurationFactory;
     private final Map<String, SimulatedNode> nodesByName = new TreeMap<>();

@@ -95,6 +95,10 @@ final class SimulatedNode {
         });
     }
 
+    CompletableFuture<Void> acquireShard(ShardId shard) {
+        return host.acquireShard(shard, cluster.homeStreams.applyAsInt(shard));
+    }
+
     private CompletableFuture<LogResponse> callLeader(String leaderId, String address, LogRequest request) {
         SimulatedNode leader = cluster.resolveAddress(address);
         inFlightLogBytes += request.getSerializedSize();

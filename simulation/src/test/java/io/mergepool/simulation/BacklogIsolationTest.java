@@ -97,7 +97,7 @@ class BacklogIsolationTest {
         script.createShard(OTHER_SHARD, "neighbor");
         writeOtherShard(script, rowCount);
 
-        script.simulator.waitForResult(script.owner.host.acquireShard(SHARD));
+        script.simulator.waitForResult(script.owner.acquireShard(SHARD));
         assertRefused(script::queryRows, "does not fit in the memory");
         assertRefused(() -> script.upsertRows(3, 1), "does not fit in the memory");
         script.simulator.advanceTime(Duration.ofSeconds(1));
@@ -107,7 +107,7 @@ class BacklogIsolationTest {
                 .orElseThrow();
         script.beginAttempt(job.getJob().getJobId()).installResult();
         script.waitUntil(() -> script.getManifest().getOwnerId().isEmpty());
-        script.simulator.waitForResult(script.owner.host.acquireShard(SHARD));
+        script.simulator.waitForResult(script.owner.acquireShard(SHARD));
 
         script.upsertRows(3, 1);
         assertThat(script.queryRows()).isEqualTo(script.expectedRows);

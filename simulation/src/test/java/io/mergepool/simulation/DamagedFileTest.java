@@ -68,7 +68,7 @@ final class DamagedFileTest {
     /** Asks for the shard for 30 s, as the node's reconciler does. */
     private void acquireShardRepeatedly() {
         for (int index = 0; index < 300; index++) {
-            var _ = script.owner.host.acquireShard(ScriptedCluster.SHARD);
+            var _ = script.owner.acquireShard(ScriptedCluster.SHARD);
             script.simulator.advanceTime(Duration.ofMillis(100));
         }
     }

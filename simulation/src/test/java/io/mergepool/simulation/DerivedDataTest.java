@@ -41,7 +41,7 @@ final class DerivedDataTest {
         script.owner = script.startNode("second");
         script.owner.fileCache.setDerivedDataFaults(
                 name -> name.endsWith(".visibility") ? checkpointFault : DerivedDataFault.NONE);
-        script.simulator.waitForResult(script.owner.host.acquireShard(ScriptedCluster.SHARD));
+        script.simulator.waitForResult(script.owner.acquireShard(ScriptedCluster.SHARD));
     }
 
     @Test

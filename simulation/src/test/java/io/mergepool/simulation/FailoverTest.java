@@ -29,7 +29,7 @@ class FailoverTest {
     }
 
     private void assertSuccessorServesAllRows() {
-        simulator.waitForResult(successor.host.acquireShard(SHARD));
+        simulator.waitForResult(successor.acquireShard(SHARD));
         assertThat(TestTable.readRows(simulator, successor.host.acquireSnapshot(SHARD)))
                 .isEqualTo(script.expectedRows);
         successor.checkBitmaps(SHARD);
@@ -83,7 +83,7 @@ class FailoverTest {
         script.upsertRows(1, 1, 2, 3);
         simulator.waitForResult(script.owner.host.releaseShard(SHARD));
         prefetchShard();
-        simulator.waitForResult(successor.host.acquireShard(SHARD));
+        simulator.waitForResult(successor.acquireShard(SHARD));
         WeakReference<?> table = new WeakReference<>(successor.host.listTables().getFirst());
 
         simulator.waitForResult(successor.host.dropShard(SHARD));

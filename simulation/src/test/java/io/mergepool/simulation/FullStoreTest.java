@@ -101,7 +101,7 @@ class FullStoreTest {
                 .toList();
         for (ShardId shard : shards) {
             script.simulator.waitForResult(script.owner.host.createShard(shard, "tenant", "wide", table.schema()));
-            script.simulator.waitForResult(script.owner.host.acquireShard(shard));
+            script.simulator.waitForResult(script.owner.acquireShard(shard));
         }
         script.upsertRows(1, 1);
         script.compactFully();
@@ -323,7 +323,7 @@ class FullStoreTest {
 
         SimulatedNode node = script.startNode("third");
 
-        assertThatThrownBy(() -> script.simulator.waitForResult(node.host.acquireShard(SHARD)))
+        assertThatThrownBy(() -> script.simulator.waitForResult(node.acquireShard(SHARD)))
                 .hasMessageContaining(manifestKey + " has been rolled back");
     }
 

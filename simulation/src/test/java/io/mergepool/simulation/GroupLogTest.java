@@ -24,7 +24,6 @@ import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -73,7 +72,7 @@ class GroupLogTest {
     private void followStream(SimulatedNode node, int shardIndex) {
         ShardId shard = SHARD.toBuilder().setShardIndex(shardIndex).build();
         simulator.waitForResult(node.host.createShard(shard, "tenant", "table", script.cluster.table.schema()));
-        simulator.waitForResult(node.host.acquireShard(shard));
+        simulator.waitForResult(node.acquireShard(shard));
     }
 
     private void moveShard(String nodeName) {
@@ -106,7 +105,7 @@ class GroupLogTest {
         simulator.waitUntil(
                 () -> second.host.getLiveNodes().size() == 1, Duration.ofSeconds(8), () -> "the lease is revoked");
 
-        var _ = second.host.acquireShard(SHARD);
+        var _ = second.acquireShard(SHARD);
         simulator.waitUntil(
                 () -> second.host.getStatus().getOwnedShardCount() == 1,
                 Duration.ofSeconds(8),
@@ -171,14 +170,16 @@ class GroupLogTest {
     @Test
     void declinesAppendsToFormerStreamAndToDroppedShard() {
         appendRows(second, 1, 1, 2);
-        first.host.setPreferredStream(1);
-        script.waitUntil(() -> first.host.findOpenStream(SHARD).equals(OptionalInt.of(1)));
+        first.process.kill();
+        script.cluster.homeStreams = _ -> 1;
+        script.restartOwner();
+        assertThat(script.getManifest().getLog().getStreamIndex()).isEqualTo(1);
         assertThat(tryAppend(second, 0, createAppend(script.createUpserts(2, 1))))
                 .isFalse();
         appendRows(second, 3, 2);
         assertReadHasAllRows();
 
-        simulator.waitForResult(first.host.dropShard(SHARD));
+        simulator.waitForResult(script.owner.host.dropShard(SHARD));
 
         assertThat(tryAppend(second, 1, createAppend(script.createUpserts(4, 1))))
                 .isFalse();
@@ -191,7 +192,7 @@ class GroupLogTest {
         ShardId otherShard = SHARD.toBuilder().setShardIndex(1).build();
         small.simulator.waitForResult(
                 successor.host.createShard(otherShard, "tenant", "table", small.cluster.table.schema()));
-        small.simulator.waitForResult(successor.host.acquireShard(otherShard));
+        small.simulator.waitForResult(successor.acquireShard(otherShard));
         byte[] rows = BatchCodec.encode(
                 small.createUpserts(1, LongStream.range(0, 14_000).toArray()));
         small.simulator.waitForResult(successor.host.write(otherShard, rows, null));
@@ -200,9 +201,9 @@ class GroupLogTest {
         assertThat(small.getLiveNames()).isEmpty();
         small.waitUntil(() -> small.cluster.bucketChecker.isRevoked(small.owner.host.getNodeId()));
 
-        assertThatThrownBy(() -> small.simulator.waitForResult(successor.host.acquireShard(SHARD)))
+        assertThatThrownBy(() -> small.simulator.waitForResult(successor.acquireShard(SHARD)))
                 .hasMessageContaining("does not serve");
-        small.simulator.waitForResult(successor.host.acquireShard(SHARD));
+        small.simulator.waitForResult(successor.acquireShard(SHARD));
 
         assertThat(small.getManifest().getFlushedSequence()).isEqualTo(14_000);
         assertThatThrownBy(() -> successor.host.acquireSnapshot(SHARD)).hasMessageContaining("does not fit");
@@ -211,10 +212,10 @@ class GroupLogTest {
     @ParameterizedTest
     @ValueSource(ints = {8, 48})
     void idleNodeCostsUnder20DollarsAMonth(int nodeCount) {
+        script.cluster.homeStreams = shard -> shard.getShardIndex() / 8;
         followStream(second, 1);
         for (int index = 2; index < nodeCount; index++) {
             SimulatedNode node = script.startNode("node" + index);
-            node.host.setPreferredStream(index / 8);
             followStream(node, index);
         }
         simulator.advanceTime(Duration.ofSeconds(20));
@@ -410,14 +411,14 @@ class GroupLogTest {
                 .mapToObj(index -> SHARD.toBuilder().setShardIndex(index).build())
                 .toList();
         callForShards(shards, shard -> first.host.createShard(shard, "tenant", "table", script.cluster.table.schema()));
-        callForShards(shards, first.host::acquireShard);
+        callForShards(shards, first::acquireShard);
         script.cluster.bucket.setFaultScript(
                 request -> request.newObjectBytes() > TransferClass.MAX_CONTROL_BYTES ? Fault.REFUSE : Fault.NONE);
         first.process.kill();
         script.waitUntil(() -> script.cluster.bucketChecker.isRevoked(first.host.getNodeId()));
         script.owner = second;
 
-        callForShards(shards, second.host::acquireShard);
+        callForShards(shards, second::acquireShard);
         simulator.advanceTime(ScriptedCluster.COLLECTION_DURATION);
         callForShards(shards.subList(1, 400), second.host::dropShard);
         assertReadHasAllRows();

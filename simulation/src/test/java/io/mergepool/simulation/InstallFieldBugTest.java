@@ -176,7 +176,7 @@ class InstallFieldBugTest {
         script.upsertRows(1, 1);
         Attempt stale = script.beginDeltaMerge().uploadOutputs();
         script.simulator.waitForResult(script.owner.host.releaseShard(ScriptedCluster.SHARD));
-        script.simulator.waitForResult(script.owner.host.acquireShard(ScriptedCluster.SHARD));
+        script.simulator.waitForResult(script.owner.acquireShard(ScriptedCluster.SHARD));
         script.upsertRows(2, 1);
         Attempt current = script.beginDeltaMerge();
         current.installResult();

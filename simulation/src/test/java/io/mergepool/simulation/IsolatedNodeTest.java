@@ -41,7 +41,7 @@ class IsolatedNodeTest {
 
         script.waitUntil(truncation::isCompletedExceptionally);
         script.waitUntil(() -> script.getManifest().getOwnerId().isEmpty());
-        simulator.waitForResult(leader.host.acquireShard(SHARD));
+        simulator.waitForResult(leader.acquireShard(SHARD));
         script.owner = leader;
         assertThat(script.queryRows()).isEqualTo(script.expectedRows);
     }

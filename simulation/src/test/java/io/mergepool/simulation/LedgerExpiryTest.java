@@ -70,7 +70,7 @@ class LedgerExpiryTest {
                                 .setProducerHash(LedgerStates.hashProducerId(producerId))
                                 .setBatchNumber(batchNumber))
                         .build()));
-        simulator.waitForResult(script.owner.host.acquireShard(SHARD));
+        simulator.waitForResult(script.owner.acquireShard(SHARD));
     }
 
     @Test
@@ -119,7 +119,7 @@ class LedgerExpiryTest {
     /** Asks for the shard for 40 s, as the node's reconciler does. */
     private void acquireShardRepeatedly() {
         for (int index = 0; index < 40; index++) {
-            var _ = script.owner.host.acquireShard(SHARD);
+            var _ = script.owner.acquireShard(SHARD);
             simulator.advanceTime(Duration.ofSeconds(1));
         }
     }

@@ -86,7 +86,7 @@ class LogDamageTest {
     /** Asks for the shard for 45 s, as the node's reconciler does. */
     private void acquireShardRepeatedly() {
         for (int index = 0; index < 90; index++) {
-            var _ = script.owner.host.acquireShard(SHARD);
+            var _ = script.owner.acquireShard(SHARD);
             simulator.advanceTime(Duration.ofMillis(500));
         }
     }
@@ -246,7 +246,7 @@ class LogDamageTest {
         CompletableFuture<Void> acquisition = startTakeover();
         script.waitUntil(() -> requestCount.get() > 0);
 
-        simulator.waitForResult(script.owner.host.acquireShard(otherShard));
+        simulator.waitForResult(script.owner.acquireShard(otherShard));
         requestCount.set(0);
         simulator.advanceTime(Duration.ofSeconds(30));
 
@@ -265,7 +265,7 @@ class LogDamageTest {
         String ownerId = script.getManifest().getOwnerId();
         script.owner = script.startNode("second");
         script.waitUntil(() -> script.cluster.bucketChecker.isRevoked(ownerId));
-        return script.owner.host.acquireShard(SHARD);
+        return script.owner.acquireShard(SHARD);
     }
 
     @ParameterizedTest
@@ -400,19 +400,19 @@ class LogDamageTest {
     }
 
     @Test
-    void keepsShardOutOfUnreadableStream() {
+    void reportsDamagedHomeStreamAndKeepsRowsOfFormerStream() {
         String recordKey = BucketLayout.getStreamPrefix(SimulatedCluster.GROUP_NAME, 1) + "leader";
         script.upsertRows(1, 1);
         script.putObject(recordKey, new byte[50]);
 
-        script.owner.host.setPreferredStream(1);
-        simulator.advanceTime(Duration.ofSeconds(10));
-        script.upsertRows(1, 2);
-        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
+        script.cluster.homeStreams = _ -> 1;
+        script.owner.process.kill();
+        assertFailsOnNewNode(recordKey);
 
         deleteObjects(List.of(recordKey));
-        script.waitUntil(() -> script.getManifest().getLog().getStreamIndex() == 1);
         script.restartOwner();
+        assertThat(script.getManifest().getLog().getStreamIndex()).isEqualTo(1);
+        script.upsertRows(1, 2);
         script.verifyRows();
     }
 

@@ -51,7 +51,7 @@ class LogRollbackTest {
 
     private void acquireShardRepeatedly() {
         for (int index = 0; index < 90; index++) {
-            var _ = script.owner.host.acquireShard(SHARD);
+            var _ = script.owner.acquireShard(SHARD);
             simulator.advanceTime(Duration.ofMillis(500));
         }
     }

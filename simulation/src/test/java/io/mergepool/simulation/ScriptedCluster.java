@@ -197,7 +197,7 @@ final class ScriptedCluster {
 
     void createShard(ShardId shard, String tenantName) {
         simulator.waitForResult(owner.host.createShard(shard, tenantName, "table", cluster.table.schema()));
-        simulator.waitForResult(owner.host.acquireShard(shard));
+        simulator.waitForResult(owner.acquireShard(shard));
     }
 
     SimulatedNode startNode(String name) {
@@ -215,7 +215,7 @@ final class ScriptedCluster {
         SimulatedNode node = startNode(name);
         String ownerId = getManifest().getOwnerId();
         waitUntil(() -> ownerId.isEmpty() || cluster.bucketChecker.isRevoked(ownerId));
-        simulator.waitForResult(node.host.acquireShard(SHARD));
+        simulator.waitForResult(node.acquireShard(SHARD));
         owner = node;
     }
 

@@ -159,7 +159,7 @@ class ShardHostTest {
         SimulatedNode successor = script.startNode("successor");
         shards.forEach(shard -> simulator.waitForResult(
                 script.owner.host.write(shard, BatchCodec.encode(script.createUpserts(1, 1)), null)));
-        assertFailsWith(ErrorCode.NOT_OWNER, () -> simulator.waitForResult(successor.host.acquireShard(SHARD)));
+        assertFailsWith(ErrorCode.NOT_OWNER, () -> simulator.waitForResult(successor.acquireShard(SHARD)));
         script.owner.process.kill();
         List<String> readKeys = new ArrayList<>();
         bucket.setFaultScript(request -> {
@@ -170,7 +170,7 @@ class ShardHostTest {
         });
         simulator.waitUntil(
                 () -> successor.host.getLiveNodes().size() == 1, Duration.ofSeconds(8), () -> "the lease is revoked");
-        shards.stream().map(successor.host::acquireShard).toList().forEach(simulator::waitForResult);
+        shards.stream().map(successor::acquireShard).toList().forEach(simulator::waitForResult);
 
         // The new leader reads the slots after the last checkpoint a second time.
         assertThat(readKeys).isNotEmpty().allMatch(key -> Collections.frequency(readKeys, key) <= 2);
@@ -186,7 +186,7 @@ class ShardHostTest {
         String leaseKey = BucketLayout.getLeasePrefix(SimulatedCluster.GROUP_NAME) + script.owner.host.getNodeId();
         bucket.setFaultScript(request ->
                 request.processName().equals("successor") && request.key().equals(leaseKey) ? Fault.HOLD : Fault.NONE);
-        CompletableFuture<Void> acquisition = successor.host.acquireShard(SHARD);
+        CompletableFuture<Void> acquisition = successor.acquireShard(SHARD);
         script.startNode("observer");
         simulator.advanceTime(Duration.ofSeconds(10));
         script.upsertRows(2, 2);
@@ -220,10 +220,10 @@ class ShardHostTest {
         simulator.waitForResult(script.owner.host.releaseShard(SHARD));
         script.putObject(script.getLiveNames().getFirst(), new byte[40]);
 
-        assertFailsWith(ErrorCode.CORRUPT_DATA, () -> simulator.waitForResult(script.owner.host.acquireShard(SHARD)));
+        assertFailsWith(ErrorCode.CORRUPT_DATA, () -> simulator.waitForResult(script.owner.acquireShard(SHARD)));
         assertThat(script.getManifest().getOwnerId()).isEmpty();
         simulator.waitForResult(script.owner.host.dropShard(SHARD));
-        assertFailsWith(ErrorCode.NOT_FOUND, () -> simulator.waitForResult(script.owner.host.acquireShard(SHARD)));
+        assertFailsWith(ErrorCode.NOT_FOUND, () -> simulator.waitForResult(script.owner.acquireShard(SHARD)));
     }
 
     @Test

@@ -57,7 +57,7 @@ class SlowStoreTest {
         script.waitUntil(
                 () -> node.host.isLeaseValid() && node.host.getLiveNodes().size() == 1);
 
-        simulator.waitForResult(node.host.acquireShard(SHARD));
+        simulator.waitForResult(node.acquireShard(SHARD));
 
         script.owner = node;
         assertServesReadsAndWrites();

@@ -14,7 +14,11 @@ import java.util.zip.CRC32C;
 
 /** The envelope of stored metadata: a format version byte, a protobuf message, and the big-endian CRC32C of both. */
 public final class StoredMessages {
-    public static final byte FORMAT_VERSION = 3;
+    public static final byte FORMAT_VERSION = 4;
+
+    /** The version that last changed merge outputs or their metadata. An executor serves each node that has the same. */
+    public static final int MERGE_OUTPUT_FORMAT_VERSION = 3;
+
     public static final int ENVELOPE_BYTES = 1 + Integer.BYTES;
 
     private StoredMessages() {}

@@ -247,6 +247,11 @@ public final class CatalogSnapshot {
                 .orElse(1.0);
     }
 
+    /** Returns the log stream of the tenant's shards, or 0 for a tenant that this snapshot lacks. */
+    public int getHomeStream(String tenantName) {
+        return findTenant(tenantName).map(CatalogTenant::getHomeStreamIndex).orElse(0);
+    }
+
     /** Includes a tenant that is being deleted. */
     public Optional<CatalogTenant> findTenant(String tenantName) {
         return Optional.ofNullable(tenantsByName.get(tenantName));

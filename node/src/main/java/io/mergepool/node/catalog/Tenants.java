@@ -75,6 +75,7 @@ public final class Tenants {
                     .setTenantId(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE))
                     .setChangeVersion(builder.getVersion() + 1)
                     .setTokenHash(tokenHash));
+            HomeStreams.assignHomeStreams(builder);
         });
     }
 

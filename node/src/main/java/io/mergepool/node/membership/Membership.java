@@ -6,6 +6,7 @@ import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogBarrier;
 import io.mergepool.node.catalog.CatalogSnapshot;
 import io.mergepool.node.catalog.DropConfirmations;
+import io.mergepool.node.catalog.HomeStreams;
 import io.mergepool.node.routing.Peers;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.GroupCatalog;
@@ -80,7 +81,6 @@ public final class Membership implements AutoCloseable {
     public void joinGroup(boolean isDrained) {
         catalog.addChangeListener(snapshot -> {
             snapshot.findMember(self.getNodeName()).filter(this::isSelf).ifPresent(member -> {
-                host.setPreferredStream(member.getStreamIndex());
                 host.setIsolated(
                         !snapshot.getBrokenLinks().listConnectedMembers().contains(member));
             });
@@ -290,15 +290,15 @@ public final class Membership implements AutoCloseable {
     }
 
     private void addSelf(GroupCatalog.Builder builder) {
-        int streamIndex = Placement.selectStream(builder.getMembersList(), self.getNodeName());
         removeMembers(builder, member -> member.getNodeName().equals(self.getNodeName()));
         if (builder.getMembersCount() == 0 || builder.getGroupId() == 0) {
             builder.setGroupId(new SecureRandom().nextLong());
         }
         List<GroupMember> members = new ArrayList<>(builder.getMembersList());
-        members.add(self.toBuilder().setStreamIndex(streamIndex).build());
+        members.add(self);
         members.sort(Comparator.comparing(GroupMember::getNodeName));
         builder.clearMembers().addAllMembers(members);
+        HomeStreams.assignHomeStreams(builder);
     }
 
     static void removeMembers(GroupCatalog.Builder builder, Predicate<GroupMember> predicate) {

@@ -12,7 +12,6 @@ import io.mergepool.protocol.CatalogTable;
 import io.mergepool.protocol.GroupCatalog;
 import io.mergepool.protocol.GroupMember;
 import io.mergepool.protocol.ShardId;
-import io.mergepool.shard.wal.GroupLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -32,8 +31,6 @@ import java.util.stream.IntStream;
 public final class Placement {
     /** A member that joins receives its share in about this many steps. */
     private static final int STEP_COUNT = 16;
-    /** More nodes would save requests, but one of them carries the writes of all and answers a call for each read. */
-    private static final int NODES_PER_STREAM = 8;
 
     private final List<String> nodeNames;
     private final List<CatalogTable.Builder> tables;
@@ -120,21 +117,6 @@ public final class Placement {
                 }
             }
         }
-    }
-
-    /** Returns the log stream of a joining node: that of its previous process, or the first that is not full. */
-    static int selectStream(List<GroupMember> members, String nodeName) {
-        List<Integer> streamIndexes =
-                members.stream().map(GroupMember::getStreamIndex).toList();
-        return members.stream()
-                .filter(member -> member.getNodeName().equals(nodeName))
-                .map(GroupMember::getStreamIndex)
-                .findAny()
-                .orElseGet(() -> IntStream.range(0, GroupLog.MAX_STREAM_COUNT)
-                        .boxed()
-                        .min(Comparator.comparingInt(
-                                index -> Collections.frequency(streamIndexes, index) / NODES_PER_STREAM))
-                        .orElseThrow());
     }
 
     private void balanceTable(CatalogTable.Builder table, String target, List<ShardId> movedShards) {

@@ -65,7 +65,8 @@ final class ShardReconciler {
                         isReconciled = false;
                         missingShards.add(shard);
                     }
-                    startTransition(shard, "acquire", host::acquireShard);
+                    int homeStreamIndex = snapshot.getHomeStream(table.entry().getTenantName());
+                    startTransition(shard, "acquire", _ -> host.acquireShard(shard, homeStreamIndex));
                 }
             }
         }

@@ -10,7 +10,6 @@ import io.mergepool.node.rpc.Futures;
 import io.mergepool.node.rpc.ShardErrors;
 import io.mergepool.protocol.BatchPiece;
 import io.mergepool.protocol.DirectAppend;
-import io.mergepool.protocol.GroupMember;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.ProducerState;
 import io.mergepool.protocol.RequestId;
@@ -117,9 +116,7 @@ public final class BatchRouter {
     private AtomicIntegerArray listOwnerStreams(TableDefinition table) {
         CatalogSnapshot snapshot = catalog.getSnapshot();
         return new AtomicIntegerArray(snapshot.getActiveTable(table).entry().getNodeNamesList().stream()
-                .mapToInt(name -> snapshot.findMember(name)
-                        .map(GroupMember::getStreamIndex)
-                        .orElse(0))
+                .mapToInt(_ -> snapshot.getHomeStream(table.tenantName()))
                 .toArray());
     }
 

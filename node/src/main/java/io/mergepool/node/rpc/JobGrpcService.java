@@ -25,14 +25,14 @@ public final class JobGrpcService extends JobServiceGrpc.JobServiceImplBase {
     public void beginAttempt(BeginAttemptRequest request, StreamObserver<AttemptGrant> observer) {
         Futures.respondLater(observer, () -> {
             // Any code but FENCED makes the pool offer the job to another executor.
-            if (request.getFormatVersion() != StoredMessages.FORMAT_VERSION) {
+            if (request.getFormatVersion() != StoredMessages.MERGE_OUTPUT_FORMAT_VERSION) {
                 throw new MergepoolException(
                         ErrorCode.INVALID_ARGUMENT,
                         "Executor %s writes format version %d, but this node requires version %d; run the same release on both"
                                 .formatted(
                                         request.getExecutorName(),
                                         Math.max(1, request.getFormatVersion()),
-                                        StoredMessages.FORMAT_VERSION));
+                                        StoredMessages.MERGE_OUTPUT_FORMAT_VERSION));
             }
             return host.beginAttempt(request);
         });

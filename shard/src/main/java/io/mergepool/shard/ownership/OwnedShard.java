@@ -294,35 +294,44 @@ public final class OwnedShard {
         jobs.getPlanner().planDueMerges();
     }
 
-    /** Replays the log from the manifest's position, and completes when the shard is served. */
-    CompletableFuture<Void> startServing() {
-        streamIndex = getManifest().getLog().getStreamIndex();
-        return context.continueOnLoop(log.attachShard(getManifest()).thenCompose(_ -> applier.getPublication()))
+    /** Replays the log from the manifest's position, and completes when the shard is served from its home stream. */
+    CompletableFuture<Void> startServing(int homeStreamIndex) {
+        streamIndex = homeStreamIndex;
+        return replayLog()
+                .thenCompose(_ -> getManifest().getLog().getStreamIndex() == homeStreamIndex
+                        ? CompletableFuture.completedFuture(null)
+                        : joinHomeStream().thenCompose(_ -> replayLog()))
                 .thenRun(() -> {
-                    if (hasStoppedServing) {
-                        throw context.createNotOwnerError(id);
-                    }
                     hasReplayedLog = true;
                     handleManifestChange();
                 });
     }
 
-    /** Writes wait for one flush and one manifest swap meanwhile. Fails if the shard is released first. */
-    CompletableFuture<Void> changeStream(int targetIndex) {
-        CompletableFuture<Void> result = new CompletableFuture<>();
+    private CompletableFuture<Void> replayLog() {
+        checkNotStopped();
+        return context.continueOnLoop(log.attachShard(getManifest()).thenCompose(_ -> applier.getPublication()))
+                .thenRun(this::checkNotStopped);
+    }
+
+    private void checkNotStopped() {
+        if (hasStoppedServing) {
+            throw context.createNotOwnerError(id);
+        }
+    }
+
+    /** Flushes all that the shard has in its former stream, and then names the home stream in the manifest. */
+    private CompletableFuture<Void> joinHomeStream() {
+        CompletableFuture<Void> swap = new CompletableFuture<>();
         Runnable joinStream = () -> {
             if (isReleasing) {
-                result.completeExceptionally(context.createNotOwnerError(id));
-                return;
+                swap.completeExceptionally(context.createNotOwnerError(id));
+            } else {
+                manifestWriter.editManifest(
+                        manifest -> StoredManifest.joinStream(manifest, streamIndex), () -> swap.complete(null));
             }
-            manifestWriter.editManifest(manifest -> StoredManifest.joinStream(manifest, targetIndex), () -> {
-                streamIndex = targetIndex;
-                HostContext.forwardOutcome(
-                        isReleasing ? CompletableFuture.completedFuture(null) : log.attachShard(getManifest()), result);
-            });
         };
-        context.handleResult(log.suspendAppends(), _ -> flushReceivedRows(joinStream), result::completeExceptionally);
-        return result;
+        context.handleResult(log.suspendAppends(), _ -> flushReceivedRows(joinStream), swap::completeExceptionally);
+        return swap;
     }
 
     private void flushReceivedRows(Runnable continuation) {

@@ -39,7 +39,7 @@ final class ShardClaims {
     }
 
     /** Makes this node the owner under a new epoch. Every acknowledged row is in the manifest's files or its log stream. */
-    CompletableFuture<StoredManifest> claimShard(ShardId shard) {
+    CompletableFuture<StoredManifest> claimShard(ShardId shard, int homeStreamIndex) {
         return StoredManifest.readWithVersion(context.store, shard).thenCompose(result -> {
             // A manifest is created before the catalog names its table, and is never deleted.
             StoredManifest previous = result.orElseThrow(() -> new MergepoolException(
@@ -59,10 +59,11 @@ final class ShardClaims {
                                         previous.version().key()));
             }
             return recoverRows(previous.manifest())
-                    .thenCompose(recovered -> previous.swapManifest(context.store, setOwner(recovered)))
+                    .thenCompose(
+                            recovered -> previous.swapManifest(context.store, setOwner(recovered, homeStreamIndex)))
                     .exceptionallyCompose(error -> ignoreErrorIfReplaced(previous, error))
-                    .thenCompose(claimed ->
-                            claimed.map(CompletableFuture::completedFuture).orElseGet(() -> claimShard(shard)));
+                    .thenCompose(claimed -> claimed.map(CompletableFuture::completedFuture)
+                            .orElseGet(() -> claimShard(shard, homeStreamIndex)));
         });
     }
 
@@ -80,8 +81,8 @@ final class ShardClaims {
                         : CompletableFuture.completedFuture(Optional.empty()));
     }
 
-    private Manifest setOwner(Manifest manifest) {
-        return (manifest.hasLog() ? manifest : StoredManifest.joinStream(manifest, log.getPreferredStreamIndex()))
+    private Manifest setOwner(Manifest manifest, int initialStreamIndex) {
+        return (manifest.hasLog() ? manifest : StoredManifest.joinStream(manifest, initialStreamIndex))
                 .toBuilder()
                         .setEpoch(manifest.getEpoch() + 1)
                         .setOwnerId(context.nodeId)
@@ -112,7 +113,8 @@ final class ShardClaims {
                     .thenCompose(lease -> lease.filter(_ -> !manifest.hasLog())
                             .map(this::fenceLog)
                             .orElseGet(() -> CompletableFuture.completedFuture(null)))
-                    .thenCompose(_ -> result.get().swapManifest(context.store, setOwner(manifest)))
+                    .thenCompose(_ ->
+                            result.get().swapManifest(context.store, setOwner(manifest, /* initialStreamIndex= */ 0)))
                     .thenCompose(claim ->
                             claim.map(this::dropClaimedShard).orElseGet(() -> CompletableFuture.completedFuture(claim)))
                     .thenCompose(dropped ->

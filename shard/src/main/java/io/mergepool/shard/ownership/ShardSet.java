@@ -77,7 +77,6 @@ public final class ShardSet {
     private CompletableFuture<Void> deletion = CompletableFuture.completedFuture(null);
     private CompletableFuture<Void> snapshotUpdate = CompletableFuture.completedFuture(null);
     private long lastDeletionNanos;
-    private CompletableFuture<Void> streamChange = CompletableFuture.completedFuture(null);
     private boolean isStopping;
 
     public ShardSet(HostContext context) {
@@ -164,38 +163,35 @@ public final class ShardSet {
                 : tableOpener.prefetchTable(id);
     }
 
-    public CompletableFuture<Void> acquireShard(ShardId id) {
+    public CompletableFuture<Void> acquireShard(ShardId id, int homeStreamIndex) {
         return runTransition(id, () -> {
             OwnedShard shard = shardsById.get(id);
             return shard != null && shard.isServing()
                     ? CompletableFuture.completedFuture(null)
-                    : releaseIfOwned(id).thenCompose(_ -> claimAndOpenShard(id));
+                    : releaseIfOwned(id)
+                            .thenCompose(_ -> claimAndOpenShard(id, homeStreamIndex, tableOpener::openTable));
         });
     }
 
-    private CompletableFuture<Void> claimAndOpenShard(ShardId id) {
-        return claimAndOpenShard(id, tableOpener::openTable);
-    }
-
     private CompletableFuture<Void> claimAndOpenShard(
-            ShardId id, Function<Manifest, CompletableFuture<ShardTable>> openTable) {
+            ShardId id, int homeStreamIndex, Function<Manifest, CompletableFuture<ShardTable>> openTable) {
         if (isStopping) {
             throw new MergepoolException(
                     ErrorCode.UNAVAILABLE, "Node " + context.configuration.nodeName() + " is stopping");
         }
         lease.checkValid();
         unreadableShards.checkClaimIsDue(id);
-        return claims.claimShard(id)
+        return claims.claimShard(id, homeStreamIndex)
                 .whenComplete((_, error) -> {
                     if (error != null && MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA)) {
                         unreadableShards.recordFailure(id, "shard=" + BucketLayout.formatShard(id), error);
                     }
                 })
-                .thenCompose(claimed -> openShard(claimed, openTable));
+                .thenCompose(claimed -> openShard(claimed, homeStreamIndex, openTable));
     }
 
     private CompletableFuture<Void> openShard(
-            StoredManifest claimed, Function<Manifest, CompletableFuture<ShardTable>> openTable) {
+            StoredManifest claimed, int homeStreamIndex, Function<Manifest, CompletableFuture<ShardTable>> openTable) {
         Manifest manifest = claimed.manifest();
         CompletableFuture<Void> result = new CompletableFuture<>();
         ShardBacklog shardBacklog = new ShardBacklog(context, backlog, manifest);
@@ -216,7 +212,8 @@ public final class ShardSet {
                         shard.isLoaded() ? "Serving" : "Merging the backlog, which does not fit in memory, of",
                         StoredManifest.describeShard(manifest));
                 HostContext.forwardOutcome(
-                        shard.startServing().thenRun(() -> unreadableShards.removeShard(shard.getId())), result);
+                        shard.startServing(homeStreamIndex).thenRun(() -> unreadableShards.removeShard(shard.getId())),
+                        result);
             } else {
                 shardBacklog.close();
                 LOGGER.error("Cannot open {}", StoredManifest.describeShard(manifest), error);
@@ -255,7 +252,8 @@ public final class ShardSet {
                                     .setSchema(schema.toMessage())
                                     .build(),
                             () -> {});
-            return shard.releaseShard().thenCompose(_ -> claimAndOpenShard(id));
+            return shard.releaseShard()
+                    .thenCompose(_ -> claimAndOpenShard(id, shard.getStreamIndex(), tableOpener::openTable));
         });
     }
 
@@ -292,9 +290,11 @@ public final class ShardSet {
     }
 
     private CompletableFuture<Void> dropAndReopen(ShardId id, PartitionDrop drop) {
+        int homeStreamIndex = getServingShard(id).getStreamIndex();
         return drop.dropAndRelease()
                 .thenCompose(_ -> claimAndOpenShard(
                         id,
+                        homeStreamIndex,
                         claimed -> drop.reopenTable(claimed)
                                 .thenCompose(table -> table.map(CompletableFuture::completedFuture)
                                         .orElseGet(() -> tableOpener.openTable(claimed)))));
@@ -358,7 +358,6 @@ public final class ShardSet {
                     CompletableFuture.runAsync(snapshotTracker::updateSnapshots, context.environment.background());
             context.handleResult(snapshotUpdate, _ -> {});
         }
-        moveShardToPreferredStream();
         jobDirectory.getSyntheticJobs().expireAttempts();
         for (DrainingShard shard : List.copyOf(drainingShards)) {
             if (shard.table().getPinnedFileNames().isEmpty()) {
@@ -368,21 +367,6 @@ public final class ShardSet {
         }
         if (deletion.isDone() && context.hasElapsed(lastDeletionNanos, DELETION_INTERVAL)) {
             deleteGarbage();
-        }
-    }
-
-    /** One at a time, because the writers of a table wait while one of its shards changes its stream. */
-    private void moveShardToPreferredStream() {
-        int streamIndex = log.getPreferredStreamIndex();
-        if (streamChange.isDone()) {
-            orderedShards.stream()
-                    .filter(shard -> shard.isServing() && shard.getStreamIndex() != streamIndex)
-                    .findFirst()
-                    // A shard that has joined a damaged stream cannot leave it.
-                    .ifPresent(shard -> streamChange = log.checkStreamServes(streamIndex)
-                            .thenCompose(_ -> shard.isServing()
-                                    ? shard.changeStream(streamIndex)
-                                    : CompletableFuture.completedFuture(null)));
         }
     }
 

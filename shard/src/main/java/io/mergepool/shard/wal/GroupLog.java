@@ -5,7 +5,6 @@ import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.protocol.BatchPiece;
 import io.mergepool.protocol.DirectAppend;
 import io.mergepool.protocol.LogEntry;
-import io.mergepool.protocol.LogFetch;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.LogVolume;
@@ -59,7 +58,6 @@ public final class GroupLog {
     private final HostContext context;
     private final StreamLeaders leaders;
     private final Map<Integer, StreamFollower> followersByStream = new ConcurrentSkipListMap<>();
-    private volatile int preferredStreamIndex;
     private volatile boolean isIsolated;
 
     public GroupLog(HostContext context) {
@@ -77,15 +75,6 @@ public final class GroupLog {
                 .setRows(UnsafeByteOperations.unsafeWrap(encodedRows))
                 .setExpandedBytes(batch.getExpandedBytes())
                 .build();
-    }
-
-    public int getPreferredStreamIndex() {
-        return preferredStreamIndex;
-    }
-
-    /** Thread-safe. */
-    public void setPreferredStreamIndex(int streamIndex) {
-        preferredStreamIndex = streamIndex;
     }
 
     public boolean isIsolated() {
@@ -167,14 +156,6 @@ public final class GroupLog {
         for (int streamIndex = 0; streamIndex < MAX_STREAM_COUNT; streamIndex++) {
             checkLeader(streamIndex);
         }
-    }
-
-    /** Completes on the event loop if the stream's leader serves, and otherwise fails. Replaces a leader that has failed. */
-    public CompletableFuture<?> checkStreamServes(int streamIndex) {
-        LeaderConnection connection = getFollower(streamIndex).connection;
-        connection.checkLeader();
-        return context.continueOnLoop(
-                connection.callLeader(LogRequest.newBuilder().setFetch(LogFetch.getDefaultInstance())));
     }
 
     private void checkLeader(int streamIndex) {
