@@ -11,6 +11,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>io.mergepool</groupId>
+      <artifactId>mergepool-common</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter-api</artifactId>
     </dependency>

@@ -1,5 +1,8 @@
 package io.mergepool.cli;
 
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.targetOwner;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.type;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noFields;
@@ -8,6 +11,7 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.mergepool.common.SafetyRule;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -78,6 +82,16 @@ class ModuleBoundariesTest {
                 .areStatic()
                 .should()
                 .haveRawType(nameMatching(".*\\.(MemoryManager|MemoryReservation|\\w*Cache)"))
+                .check(CLASSES);
+    }
+
+    @Test
+    void removesNoSafetyRuleInProduct() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("io.mergepool.testsupport")
+                .should()
+                .accessTargetWhere(targetOwner(type(SafetyRule.class)).and(target(nameMatching("set.*"))))
                 .check(CLASSES);
     }
 

@@ -2,6 +2,7 @@ package io.mergepool.shard.ownership;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
@@ -186,7 +187,7 @@ public final class GroupLeases {
                 nodeId,
                 _ -> new LeaseObserver(
                         context.store, context.loop, leasePrefix + nodeId, context.configuration.lease()));
-        if (ownLease.isOverdue()) {
+        if (ownLease.isOverdue() && SafetyRule.OVERDUE_LEASE_RESTARTS_SILENCE_TIMEOUT.isEnforced()) {
             observer.excuseSilence();
         }
         return observer.readLease().thenCompose(result -> {
