@@ -8,6 +8,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
+from history_checker import HistoryChecker
 from model import KEY_STRIDE, Event, State, WriterHistory, create_payload
 
 MAX_EXAMPLE_COUNT = 5
@@ -39,7 +40,9 @@ class Checker:
     def add_violation(self, name: str, event: Event, detail: str) -> None:
         self.violation_counts[name] += 1
         if len(self.examples[name]) < MAX_EXAMPLE_COUNT:
-            context = {key: value for key, value in event.items() if key not in ("rows", "attempts")}
+            context = {
+                key: value for key, value in event.items() if key not in ("rows", "attempts", "writes", "queries")
+            }
             unix_time = event["start"] + self.header["unix_time_offset"]
             self.examples[name].append(f"{detail}; unix_time={unix_time:.3f}; {context}")
 
@@ -157,6 +160,12 @@ class Checker:
         if not low <= query["values"][0] <= high:
             self.add_violation("wrong_counter", query, f"expected {low} to {high}")
 
+    def check_history(self, event: Event) -> None:
+        self.counts.update(f"history_writes_{write['outcome']}" for write in event["writes"])
+        self.counts["history_queries"] += len(event["queries"])
+        for name, detail in HistoryChecker(event["writes"], event["queries"]).find_violations():
+            self.add_violation(name, event, detail)
+
     def check_request(self, event: Event) -> None:
         kind = event["kind"]
         if kind == "end":
@@ -165,6 +174,9 @@ class Checker:
         if kind == "attempts":
             self.counts["scenario_operations"] += 1
             self.counts.update({f"requests_{outcome}": count for outcome, count in event["outcomes"].items()})
+            return
+        if kind == "history":
+            self.check_history(event)
             return
         if kind == "probe":
             self.counts[f"probe_{event['name']}"] += 1

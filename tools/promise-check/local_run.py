@@ -115,7 +115,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--max-backlog-rows", type=int, help="the nodes' bound; 30000 makes one tenant reach it")
     parser.add_argument("--fault", nargs="*", choices=FAULTS, default=list(FAULTS), help="in order; default: all")
     parser.add_argument("--interval-seconds", type=float, default=15, help="before, between and after the faults")
-    parser.add_argument("--scenario", nargs="+", help="the statement scenarios; default: all")
+    parser.add_argument("--scenario", nargs="+", help="the statement scenarios; default: all that the product promises")
     return parser.parse_args()
 
 

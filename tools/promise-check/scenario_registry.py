@@ -4,9 +4,12 @@ import contextlib
 import threading
 import uuid
 from collections.abc import Callable
+from functools import partial
 
 import scenarios
 from contention_scenarios import check_guarded_subqueries, check_serial_updates
+from history_scenarios import BLIND_STEPS, STATEMENT_STEPS, record_history
+from order_scenarios import check_feed_beside_update, check_truncation_order, check_write_skew
 from recorder import Recorder
 from reference_scenario import check_definitions, check_writes
 from refusal_scenarios import check_refused_versions, check_refused_writes
@@ -16,7 +19,7 @@ from tenant_scenario import check_open_calls, check_tenant_deletion
 
 Scenario = Callable[[StatementClient, threading.Event], None]
 
-SCENARIOS: dict[str, Scenario] = {
+DEFAULT_SCENARIOS: dict[str, Scenario] = {
     "writes": check_writes,
     "time-keys": scenarios.check_time_keys,
     "anonymous-updates": scenarios.check_anonymous_updates,
@@ -34,7 +37,16 @@ SCENARIOS: dict[str, Scenario] = {
     "serial-updates": check_serial_updates,
     "refused-writes": check_refused_writes,
     "refused-versions": check_refused_versions,
+    "blind-history": partial(record_history, BLIND_STEPS),
 }
+# These fail while statements and truncations commit shard by shard, so they run only on request.
+STATEMENT_ORDER_SCENARIOS: dict[str, Scenario] = {
+    "statement-history": partial(record_history, BLIND_STEPS + STATEMENT_STEPS),
+    "truncation-order": check_truncation_order,
+    "write-skew": check_write_skew,
+    "feed-beside-update": check_feed_beside_update,
+}
+SCENARIOS = DEFAULT_SCENARIOS | STATEMENT_ORDER_SCENARIOS
 # These also take the mergepool command and the admin token's file, as their first arguments.
 TENANT_SCENARIOS = (check_tenant_deletion, check_open_calls)
 
