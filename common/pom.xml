@@ -37,9 +37,5 @@
       <classifier>linux-x86_64</classifier>
       <scope>runtime</scope>
     </dependency>
-    <dependency>
-      <groupId>io.mergepool</groupId>
-      <artifactId>mergepool-test-support</artifactId>
-    </dependency>
   </dependencies>
 </project>

@@ -3,14 +3,14 @@ package io.mergepool.common;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergepool.testsupport.SlowTest;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-@SlowTest
+@Tag("slow")
 class DnsCacheTest {
     /** Runs in a JVM of its own, because a JVM reads the TTL once. */
     static final class Lookups {

@@ -1,6 +1,7 @@
 package io.mergepool.storage;
 
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.index.KeyBloomFilter;
@@ -230,7 +231,7 @@ public final class ShardSnapshot implements AutoCloseable {
         long hash = Keys.computeHash(key.getData(), 0, key.getSize());
         long sequence = memoryRows.hashIndex.findSequence(memoryRows, hash, key.getData(), 0, key.getSize());
         if (sequence != KeyHashIndex.UNKNOWN) {
-            return sequence > fileSet.maxSequence;
+            return sequence > fileSet.maxSequence && SafetyRule.SHORT_READ_CHECKS_UNSEARCHED_WRITES.isEnforced();
         }
         probedRowCount.addAndGet(unsearchedWrites.getCount() / COMPARED_KEYS_PER_PROBED_ROW);
         // A write that is no longer unsearched may have been searched after the caller read the bit.
@@ -239,7 +240,9 @@ public final class ShardSnapshot implements AutoCloseable {
     }
 
     private long[] readFileBits(BaseFile file, int baseRow, int startRow, int endRow) {
-        resolver.resolveRows(file, startRow, endRow, lastSequence);
+        if (SafetyRule.READ_RESOLVES_PAGE_FIRST.isEnforced()) {
+            resolver.resolveRows(file, startRow, endRow, lastSequence);
+        }
         return copyVisibleBits(file, baseRow, startRow, endRow);
     }
 

@@ -1,6 +1,7 @@
 package io.mergepool.shard.ledger;
 
 import com.google.common.hash.Hashing;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.LedgerEntries;
 import io.mergepool.protocol.LedgerState;
@@ -40,7 +41,7 @@ public final class LedgerStates {
         byte[] identity = ByteBuffer.allocate(3 * Long.BYTES)
                 .putLong(producerHash)
                 .putLong(requestId.getBatchNumber())
-                .putLong(requestId.getFingerprint())
+                .putLong(SafetyRule.REQUEST_ID_INCLUDES_CONTENT.isEnforced() ? requestId.getFingerprint() : 0)
                 .array();
         return ProducerState.newBuilder()
                 .setProducerHash(producerHash)

@@ -2,6 +2,7 @@ package io.mergepool.shard.ledger;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.LedgerEntries;
 import io.mergepool.protocol.LedgerRun;
 import io.mergepool.protocol.LedgerState;
@@ -86,7 +87,7 @@ public final class RequestLedger {
         if (isAboveHighestNumber(lookup)) {
             return null;
         }
-        if (lookup.requestSearch.value != LedgerRuns.ABSENT) {
+        if (lookup.requestSearch.value != LedgerRuns.ABSENT && SafetyRule.LEDGER_SEARCHES_REQUEST_RUNS.isEnforced()) {
             return RequestOutcome.fromLedgerValue(lookup.requestSearch.value);
         }
         RequestOutcome outcome = findInlineOutcome(lookup.getRequest());
@@ -116,6 +117,9 @@ public final class RequestLedger {
 
     private long getHighestBatchNumber(RequestLookup.RunSearch search) {
         Producer producer = producers.get(search.key);
+        if (producer == null && SafetyRule.LEDGER_SEARCHES_PRODUCER_RUNS.isRemoved()) {
+            return LedgerRuns.ABSENT;
+        }
         return producer == null ? search.value : producer.highestBatchNumber;
     }
 

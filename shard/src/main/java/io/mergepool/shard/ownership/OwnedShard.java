@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.TableSchema;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ShardId;
@@ -194,7 +195,7 @@ public final class OwnedShard {
 
     /** Thread-safe. It is true for one period, from the end of the replay. */
     public boolean isServing() {
-        return hasReplayedLog && !hasStoppedServing;
+        return (hasReplayedLog || SafetyRule.OWNER_SERVES_AFTER_REPLAY.isRemoved()) && !hasStoppedServing;
     }
 
     /** Runs the tasks that change the table one at a time, in order. A task that throws ends the process. */
@@ -330,7 +331,12 @@ public final class OwnedShard {
                         manifest -> StoredManifest.joinStream(manifest, streamIndex), () -> swap.complete(null));
             }
         };
-        context.handleResult(log.suspendAppends(), _ -> flushReceivedRows(joinStream), swap::completeExceptionally);
+        context.handleResult(
+                log.suspendAppends(),
+                SafetyRule.SHARD_IS_FLUSHED_BEFORE_STREAM_CHANGE.isEnforced()
+                        ? _ -> flushReceivedRows(joinStream)
+                        : _ -> joinStream.run(),
+                swap::completeExceptionally);
         return swap;
     }
 
@@ -341,7 +347,8 @@ public final class OwnedShard {
     /** Runs a statement once direct appends have stopped, so that the owner sees every write that it could conflict with. */
     public <T> void runWhileClosed(CompletableFuture<T> completion, Runnable statement) {
         context.handleResult(completion, _ -> log.reopenShard(), _ -> log.reopenShard());
-        var _ = log.closeShard()
+        CompletableFuture<?> closing = log.closeShard();
+        var _ = (SafetyRule.STATEMENT_WAITS_FOR_CLOSE.isEnforced() ? closing : CompletableFuture.completedFuture(null))
                 .thenCompose(_ -> applier.getPublication())
                 .whenComplete((_, error) -> context.loop.execute(() -> {
                     if (error == null && isServing()) {
@@ -415,7 +422,9 @@ public final class OwnedShard {
     }
 
     private void closeTable() {
-        log.reportFinalPosition();
+        if (SafetyRule.RELEASE_REPORTS_FINAL_POSITION.isEnforced()) {
+            log.reportFinalPosition();
+        }
         context.handleResult(
                 context.continueOnLoop(CompletableFuture.runAsync(table::close, serialExecutor))
                         .thenCompose(_ -> shardSet.listAsDraining(id, table)),

@@ -1,5 +1,6 @@
 package io.mergepool.shard.ownership;
 
+import io.mergepool.common.SafetyRule;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -22,14 +23,15 @@ public final class PeerAdmission {
 
     /** Completes with the message of the refusal, or with nothing if the call is admitted. Never fails. */
     public CompletableFuture<Optional<String>> findRefusal(@Nullable String senderId, @Nullable String recipientId) {
-        if (senderId == null || !nodeId.equals(recipientId)) {
+        if (senderId == null
+                || (!nodeId.equals(recipientId) && SafetyRule.CALL_FOR_OTHER_INCARNATION_IS_REFUSED.isEnforced())) {
             return CompletableFuture.completedFuture(
                     Optional.of("The address of node %s now belongs to node %s".formatted(recipientId, nodeId)));
         }
         return leaseLookup
                 .apply(senderId)
                 .exceptionally(_ -> false)
-                .thenApply(hasLease -> hasLease
+                .thenApply(hasLease -> hasLease || SafetyRule.SENDER_WITHOUT_LEASE_IS_REFUSED.isRemoved()
                         ? Optional.empty()
                         : Optional.of(
                                 "Node %s has no lease in the group and bucket of node %s".formatted(senderId, nodeId)));

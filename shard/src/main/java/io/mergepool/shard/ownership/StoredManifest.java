@@ -7,6 +7,7 @@ import com.google.common.collect.Interners;
 import com.google.common.collect.Iterables;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.SchemaMessage;
@@ -77,7 +78,8 @@ public record StoredManifest(Manifest manifest, String etag, StoredManifestVersi
     public static CompletableFuture<Optional<Manifest>> readRecordedManifest(RetryingStore store, ShardId shard) {
         return readWithVersion(store, shard)
                 .thenCompose(
-                        result -> result.filter(stored -> !stored.manifest().getIsDropped())
+                        result -> result.filter(stored -> !stored.manifest().getIsDropped()
+                                        && SafetyRule.LEADER_RECORDS_MANIFEST_VERSION.isEnforced())
                                 .map(stored -> stored.recordVersion(store, false))
                                 .orElseGet(() -> CompletableFuture.completedFuture(result)))
                 .thenApply(result -> result.map(StoredManifest::manifest));

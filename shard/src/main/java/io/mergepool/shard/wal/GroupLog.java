@@ -1,6 +1,7 @@
 package io.mergepool.shard.wal;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.protocol.BatchPiece;
 import io.mergepool.protocol.DirectAppend;
@@ -146,7 +147,7 @@ public final class GroupLog {
     private CompletableFuture<?> checkStream(String prefix) {
         return StoredStream.readRecord(context.store, prefix)
                 .handle((stream, error) -> error == null && stream.etag() != null)
-                .thenCompose(hasRecord -> hasRecord
+                .thenCompose(hasRecord -> hasRecord && SafetyRule.NODE_CHECKS_STREAM_RECORDS_AT_START.isEnforced()
                         ? StoredStream.readCheckedStream(context.store, prefix)
                         : CompletableFuture.completedFuture(null));
     }

@@ -1,5 +1,6 @@
 package io.mergepool.shard.wal;
 
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.StreamRecord;
 import io.mergepool.store.SendTime;
 import java.time.Duration;
@@ -48,7 +49,7 @@ final class LeaderLease {
 
     /** Returns how long after replacing {@code previous} its leader may still confirm reads. */
     static Duration computeSuccessorWait(StreamRecord previous) {
-        return previous.getLeaderId().isEmpty()
+        return previous.getLeaderId().isEmpty() || SafetyRule.NEW_LEADER_WAITS_FOR_PREVIOUS_LEASE.isRemoved()
                 ? Duration.ZERO
                 : Duration.ofMillis((long) (SUCCESSOR_WAIT_FACTOR * previous.getLeaseMillis()));
     }
@@ -120,7 +121,9 @@ final class LeaderLease {
             return;
         }
         recordResponse(renewal.sendTime().nanos());
-        if (lastRenewal == null || renewal.number() > lastRenewal.number()) {
+        if (SafetyRule.LATE_RENEWAL_CONFIRMS_ONLY_EARLIER_READS.isRemoved()) {
+            lastRenewal = new Renewal(++sentRenewalCount, renewal.sendTime());
+        } else if (lastRenewal == null || renewal.number() > lastRenewal.number()) {
             lastRenewal = renewal;
         }
         renewalListener.run();

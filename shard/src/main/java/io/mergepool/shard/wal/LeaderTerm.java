@@ -3,6 +3,7 @@ package io.mergepool.shard.wal;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.EventLoop;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.StreamRecord;
 import io.mergepool.shard.HostContext;
 import io.mergepool.store.RetryingStore;
@@ -91,7 +92,11 @@ final class LeaderTerm {
      * log can look damaged.
      */
     void confirmDamage(Runnable reporter) {
-        handleResult(editRecord(UnaryOperator.identity()), _ -> reporter.run());
+        handleResult(
+                SafetyRule.ONLY_CURRENT_LEADER_REPORTS_DAMAGE.isEnforced()
+                        ? editRecord(UnaryOperator.identity())
+                        : CompletableFuture.completedFuture(null),
+                _ -> reporter.run());
     }
 
     /** Calls {@code handler} on the loop unless the term has ended. A failure ends the term. */

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.FetchPosition;
 import io.mergepool.protocol.LogFetch;
 import io.mergepool.protocol.LogResponse;
@@ -164,7 +165,8 @@ final class SectionDelivery {
                     replaySlot == null ? mayReadAhead && mayReplaySoon : mayReadAhead || missingSlot == startSlot;
             if (isDue
                     && missingSlot < committedEndSlot
-                    && term.slots.isReadDue(missingSlot)
+                    && (term.slots.isReadDue(missingSlot)
+                            || SafetyRule.UNREADABLE_SLOT_BLOCKS_NO_OTHER_REPLAY.isRemoved())
                     && shard.findSlotError(missingSlot).isEmpty()) {
                 missingSlots.put(shard, missingSlot);
             }
@@ -209,7 +211,9 @@ final class SectionDelivery {
     private void reportSlotError(long slot, String message, Map<StreamShard, Long> missingSlots) {
         LOGGER.error("Cannot replay log stream {}: {}", term.streamIndex, message);
         missingSlots.forEach((shard, missingSlot) -> {
-            if (missingSlot == slot) {
+            if (missingSlot == slot && SafetyRule.OWNER_STOPS_AT_UNREADABLE_SLOT.isRemoved()) {
+                shard.sections.markLoaded(slot);
+            } else if (missingSlot == slot) {
                 shard.recordSlotError(slot, message);
             }
         });

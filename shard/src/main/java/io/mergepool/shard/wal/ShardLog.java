@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.FetchPosition;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.LogFetch;
@@ -144,7 +145,9 @@ public final class ShardLog {
         follower.addShard(this);
         generation = manifest.getLog().getGeneration();
         attachment = getAttachment(manifest);
-        nextSlot = manifest.getLog().getNextSlot();
+        nextSlot = SafetyRule.REPLAY_STARTS_AT_FLUSHED_POSITION.isEnforced()
+                ? manifest.getLog().getNextSlot()
+                : 0;
         receivedVolume = LogVolume.getDefaultInstance();
         lastAppendNumber = 0;
         inFlightAppendCount = 0;
@@ -223,7 +226,7 @@ public final class ShardLog {
                 && subscriber.acceptsDirectAppends()
                 && !isSuspended
                 && context.hasElapsed(lastCloseNanos, REOPEN_DELAY)
-                && findStoreRefusal().isEmpty()) {
+                && (findStoreRefusal().isEmpty() || SafetyRule.SHARD_STAYS_CLOSED_WHILE_STORE_IS_FULL.isRemoved())) {
             closing = null;
             var _ = appendControl(LogEntry.Kind.OPEN);
         }
@@ -253,7 +256,9 @@ public final class ShardLog {
 
     /** The transport holds a copy of each append in flight, so only one at a time is repeated until the leader accepts it. */
     void resendEntries() {
-        if (isResending && inFlightAppendCount == 0 && context.hasElapsed(resendNanos, Duration.ZERO)) {
+        if (isResending
+                && ((inFlightAppendCount == 0 && context.hasElapsed(resendNanos, Duration.ZERO))
+                        || SafetyRule.OWNER_RESENDS_ONE_APPEND_AT_A_TIME.isRemoved())) {
             List<List<LogEntry>> appends = listUnstoredAppends();
             isResending = !appends.isEmpty();
             appends.stream().limit(1).forEach(this::sendAppend);
@@ -348,7 +353,11 @@ public final class ShardLog {
     void confirmReads(List<CompletableFuture<Void>> reads) {
         for (CompletableFuture<Void> read : reads) {
             waitingReads.remove(read);
-            HostContext.forwardOutcome(subscriber.getPublication(), read);
+            HostContext.forwardOutcome(
+                    SafetyRule.READ_WAITS_FOR_PUBLICATION.isEnforced()
+                            ? subscriber.getPublication()
+                            : CompletableFuture.completedFuture(null),
+                    read);
         }
     }
 
@@ -357,7 +366,10 @@ public final class ShardLog {
                 .setShard(id)
                 .setAttachment(attachment)
                 .setNextSlot(nextSlot)
-                .setNeededSlot(Math.min(nextSlot, subscriber.findOldestUnflushedSlot()));
+                .setNeededSlot(
+                        SafetyRule.ONLY_FLUSHED_SLOTS_ARE_TRIMMED.isEnforced()
+                                ? Math.min(nextSlot, subscriber.findOldestUnflushedSlot())
+                                : nextSlot);
         if (includesCredit) {
             subscriber
                     .computeCredit()

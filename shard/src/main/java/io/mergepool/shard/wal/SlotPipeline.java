@@ -2,6 +2,7 @@ package io.mergepool.shard.wal;
 
 import static java.util.Objects.requireNonNull;
 
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.LogCheckpoint;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.LogSection;
@@ -152,7 +153,8 @@ final class SlotPipeline {
         // Checked after each entry, because an owner resends all of its pending entries in one request.
         if (openSlot.sizeBytes >= FULL_STORE_SLOT_BYTES
                 && openSlot.rowCount == 0
-                && term.findRefusal().isPresent()) {
+                && term.findRefusal().isPresent()
+                && SafetyRule.SLOTS_STAY_SMALL_WHILE_STORE_IS_FULL.isEnforced()) {
             sealSlot(false);
         }
     }
@@ -203,7 +205,8 @@ final class SlotPipeline {
         if (neededSlot.isEmpty()
                 ? hasUntrimmableEntries
                 : neededSlot.getAsLong() > lastCheckpointNeededSlot
-                        && term.hasElapsed(lastCheckpointNanos, MAX_CHECKPOINT_AGE)) {
+                        && term.hasElapsed(lastCheckpointNanos, MAX_CHECKPOINT_AGE)
+                        && SafetyRule.SLOW_STREAM_WRITES_CHECKPOINTS.isEnforced()) {
             hasUntrimmableEntries = neededSlot.isPresent();
             sealSlot(true);
             advanceSlots();
@@ -298,8 +301,13 @@ final class SlotPipeline {
         double load = SlotBudget.computeLoad(body.length, slot.rowCount, slot.commitHandlers.size());
         TransferClass smallUploadClass = slot.mayUseReserve ? TransferClass.CONTROL : TransferClass.CRITICAL;
         slot.sendNanos = term.loop.getNanoTime();
+        List<String> keys = term.getStream().getObjectKeys(slot.number);
         term.handleResultUnordered(
-                uploader.uploadSlot(term.getStream().getObjectKeys(slot.number), body, load, smallUploadClass),
+                uploader.uploadSlot(
+                        SafetyRule.SLOT_COMMITS_AFTER_ITS_COPY.isEnforced() ? keys : keys.subList(0, 1),
+                        body,
+                        load,
+                        smallUploadClass),
                 isStored -> {
                     if (!isStored) {
                         LOGGER.info("Found a fence in slot {} of log stream {}", slot.number, term.streamIndex);
@@ -311,7 +319,9 @@ final class SlotPipeline {
                             term.loop.getNanoTime() - slot.sendNanos, TimeUnit.NANOSECONDS);
                     storedBytes += body.length;
                     slot.isStored = true;
-                    while (!sentSlots.isEmpty() && sentSlots.getFirst().isStored) {
+                    while (!sentSlots.isEmpty()
+                            && (sentSlots.getFirst().isStored
+                                    || (SafetyRule.SLOTS_COMMIT_IN_ORDER.isRemoved() && sentSlots.contains(slot)))) {
                         commitSlot(sentSlots.removeFirst());
                     }
                     advanceSlots();
@@ -322,7 +332,11 @@ final class SlotPipeline {
         uncommittedBytes -= slot.sizeBytes;
         committedEndSlot = slot.number + 1;
         lastCommitNanos = term.loop.getNanoTime();
-        trimmableEndSlot = Math.max(trimmableEndSlot, slot.neededSlot);
+        trimmableEndSlot = Math.max(
+                trimmableEndSlot,
+                SafetyRule.TRIMMING_WAITS_FOR_CHECKPOINT.isEnforced()
+                        ? slot.neededSlot
+                        : findNeededSlot().orElse(slot.number));
         commitListener.accept(slot.content);
         slot.commitHandlers.forEach(Runnable::run);
     }

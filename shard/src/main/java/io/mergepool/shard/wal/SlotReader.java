@@ -3,6 +3,7 @@ package io.mergepool.shard.wal;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.EventLoop;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.LogSlot;
 import io.mergepool.shard.HostContext;
 import io.mergepool.store.StoredMessages;
@@ -82,7 +83,9 @@ final class SlotReader {
         boolean isDamaged = MergepoolException.hasCode(slotError, ErrorCode.CORRUPT_DATA)
                 && MergepoolException.hasCode(copyError, ErrorCode.CORRUPT_DATA);
         return new MergepoolException(
-                isDamaged ? ErrorCode.CORRUPT_DATA : ErrorCode.UNAVAILABLE,
+                isDamaged || SafetyRule.FAILED_SLOT_READ_IS_NOT_DAMAGE.isRemoved()
+                        ? ErrorCode.CORRUPT_DATA
+                        : ErrorCode.UNAVAILABLE,
                 "%s, and its copy %s is not readable either"
                         .formatted(HostContext.unwrapError(slotError).getMessage(), copyKey));
     }
@@ -105,7 +108,9 @@ final class SlotReader {
                     .orElseThrow(
                             () -> new MergepoolException(ErrorCode.CORRUPT_DATA, "Log slot " + key + " is missing"));
             if (content.equals(LogSlot.getDefaultInstance())
-                    || content.getSectionsList().stream().anyMatch(section -> section.getSlot() != slot)) {
+                    || content.getSectionsList().stream()
+                            .anyMatch(section ->
+                                    section.getSlot() != slot && SafetyRule.SLOT_HOLDS_ITS_OWN_SECTIONS.isEnforced())) {
                 throw new MergepoolException(
                         ErrorCode.CORRUPT_DATA, "Log slot " + key + " holds a fence or another slot");
             }

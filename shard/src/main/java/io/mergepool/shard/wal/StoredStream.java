@@ -2,6 +2,7 @@ package io.mergepool.shard.wal;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.LogSegment;
 import io.mergepool.protocol.StreamRecord;
 import io.mergepool.shard.BucketLayout;
@@ -65,7 +66,7 @@ record StoredStream(
                 ? 0
                 : record.getSegmentsList().getLast().getTerm();
         for (ObjectSummary slot : slots) {
-            if (parseTerm(slot.key()) > lastTerm) {
+            if (parseTerm(slot.key()) > lastTerm && SafetyRule.OUTDATED_STREAM_RECORD_IS_REFUSED.isEnforced()) {
                 throw new MergepoolException(
                         ErrorCode.CORRUPT_DATA,
                         etag == null

@@ -2,6 +2,7 @@ package io.mergepool.shard.wal;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.BatchPiece;
 import io.mergepool.protocol.DirectAppend;
 import io.mergepool.protocol.LogEntry;
@@ -58,7 +59,11 @@ final class StreamAdmission {
         for (BatchPiece piece : append.getPiecesList()) {
             StreamShard shard =
                     shards.get(id.setShardIndex(piece.getShardIndex()).build());
-            if (isFull || shard == null || !shard.isOpen || isOwnerBeyondLogEnd(shard) || !takeCredit(shard, piece)) {
+            if (isFull
+                    || shard == null
+                    || (!shard.isOpen && SafetyRule.CLOSED_SHARD_GETS_NO_BLIND_WRITE.isEnforced())
+                    || isOwnerBeyondLogEnd(shard)
+                    || !takeCredit(shard, piece)) {
                 response.addDeclinedShardIndexes(piece.getShardIndex());
                 continue;
             }
@@ -90,7 +95,7 @@ final class StreamAdmission {
      * committed, so either this leader has been replaced or the log was rolled back.
      */
     private boolean isOwnerBeyondLogEnd(StreamShard shard) {
-        return shard.ownerNextSlot > pipeline.getOpenSlot();
+        return shard.ownerNextSlot > pipeline.getOpenSlot() && SafetyRule.NO_ENTRY_BELOW_OWNER_POSITION.isEnforced();
     }
 
     private boolean takeCredit(StreamShard shard, BatchPiece piece) {
@@ -104,12 +109,17 @@ final class StreamAdmission {
         }
         overcommitRowCount += piece.getRowCount();
         overcommitBytes += piece.getExpandedBytes();
-        shard.addOvercommit(piece);
+        if (SafetyRule.OVERCOMMIT_FITS_IN_ROOM.isEnforced()) {
+            shard.addOvercommit(piece);
+        }
         return true;
     }
 
     /** All that the shards of silent owners have accepted must fit in this shard's room, and in one node's memory. */
     private boolean canOvercommit(StreamShard shard, BatchPiece piece) {
+        if (SafetyRule.OVERCOMMIT_FITS_IN_ROOM.isRemoved()) {
+            return true;
+        }
         return overcommitRowCount + piece.getRowCount()
                         <= Math.min(shard.room.getRowCount(), bound.maxBytes() / BOUND_BYTES_PER_OVERCOMMIT_ROW)
                 && overcommitBytes + piece.getExpandedBytes()
@@ -147,7 +157,9 @@ final class StreamAdmission {
                     && ShardLog.getAttachment(manifest.get())
                             == append.getEntries(0).getAttachment()
                     && removedShardCount == removedCountBeforeRead) {
-                if (manifest.get().getLog().getNextSlot() > 0 && !shards.containsKey(append.getShard())) {
+                if (manifest.get().getLog().getNextSlot() > 0
+                        && !shards.containsKey(append.getShard())
+                        && SafetyRule.STREAM_WITHOUT_FLUSHED_SHARD_IS_REFUSED.isEnforced()) {
                     term.confirmDamage(() -> result.completeExceptionally(createLostLogError(manifest.get())));
                 } else {
                     addOwnerEntries(append, result);
@@ -196,16 +208,18 @@ final class StreamAdmission {
             return;
         }
         for (LogEntry entry : append.getEntriesList()) {
-            if (shard != null && entry.getAttachment() < shard.attachment) {
+            if (shard != null
+                    && entry.getAttachment() < shard.attachment
+                    && SafetyRule.LATER_ATTACHMENT_FENCES_EARLIER_ONES.isEnforced()) {
                 refuseAppend(append, "it has a later attachment", result);
                 return;
             }
             long lastNumber = shard != null && entry.getAttachment() == shard.attachment ? shard.appendNumber : 0;
-            if (entry.getAppendNumber() > lastNumber + 1) {
+            if (entry.getAppendNumber() > lastNumber + 1 && SafetyRule.OWNER_ENTRIES_ARE_LOGGED_IN_ORDER.isEnforced()) {
                 refuseAppend(append, "an earlier entry is missing", result);
                 return;
             }
-            if (entry.getAppendNumber() > lastNumber) {
+            if (entry.getAppendNumber() > lastNumber || SafetyRule.OWNER_ENTRY_IS_LOGGED_ONCE.isRemoved()) {
                 shard = StreamShard.recordEntry(shards, append.getShard(), entry, pipeline.getOpenSlot());
                 shard.lastFetchNanos = term.loop.getNanoTime();
                 pipeline.addEntry(shard.id, entry);

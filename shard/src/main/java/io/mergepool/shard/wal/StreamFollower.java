@@ -5,6 +5,7 @@ import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Doubles;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.FetchPosition;
 import io.mergepool.protocol.LogFetch;
 import io.mergepool.protocol.LogRequest;
@@ -176,7 +177,8 @@ final class StreamFollower {
             if (response.containsSlotErrors(index)) {
                 shard.handleError(new MergepoolException(ErrorCode.CORRUPT_DATA, response.getSlotErrorsOrThrow(index)));
             } else if (endSlot == response.getCommittedEndSlot()) {
-                shard.confirmReads(fetch.reads());
+                shard.confirmReads(
+                        SafetyRule.READ_WAITS_FOR_LATER_FETCH.isEnforced() ? fetch.reads() : shard.listWaitingReads());
             } else if (sections.isEmpty()) {
                 // The leader is reading the store.
                 scheduleFullFetch();

@@ -2,6 +2,7 @@ package io.mergepool.shard.wal;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
@@ -137,7 +138,7 @@ final class StreamLeader {
         OptionalInt refusedBytes = parts == null || term.store.findRefusal().isEmpty()
                 ? OptionalInt.empty()
                 : parts.pipeline().findStalledSlotBytes(REFUSED_SLOT_TIMEOUT);
-        if (refusedBytes.isPresent()) {
+        if (refusedBytes.isPresent() && SafetyRule.REFUSED_SLOT_ENDS_TERM.isEnforced()) {
             // The next term fences the slot. A full store may still take the small slots that a drop or takeover needs.
             term.handleResult(
                     term.editRecord(record -> record.setRefusedSlotBytes(refusedBytes.getAsInt())),
@@ -185,6 +186,7 @@ final class StreamLeader {
         } else if (serving == null
                 || isResigning
                 || ((request.getFetch().getIsForRead() || request.getFetch().getIsForStatus())
+                        && SafetyRule.LEADER_CONFIRMS_READS_UNDER_LEASE.isEnforced()
                         && !lease.confirmRead(call.earlierRenewalCount()))) {
             waitingCalls.add(call);
         } else if (request.hasDirectAppend()) {

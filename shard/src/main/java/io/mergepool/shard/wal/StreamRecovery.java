@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.primitives.Longs;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.LogSection;
 import io.mergepool.protocol.LogSegment;
 import io.mergepool.protocol.LogSlot;
@@ -73,6 +74,8 @@ final class StreamRecovery {
             }
             objects.stream()
                     .filter(object -> object.sizeBytes() > FENCE.length && stream.containsObjectKey(object.key()))
+                    .filter(object -> SafetyRule.SLOT_COUNTS_IF_EITHER_OBJECT_ARRIVED.isEnforced()
+                            || object.key().contains("/slots/"))
                     .forEach(object -> {
                         listedKeys.add(object.key());
                         sizesBySlot.merge(BucketLayout.parseSlot(object.key()), object.sizeBytes(), Math::max);
@@ -80,7 +83,7 @@ final class StreamRecovery {
             long emptySlot = findEmptySlot(Longs.max(
                     record.getStartSlot(),
                     record.getSegmentsList().getLast().getFirstSlot(),
-                    record.getCommittedEndSlot()));
+                    SafetyRule.STREAM_RECORD_PROVES_GAP_COMMITTED.isEnforced() ? record.getCommittedEndSlot() : 0));
             return skipCommittedSlots(emptySlot).thenCompose(this::fenceFirstEmptySlot);
         });
     }
@@ -102,16 +105,24 @@ final class StreamRecovery {
         long firstInFlightSlot = lastSlot + 1 - term.configuration.maxInFlightSlotCount();
         return term.slots
                 .readSlot(lastSlot)
-                .thenApply(content -> Longs.max(emptySlot, firstInFlightSlot, content.getCommittedEndSlot()));
+                .thenApply(content -> Longs.max(
+                        emptySlot,
+                        SafetyRule.IN_FLIGHT_LIMIT_PROVES_GAP_COMMITTED.isEnforced() ? firstInFlightSlot : 0,
+                        SafetyRule.LATER_SLOT_PROVES_GAP_COMMITTED.isEnforced() ? content.getCommittedEndSlot() : 0));
     }
 
     /** A slot is part of the log if either of its objects has arrived, because the other one may have been lost. */
     private CompletableFuture<Long> fenceFirstEmptySlot(long startSlot) {
         long slot = findEmptySlot(startSlot);
+        if (SafetyRule.NEW_LEADER_FENCES_LOG.isRemoved()) {
+            return CompletableFuture.completedFuture(slot);
+        }
         List<CompletableFuture<Boolean>> fences = stream.getObjectKeys(slot).stream()
+                .filter(key -> SafetyRule.SLOT_COUNTS_IF_EITHER_OBJECT_ARRIVED.isEnforced() || key.contains("/slots/"))
                 .map(key -> term.store
                         .writeConditionally(key, FENCE, null)
-                        .thenApply(result -> isFence(key, result.current())))
+                        .thenApply(result ->
+                                isFence(key, result.current()) || SafetyRule.SLOT_BEFORE_FENCE_IS_READ.isRemoved()))
                 .toList();
         return HostContext.combineFutures(fences)
                 .thenCompose(_ -> fences.stream().allMatch(CompletableFuture::join)
@@ -186,7 +197,7 @@ final class StreamRecovery {
                 slot.getCheckpoint()
                         .getShardsList()
                         .forEach(state -> shards.put(state.getShard(), new StreamShard(state)));
-            } else {
+            } else if (SafetyRule.NEW_LEADER_REPLAYS_AFTER_CHECKPOINT.isEnforced()) {
                 for (LogSection section : slot.getSectionsList()) {
                     section.getEntriesList()
                             .forEach(entry ->

@@ -1,5 +1,6 @@
 package io.mergepool.shard.wal;
 
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.BatchPiece;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.LogVolume;
@@ -90,7 +91,9 @@ final class StreamShard {
 
     void restoreCredit(ShardCredit credit) {
         room = credit.getRoom();
-        overcommitRowCount = credit.getOvercommit().getRowCount();
+        overcommitRowCount = SafetyRule.NEW_LEADER_RESTORES_OVERCOMMIT.isEnforced()
+                ? credit.getOvercommit().getRowCount()
+                : 0;
         overcommitBytes = credit.getOvercommit().getExpandedBytes();
     }
 

@@ -1,5 +1,6 @@
 package io.mergepool.shard.wal;
 
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StreamRecord;
 import io.mergepool.store.ObjectStore.ObjectSummary;
@@ -96,7 +97,9 @@ final class StreamTrimmer {
             }
             return setCommittedEndSlot(record).setStartSlot(startSlot);
         });
-        return edit.thenCompose(_ -> term.store.delete(keys));
+        return SafetyRule.START_SLOT_IS_STORED_BEFORE_TRIMMING.isEnforced()
+                ? edit.thenCompose(_ -> term.store.delete(keys))
+                : term.store.delete(keys).thenCompose(_ -> edit);
     }
 
     /** Deletes what earlier leaders wrote beyond their fences, and what delayed requests created again. */
@@ -110,7 +113,8 @@ final class StreamTrimmer {
         return StoredStream.listObjects(term.store, stream.prefix())
                 .thenCompose(objects -> term.store.delete(objects.stream()
                         // Without its fence, a paused leader could acknowledge writes again.
-                        .filter(object -> object.sizeBytes() != StreamRecovery.FENCE.length)
+                        .filter(object -> object.sizeBytes() != StreamRecovery.FENCE.length
+                                || SafetyRule.FENCES_ARE_NEVER_DELETED.isRemoved())
                         .map(ObjectSummary::key)
                         .filter(key -> StoredStream.parseTerm(key) <= term.number && !stream.containsObjectKey(key))
                         .toList()));

@@ -2,6 +2,7 @@ package io.mergepool.shard.write;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.ledger.RequestLedger;
@@ -65,13 +66,15 @@ final class DuplicateFilter {
                 });
                 return false;
             }
-            if (ledger.findOutcome(lookup) != null) {
+            if (ledger.findOutcome(lookup) != null && SafetyRule.OWNER_DROPS_BATCH_LOGGED_TWICE.isEnforced()) {
                 context.metrics.duplicateWrites.increment();
                 shard.getBacklog().removeUnflushedRows(entry.getRowCount(), entry.getExpandedBytes());
                 return true;
             }
             ledger.recordRequest(entry.getProducer());
-        } else if (entry.hasProducer() && !shard.getLog().isOwnEntry(entry)) {
+        } else if (entry.hasProducer()
+                && !shard.getLog().isOwnEntry(entry)
+                && SafetyRule.TAKEOVER_RECOVERS_REQUEST_IDS.isEnforced()) {
             ledger.recordRequest(entry.getProducer());
             context.skippedKeys.restoreKeys(shard.getManifest(), entry);
         }

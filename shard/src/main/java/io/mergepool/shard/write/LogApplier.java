@@ -1,6 +1,7 @@
 package io.mergepool.shard.write;
 
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.LogVolume;
 import io.mergepool.shard.HostContext;
@@ -85,10 +86,12 @@ public final class LogApplier implements ShardLog.Subscriber {
     public long findOldestUnflushedSlot() {
         collectCommits();
         Delivery oldest = uncollectedDeliveries.isEmpty() ? uncheckedDeliveries.peek() : uncollectedDeliveries.peek();
+        long discardedSlot =
+                SafetyRule.DISCARDED_BATCHES_COUNT_AS_UNFLUSHED.isEnforced() ? firstDiscardedSlot : Long.MAX_VALUE;
         return shard.getFlusher()
                 .findOldestPosition()
                 .map(LogPosition::firstSlot)
-                .orElse(oldest == null ? firstDiscardedSlot : oldest.position.firstSlot());
+                .orElse(oldest == null ? discardedSlot : oldest.position.firstSlot());
     }
 
     @Override

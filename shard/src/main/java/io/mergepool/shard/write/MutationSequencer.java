@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
@@ -228,7 +229,7 @@ public final class MutationSequencer {
             completion.completeExceptionally(error);
             return;
         }
-        if (outcome != null && outcome.isComplete()) {
+        if (outcome != null && outcome.isComplete() && SafetyRule.OWNER_APPLIES_REQUEST_ONCE.isEnforced()) {
             context.metrics.duplicateWrites.increment();
             HostContext.forwardOutcome(
                     writer.completeAfterWrites(outcome.withSkippedKeys(context.skippedKeys.getKeys(
@@ -288,7 +289,9 @@ public final class MutationSequencer {
         if (isAdmitted) {
             activeStatements.forEach((statement, writes) -> {
                 statement.hasLaterPart |= isLaterPart(statement, write.producer());
-                writes.addWrite(write);
+                if (SafetyRule.STATEMENT_CHANGES_ONLY_LATEST_ROWS.isEnforced()) {
+                    writes.addWrite(write);
+                }
             });
         }
         return isAdmitted;
@@ -339,7 +342,9 @@ public final class MutationSequencer {
                     exclusiveRequest = statement;
                     writer.runAfterWrites(() -> evaluateStatement(statement, scanEnd));
                 } else {
-                    writer.getWritesInFlight().forEach(writes::addWrite);
+                    if (SafetyRule.STATEMENT_COUNTS_WRITES_IN_FLIGHT.isEnforced()) {
+                        writer.getWritesInFlight().forEach(writes::addWrite);
+                    }
                     evaluateStatement(statement, scanEnd);
                 }
             }
@@ -389,7 +394,9 @@ public final class MutationSequencer {
         long partBytes = context.configuration.requests().mutationPartBytes();
         statement.memory.setBytes(0);
         if (statement.hasPartPermit) {
-            ByteString startKey = statement.progress == null ? ByteString.EMPTY : statement.progress.resumeKey();
+            ByteString startKey = statement.progress == null || SafetyRule.STATEMENT_RESUMES_AFTER_LAST_PART.isRemoved()
+                    ? ByteString.EMPTY
+                    : statement.progress.resumeKey();
             return Optional.of(evaluator.computePart(shard.acquireSnapshot(), startKey, partBytes, statement.memory));
         }
         return Optional.ofNullable(evaluator.tryComputeChanges(

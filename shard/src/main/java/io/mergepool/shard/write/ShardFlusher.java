@@ -2,6 +2,7 @@ package io.mergepool.shard.write;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.DeltaFile;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.LedgerState;
@@ -270,7 +271,10 @@ public final class ShardFlusher {
         shard.getManifestWriter()
                 .editManifest(
                         manifest -> StoredManifest.setNextSlot(
-                                TombstoneRetention.recordFlush(LedgerStates.setLedger(addFile.apply(manifest), ledger)),
+                                TombstoneRetention.recordFlush(
+                                        SafetyRule.FLUSH_STORES_REQUEST_IDS.isEnforced()
+                                                ? LedgerStates.setLedger(addFile.apply(manifest), ledger)
+                                                : addFile.apply(manifest)),
                                 flushingCommits.getLast().position().endSlot()),
                         () -> {
                             shard.getCollector()

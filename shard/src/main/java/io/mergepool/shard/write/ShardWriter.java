@@ -4,6 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcServers;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.ProducerState;
@@ -79,7 +80,9 @@ public final class ShardWriter {
 
     /** Completes with {@code value} once every request that the ledger has now is visible. */
     public <T> CompletableFuture<T> completeAfterWrites(T value) {
-        return lastCompletion.thenCombine(shard.getApplier().getPublication(), (_, _) -> value);
+        return SafetyRule.REPEAT_AT_OWNER_WAITS_FOR_ORIGINAL.isEnforced()
+                ? lastCompletion.thenCombine(shard.getApplier().getPublication(), (_, _) -> value)
+                : CompletableFuture.completedFuture(value);
     }
 
     /** Fails {@code completion}, and returns true, if a write would now be refused. */

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.EncodedFile;
 import io.mergepool.format.encoding.Bytes;
 import io.mergepool.protocol.FileMetadata;
@@ -83,7 +84,11 @@ public final class VisibilityCheckpoints {
                 byte[] bytes = Zstd.decompress(bitmap.toByteArray(), file.visibleBits.length * Long.BYTES);
                 file.restoreVisibleBits(
                         ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer());
-                coveredSequences.put(file, checkpoint.getSequence());
+                coveredSequences.put(
+                        file,
+                        SafetyRule.STORED_BITMAP_COVERS_ONLY_ITS_SEQUENCE.isEnforced()
+                                ? checkpoint.getSequence()
+                                : Long.MAX_VALUE);
             }
         }
         return coveredSequences;
