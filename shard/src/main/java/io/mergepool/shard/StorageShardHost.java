@@ -2,6 +2,7 @@ package io.mergepool.shard;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.TableSchema;
 import io.mergepool.protocol.AttemptGrant;
 import io.mergepool.protocol.BeginAttemptRequest;
@@ -353,8 +354,10 @@ public final class StorageShardHost implements ShardHost {
         ProducerState request = requestId == null ? null : LedgerStates.createRequest(requestId);
         return submitTask(result -> {
             OwnedShard owned = shards.getServingShard(shard);
-            if (mutation.getScanRequest().getColumnIndexesCount()
-                    != owned.getSchema().columns().size()) {
+            int missingColumnCount = owned.getSchema().columns().size()
+                    - mutation.getScanRequest().getColumnIndexesCount();
+            if (missingColumnCount < 0
+                    || (missingColumnCount > 0 && SafetyRule.STATEMENT_COPIES_EVERY_COLUMN.isEnforced())) {
                 // The shard has gained a column, which the mutation would clear. The caller builds it again.
                 throw context.createNotOwnerError(shard);
             }
@@ -376,8 +379,11 @@ public final class StorageShardHost implements ShardHost {
 
     @Override
     public CompletableFuture<Void> dropPartitions(ShardId shard, PartitionRange range, RequestId requestId) {
-        return callAfterAcknowledgedWrites(
-                shard, () -> shards.dropPartitions(shard, range, LedgerStates.createRequest(requestId)));
+        Supplier<CompletableFuture<Void>> drop =
+                () -> shards.dropPartitions(shard, range, LedgerStates.createRequest(requestId));
+        return SafetyRule.PARTITION_DROP_COVERS_ACKNOWLEDGED_WRITES.isEnforced()
+                ? callAfterAcknowledgedWrites(shard, drop)
+                : callAsync(drop);
     }
 
     @Override
@@ -395,7 +401,9 @@ public final class StorageShardHost implements ShardHost {
     public ShardSnapshot acquireSnapshot(ShardId shard) {
         ShardSnapshot snapshot = shards.getServingShard(shard).acquireSnapshot();
         try {
-            shards.lease.checkValid();
+            if (SafetyRule.READ_CHECKS_LEASE.isEnforced()) {
+                shards.lease.checkValid();
+            }
         } catch (MergepoolException error) {
             snapshot.close();
             throw error;

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.EventLoop;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.protocol.NodeLeaseState;
 import io.mergepool.store.LeaseObserver.Observation;
@@ -183,7 +184,8 @@ public final class Lease {
     private void contendForLease(Optional<Observation> observation) {
         if (observation.isEmpty()) {
             writeRecord(null);
-        } else if (observation.get().lease().getHolderId().equals(record.getHolderId())) {
+        } else if (observation.get().lease().getHolderId().equals(record.getHolderId())
+                && SafetyRule.REVOKED_LEASE_IS_NEVER_RETAKEN.isEnforced()) {
             // The first write landed and was revoked before its outcome was known. Revocation is final.
             loseLease();
         } else if (observation.get().isAbandoned()
@@ -215,14 +217,21 @@ public final class Lease {
         hasUnsentTiming = false;
         Duration timeout = computeTimeout();
         Renewal previous = lastRenewal;
-        if (previous != null && timeout.compareTo(previous.timeout()) < 0) {
+        if (previous != null
+                && timeout.compareTo(previous.timeout()) < 0
+                && SafetyRule.SHORTER_TIMEOUT_APPLIES_WHEN_SENT.isEnforced()) {
             // Observers apply the shorter timeout as soon as the write lands, whenever its response arrives.
             lastRenewal = new Renewal(previous.sendTime(), timeout);
         }
         // The observers' margin covers different clock rates only over the configured timeout.
-        Duration extraMargin = timeout.minus(configuration.timeout()).dividedBy(EXTENSION_PER_MARGIN);
+        Duration extraMargin = SafetyRule.LEASE_MARGIN_GROWS_WITH_TIMEOUT.isEnforced()
+                ? timeout.minus(configuration.timeout()).dividedBy(EXTENSION_PER_MARGIN)
+                : Duration.ZERO;
+        Duration storedTimeout = SafetyRule.LEASE_STORES_EXTENDED_TIMEOUT.isEnforced()
+                ? timeout.plus(extraMargin)
+                : configuration.timeout();
         LeaseRecord written = record.setVersion(record.getVersion() + 1)
-                .setTimeoutMillis(timeout.plus(extraMargin).toMillis())
+                .setTimeoutMillis(storedTimeout.toMillis())
                 .build();
         List<CompletableFuture<Void>> updates = takeUnsentUpdates();
 
@@ -258,7 +267,9 @@ public final class Lease {
             renewLease();
         } else {
             SendTime sendTime = renewal.sendTime();
-            lastRenewal = renewal;
+            lastRenewal = SafetyRule.LEASE_COUNTS_FROM_SEND_TIME.isEnforced()
+                    ? renewal
+                    : new Renewal(SendTime.readClocks(loop), renewal.timeout());
             recordLatency(sendTime.nanos());
             Duration delay = configuration.renewalInterval().minusNanos(loop.getNanoTime() - sendTime.nanos());
             boolean hasUnsentChange = !unsentUpdates.isEmpty() || hasUnsentTiming;

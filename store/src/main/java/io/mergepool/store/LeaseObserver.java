@@ -1,6 +1,7 @@
 package io.mergepool.store;
 
 import io.mergepool.common.EventLoop;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.store.ObjectStore.StoredObject;
 import java.time.Duration;
@@ -71,7 +72,9 @@ public final class LeaseObserver {
         Duration timeout = lease.getTimeoutMillis() > 0
                 ? Duration.ofMillis(lease.getTimeoutMillis())
                 : configuration.silenceTimeout();
-        boolean isExpired = elapsed.compareTo(timeout) >= 0;
+        boolean isExpired =
+                elapsed.compareTo(SafetyRule.REVOCATION_WAITS_FOR_TIMEOUT.isEnforced() ? timeout : timeout.dividedBy(3))
+                        >= 0;
         latest = new Observation(
                 lease,
                 object.etag(),

@@ -4,6 +4,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.EventLoop;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.store.ObjectStore.ObjectAttributes;
 import io.mergepool.store.ObjectStore.ObjectSummary;
 import io.mergepool.store.ObjectStore.StoredObject;
@@ -218,8 +219,13 @@ public final class RetryingStore implements AutoCloseable {
                     // A body that is only read back may be that of any earlier attempt.
                     return sendPut(key, body, expectedEtag, TransferClass.CONTROL)
                             .thenCompose(etag -> resolveOutcome(key, body, expectedEtag, etag)
-                                    .thenApply(result ->
-                                            new LeaseWrite(result, etag.isPresent() ? sendTime : firstSendTime)));
+                                    .thenApply(result -> new LeaseWrite(
+                                            result,
+                                            etag.isPresent()
+                                                            || SafetyRule.READ_BACK_RENEWAL_COUNTS_FROM_FIRST_ATTEMPT
+                                                                    .isRemoved()
+                                                    ? sendTime
+                                                    : firstSendTime)));
                 })
                 .setHedging(writeHedging, body.length)
                 .setUrgent(true)
@@ -249,12 +255,16 @@ public final class RetryingStore implements AutoCloseable {
 
     private static WriteResult classifyReadBack(
             String key, byte[] body, @Nullable String expectedEtag, Optional<StoredObject> current) {
-        if (current.map(StoredObject::etag).equals(Optional.ofNullable(expectedEtag))) {
+        if (current.map(StoredObject::etag).equals(Optional.ofNullable(expectedEtag))
+                && SafetyRule.WRITE_THAT_IS_NOT_FOUND_IS_REPEATED.isEnforced()) {
             throw new MergepoolException(
                     ErrorCode.UNAVAILABLE, "Object " + key + " is unchanged, so the write may still land");
         }
         return new WriteResult(
-                current.isPresent() && Arrays.equals(current.get().body(), body), current);
+                current.isPresent()
+                        && Arrays.equals(current.get().body(), body)
+                        && SafetyRule.FAILED_CONDITION_MAY_HIDE_OWN_WRITE.isEnforced(),
+                current);
     }
 
     /** Stops repeating requests. Those already sent may still land. Thread-safe. */

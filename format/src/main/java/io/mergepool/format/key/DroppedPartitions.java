@@ -7,6 +7,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
 import com.google.protobuf.ByteString;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.key.PartitionRanges.Overlap;
 import io.mergepool.format.vector.ColumnVector;
@@ -90,7 +91,8 @@ public final class DroppedPartitions {
 
     private boolean containsValue(ByteString value, long sequence) {
         Long maxSequence = maxSequences.get(new EncodedValue(value));
-        return maxSequence != null && sequence <= maxSequence;
+        return maxSequence != null
+                && (sequence <= maxSequence || SafetyRule.PARTITION_TOMBSTONE_SPARES_LATER_ROWS.isRemoved());
     }
 
     /** For an instance of one file; see {@link PartitionRanges#computeOverlap}. */

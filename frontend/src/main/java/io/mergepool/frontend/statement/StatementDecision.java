@@ -2,6 +2,7 @@ package io.mergepool.frontend.statement;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.frontend.statement.StatementStore.StoredRecord;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.StatementRecord;
@@ -44,7 +45,7 @@ final class StatementDecision {
             StatementStore store, String tenantName, @Nullable RequestId requestId, OptionalLong attemptNumber) {
         this.store = store;
         this.tenantName = tenantName;
-        this.requestId = requestId;
+        this.requestId = SafetyRule.ATTEMPTS_APPLY_ONE_EVALUATION.isEnforced() ? requestId : null;
         this.attemptNumber = attemptNumber;
         this.read = this.requestId == null ? null : store.startRead(store.getRecordKey(tenantName, this.requestId));
     }
@@ -57,6 +58,8 @@ final class StatementDecision {
             read = null;
             isReplaceable = stored != null
                     && (store.isExpired(stored.record())
+                            || (stored.record().hasCompletedRowCount()
+                                    && SafetyRule.REPEAT_SPARES_NEW_TABLE_OF_SAME_NAME.isRemoved())
                             || (stored.record().hasAbort() && !isCoveredByFailure(stored.record())));
         }
         return stored == null || isReplaceable ? null : stored.record();
@@ -94,7 +97,12 @@ final class StatementDecision {
         StatementRecord previous = stored == null ? null : stored.record();
         return previous == null
                 ? offset
-                : Math.max(offset, previous.getFingerprintOffset() + (previous.hasAbort() ? 0 : EVALUATION_OFFSET));
+                : Math.max(
+                        offset,
+                        previous.getFingerprintOffset()
+                                + (previous.hasAbort() || SafetyRule.REPEAT_SPARES_NEW_TABLE_OF_SAME_NAME.isRemoved()
+                                        ? 0
+                                        : EVALUATION_OFFSET));
     }
 
     /** Returns {@code proposal} or the record that another attempt committed first. Throws the error of an abort. */
@@ -172,6 +180,6 @@ final class StatementDecision {
         }
         stored = store.replaceRecord(store.getRecordKey(tenantName, requestId), stored, record);
         isReplaceable = false;
-        return stored.record();
+        return SafetyRule.LOSING_ATTEMPT_ADOPTS_STORED_RECORD.isEnforced() ? stored.record() : record;
     }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.StatementRecord;
 import io.mergepool.query.Session;
@@ -141,7 +142,9 @@ public final class UpdateExecution {
      */
     private void prepareCommit(StatementRecord.Builder proposal) {
         try {
-            writeBatchNumber(proposal.build());
+            if (SafetyRule.BATCH_NUMBER_IS_STORED_BEFORE_RECORD.isEnforced()) {
+                writeBatchNumber(proposal.build());
+            }
             if (decision.mayBeAborted()) {
                 cancellationReader.get().join();
             }

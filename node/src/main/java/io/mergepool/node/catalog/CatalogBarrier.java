@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.mergepool.common.Backoff;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.node.routing.Peers;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.CatalogTenant;
@@ -58,7 +59,9 @@ public final class CatalogBarrier {
             Duration timeout = CALL_TIMEOUTS.computeLimit(roundIndex);
             List<NodeMember> nodes = Futures.awaitResult(host.refreshLiveNodes(), "read the leases").stream()
                     .filter(node -> !confirmedNodeIds.contains(node.nodeId())
-                            && node.confirmedCatalogVersion() < leaseVersion.get())
+                            && node.confirmedCatalogVersion() < leaseVersion.get()
+                            && (SafetyRule.ROUND_WAITS_FOR_LEASE_OF_SILENT_NODE.isEnforced()
+                                    || leaseVersion.get() == Long.MAX_VALUE))
                     .toList();
             List<Boolean> confirmations = Futures.collectResults(nodes.stream()
                             .map(node -> requestConfirmation(node, scope, timeout))
@@ -111,8 +114,12 @@ public final class CatalogBarrier {
         snapshot.getMessage().getTenantsList().forEach(this::cancelQueriesIfDeleting);
         long version = snapshot.getMessage().getVersion();
         var _ = operations
-                .awaitOutdatedOperations(_ -> true, snapshot)
-                .thenRun(() -> host.confirmCatalogVersion(version));
+                .awaitOutdatedOperations(
+                        _ -> SafetyRule.LEASE_CONFIRMS_CATALOG_AFTER_OUTDATED_CHANGES.isEnforced(), snapshot)
+                .thenRun(
+                        SafetyRule.LEASE_CONFIRMS_EACH_CATALOG.isEnforced()
+                                ? () -> host.confirmCatalogVersion(version)
+                                : () -> {});
     }
 
     private void cancelQueriesIfDeleting(CatalogTenant tenant) {

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.common.Secrets;
 import io.mergepool.format.Column;
 import io.mergepool.format.TableSchema;
@@ -75,7 +76,8 @@ public final class CatalogSnapshot {
                         reservation -> reservation.getKey() != columnIndex
                                 && Identifiers.isSameName(reservation.getValue().getName(), name));
                 if (ColumnNames.findColumn(columns, name) >= 0
-                        || matches.values().stream().anyMatch(isEffective)) {
+                        || (matches.values().stream().anyMatch(isEffective)
+                                && SafetyRule.COLUMN_NAME_WAITS_FOR_OTHER_USES.isEnforced())) {
                     return Optional.of(
                             StaleNameException.createError("Column %s of table %s was replaced by another of that name"
                                     .formatted(name, definition.name())));

@@ -1,6 +1,7 @@
 package io.mergepool.node.catalog;
 
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.CatalogVersion;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.store.ObjectStore.StoredObject;
@@ -50,7 +51,7 @@ final class CatalogVersionRecord {
 
     /** Completes once the record has had at least {@code version}, which must be that of a stored catalog. */
     CompletableFuture<Void> raiseVersion(long version) {
-        if (recordedVersion >= version) {
+        if (recordedVersion >= version || SafetyRule.CATALOG_VERSION_IS_RECORDED_BEFORE_USE.isRemoved()) {
             return CompletableFuture.completedFuture(null);
         }
         return store.writeConditionally(key, encodeVersion(version), etag)
@@ -66,7 +67,7 @@ final class CatalogVersionRecord {
     private long acceptObject(Optional<StoredObject> object) {
         etag = object.map(StoredObject::etag).orElse(null);
         recordedVersion = object.map(this::decodeVersion).orElse(0L);
-        return recordedVersion;
+        return SafetyRule.ROLLED_BACK_CATALOG_IS_REFUSED.isEnforced() ? recordedVersion : 0;
     }
 
     private long decodeVersion(StoredObject object) {

@@ -2,6 +2,7 @@ package io.mergepool.node.catalog;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.CatalogTenant;
 import io.mergepool.protocol.GroupCatalog;
 import java.util.List;
@@ -30,7 +31,8 @@ public record DefinitionRequest(TenantCredential caller, long definitionId, List
                     ErrorCode.INVALID_ARGUMENT,
                     "The catalog refused an earlier attempt of the statement, which changed nothing. Send it again");
         }
-        if (LatestIds.mayHaveEvictedNewId(initialFenceIds, fenceIds, RETAINED_FENCE_COUNT)) {
+        if (LatestIds.mayHaveEvictedNewId(initialFenceIds, fenceIds, RETAINED_FENCE_COUNT)
+                && SafetyRule.DEFINITION_WITH_EVICTED_FENCE_IS_REFUSED.isEnforced()) {
             // A fence of this definition may have been added and evicted during the call. A repeat reads the record
             // again.
             throw new MergepoolException(

@@ -4,10 +4,10 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.node.routing.ShardOwner;
 import io.mergepool.node.rpc.ShardErrors;
 import io.mergepool.protocol.BatchPiece;
-import io.mergepool.protocol.ColumnNameReservation;
 import io.mergepool.protocol.DirectAppend;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
@@ -37,7 +37,12 @@ public record RenameFence(ShardOwner owner, Catalog catalog, RunningOperations o
             return snapshot.findTable(tableId)
                     .flatMap(table -> Identifiers.isSameName(table.entry().getName(), tableName)
                                     || Identifiers.isSameName(table.entry().getPreviousName(), tableName)
-                            ? table.findReplacedColumn(columnNames, ColumnNameReservation::getIsFenced)
+                                    || (table.entry().hasPendingRenameId()
+                                            && SafetyRule.PREVIOUS_TABLE_NAME_ENDS_WITH_FIRST_ROUND.isRemoved())
+                            ? table.findReplacedColumn(
+                                            columnNames,
+                                            reservation -> reservation.getIsFenced()
+                                                    && SafetyRule.OWNER_REFUSES_FENCED_COLUMN_NAME.isEnforced())
                                     .or(() -> table.findRequestFence(requestHash))
                                     .or(() -> isMutation ? table.findLostColumnName(columnNames) : Optional.empty())
                             : Optional.of(StaleNameException.createRenamedError(tableName)));
@@ -76,7 +81,7 @@ public record RenameFence(ShardOwner owner, Catalog catalog, RunningOperations o
                 new Change(
                         append.getTableId(),
                         append.getTableName(),
-                        append.getColumnNamesList(),
+                        SafetyRule.LEADER_CHECKS_COLUMN_NAMES.isEnforced() ? append.getColumnNamesList() : List.of(),
                         append.getProducer().getRequestHash(),
                         false),
                 () -> leader.apply(request),

@@ -5,6 +5,7 @@ import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.Column;
 import io.mergepool.format.TableSchema;
 import io.mergepool.protocol.CatalogTable;
@@ -87,7 +88,7 @@ final class TableAlterations {
                 || !altered.getColumnNames(columnIndex).equals(alteration.getNewName())) {
             return;
         }
-        if (isFenced) {
+        if (isFenced && SafetyRule.FENCED_RESERVATION_REMOVES_COMPETITORS.isEnforced()) {
             removeCompetingRenames(entry, alteration.getNewName(), columnIndex);
         }
         if (!previous.getName().equals(alteration.getNewName()) || (isFenced && !previous.getIsFenced())) {
@@ -127,7 +128,9 @@ final class TableAlterations {
             CatalogSnapshot catalog, CatalogTable.Builder entry, TableAlteration alteration, long confirmedVersion) {
         if (alteration.hasAddedColumn() || alteration.hasRenamedColumnIndex()) {
             CatalogTable.Builder expected = entry.clone();
-            reserveName(catalog, expected, alteration, true);
+            if (SafetyRule.COLUMN_NAME_REQUIRES_FENCED_RESERVATION.isEnforced()) {
+                reserveName(catalog, expected, alteration, true);
+            }
             ColumnNameReservation reservation =
                     entry.getColumnNameReservationsMap().get(getNamedColumnIndex(entry, alteration));
             boolean isUnconfirmed = reservation != null

@@ -5,6 +5,7 @@ import io.grpc.Context;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.TableSchema;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryReservation;
@@ -210,7 +211,8 @@ public final class Tables {
         return snapshot.getMessage().getTablesList().stream()
                 .filter(entry -> entry.hasPendingRenameId()
                         && entry.getTenantName().equals(tenantName)
-                        && Identifiers.isSameName(entry.getPreviousName(), previousName));
+                        && Identifiers.isSameName(entry.getPreviousName(), previousName)
+                        && SafetyRule.DEFINITION_WAITS_FOR_PENDING_RENAME.isEnforced());
     }
 
     /** Blocks until no node runs or starts the request with {@code requestHash} on {@code table}, under any name. */

@@ -4,6 +4,7 @@ import com.google.common.collect.Collections2;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.Column;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
@@ -312,7 +313,9 @@ public final class GroupWarehouse implements Warehouse {
             return CompletableFuture.completedFuture(outcomes);
         }
         // Otherwise another attempt would continue if the lost name returned.
-        tables.fenceRequest(table, hashRequest(requestId));
+        if (SafetyRule.REQUEST_IS_FENCED_BEFORE_PARTIAL_OUTCOME.isEnforced()) {
+            tables.fenceRequest(table, hashRequest(requestId));
+        }
         return readOutcomes(table, shardIndexes, requestId);
     }
 

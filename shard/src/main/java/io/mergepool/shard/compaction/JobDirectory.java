@@ -2,6 +2,7 @@ package io.mergepool.shard.compaction;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.AttemptGrant;
 import io.mergepool.protocol.AttemptToken;
 import io.mergepool.protocol.BeginAttemptRequest;
@@ -108,14 +109,18 @@ public final class JobDirectory {
     }
 
     public AttemptGrant beginAttempt(BeginAttemptRequest request) {
-        lease.checkValid();
+        if (SafetyRule.ATTEMPTS_REQUIRE_NODE_LEASE.isEnforced()) {
+            lease.checkValid();
+        }
         return syntheticJobs.hasJob(request.getJobId())
                 ? syntheticJobs.beginAttempt(request)
                 : getOwner(request.getJobId(), ErrorCode.FENCED).beginAttempt(request);
     }
 
     public RenewAttemptResponse renewAttempt(RenewAttemptRequest request) {
-        lease.checkValid();
+        if (SafetyRule.ATTEMPTS_REQUIRE_NODE_LEASE.isEnforced()) {
+            lease.checkValid();
+        }
         String jobId = request.getToken().getJobId();
         return syntheticJobs.hasJob(jobId)
                 ? syntheticJobs.renewAttempt(request)
@@ -133,7 +138,8 @@ public final class JobDirectory {
                 return response;
             });
             answers.put(token, answer);
-            if (answers.size() > MAX_REMEMBERED_REPORT_COUNT) {
+            if (answers.size() > MAX_REMEMBERED_REPORT_COUNT
+                    || SafetyRule.REPEATED_REPORT_GETS_SAME_ANSWER.isRemoved()) {
                 answers.pollFirstEntry();
             }
         }

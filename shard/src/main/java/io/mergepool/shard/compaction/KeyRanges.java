@@ -3,6 +3,7 @@ package io.mergepool.shard.compaction;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
 import java.util.ArrayList;
@@ -160,6 +161,7 @@ public final class KeyRanges {
         ByteString maxKey = Collections.max(Lists.transform(inputs, FileMetadata::getMaxKey), KEY_ORDER);
         return liveFiles.stream()
                 .filter(file -> !inputNames.contains(file.getName())
+                        && SafetyRule.TOMBSTONE_OUTLIVES_OLDER_FILES.isEnforced()
                         && (hasDeltaInput
                                 || file.getKind() == FileKind.DELTA
                                 || (KEY_ORDER.compare(file.getMinKey(), maxKey) <= 0

@@ -1,5 +1,6 @@
 package io.mergepool.shard.compaction;
 
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.AttemptToken;
 import io.mergepool.protocol.Checkpoint;
 import io.mergepool.protocol.FileKind;
@@ -56,7 +57,10 @@ public final class MergeJob {
             }
             long outputRowCount = KeyRanges.sumRows(checkpoint.getOutputsList());
             if (checkpoint.getInputRowCount()
-                    != outputRowCount + checkpoint.getSupersededRowCount() + checkpoint.getDroppedTombstoneCount()) {
+                            != outputRowCount
+                                    + checkpoint.getSupersededRowCount()
+                                    + checkpoint.getDroppedTombstoneCount()
+                    && SafetyRule.MERGE_ROW_COUNTS_ADD_UP.isEnforced()) {
                 return Optional.of("%d input rows are not %d output rows + %d superseded rows + %d dropped tombstones"
                         .formatted(
                                 checkpoint.getInputRowCount(),

@@ -1,5 +1,6 @@
 package io.mergepool.shard.compaction;
 
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.DeltaFile;
 import io.mergepool.protocol.Checkpoint;
 import io.mergepool.protocol.FileKind;
@@ -224,6 +225,11 @@ public final class MergePlanner {
             fullTargetSequence = 0;
         }
         Set<String> busyNames = jobs.getJobFileNames();
+        if (SafetyRule.JOBS_INSTALL_DISJOINT_LIVE_INPUTS.isRemoved()) {
+            jobs.getJobs().stream()
+                    .filter(job -> job.runningAttempt != null)
+                    .forEach(job -> busyNames.removeAll(KeyRanges.getNames(job.inputs)));
+        }
         busyNames.addAll(shard.getFlusher().getReplacedFileNames());
         Set<String> freeDeltaNames = KeyRanges.getNames(KeyRanges.selectFiles(files, FileKind.DELTA));
         freeDeltaNames.removeAll(busyNames);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.Checkpoint;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.JobStatus;
@@ -63,7 +64,7 @@ final class ResultInstaller {
             if (!jobs.hasJob(job)) {
                 return JobDirectory.rejectReport("the shard has left this node");
             }
-            if (problem.isPresent()) {
+            if (problem.isPresent() && SafetyRule.OUTPUTS_EXIST_WITH_THEIR_CHECKSUMS.isEnforced()) {
                 jobs.discardResult(job, problem.get());
                 return JobDirectory.rejectReport(problem.get());
             }
@@ -75,7 +76,8 @@ final class ResultInstaller {
     /** Until the swap, other edits only add newer rows or rewrite other files, so this check stays true. */
     private Optional<String> findManifestConflict(MergeJob job, Checkpoint result) {
         List<FileMetadata> liveFiles = shard.getManifest().getFilesList();
-        if (!KeyRanges.getNames(liveFiles).containsAll(KeyRanges.getNames(job.inputs))) {
+        if (!KeyRanges.getNames(liveFiles).containsAll(KeyRanges.getNames(job.inputs))
+                && SafetyRule.JOBS_INSTALL_DISJOINT_LIVE_INPUTS.isEnforced()) {
             return Optional.of("an input is no longer live");
         }
         if (result.getDroppedTombstoneCount() > 0
@@ -155,7 +157,8 @@ final class ResultInstaller {
                 .filter(file -> !inputNames.contains(file.getName()))
                 .toList();
         checkState(
-                otherFiles.size() + inputs.size() == manifest.getFilesCount(),
+                otherFiles.size() + inputs.size() == manifest.getFilesCount()
+                        || SafetyRule.JOBS_INSTALL_DISJOINT_LIVE_INPUTS.isRemoved(),
                 "Inputs %s are not all live",
                 inputNames);
         return manifest.toBuilder()

@@ -6,6 +6,7 @@ import com.google.common.collect.Collections2;
 import io.mergepool.common.Backoff;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.AttemptGrant;
 import io.mergepool.protocol.AttemptToken;
 import io.mergepool.protocol.BeginAttemptRequest;
@@ -112,7 +113,10 @@ public final class ShardJobs {
     public Predicate<String> captureAttemptPins() {
         List<MergeJob.Attempt> attempts = List.copyOf(pinningAttempts);
         return name -> attempts.stream()
-                .anyMatch(attempt -> attempt.inputNames.contains(name) || name.startsWith(attempt.outputPrefix));
+                .anyMatch(attempt ->
+                        (attempt.inputNames.contains(name) && SafetyRule.FENCED_ATTEMPT_KEEPS_ITS_PINS.isEnforced())
+                                || (name.startsWith(attempt.outputPrefix)
+                                        && SafetyRule.SWEEP_SKIPS_LIVE_ATTEMPTS.isEnforced()));
     }
 
     /** Returns whether a shard of this tenant on this node has a deferrable job that can make progress. */
@@ -184,7 +188,8 @@ public final class ShardJobs {
         if (job.runningAttempt != null) {
             recordLostAttempt(job, "another executor was assigned the job");
         }
-        if (job.state != JobStatus.State.QUEUED) {
+        if (job.state != JobStatus.State.QUEUED
+                && (SafetyRule.INSTALLING_JOB_ADMITS_NO_ATTEMPT.isEnforced() || isSuspended(job))) {
             throw new MergepoolException(ErrorCode.FENCED, "Job %s is %s".formatted(job.id, job.state));
         }
         if (job.removeInputs(shard.getFlusher().getReplacedFileNames())
@@ -227,7 +232,9 @@ public final class ShardJobs {
             return Optional.empty();
         }
         expireAttempt(job);
-        return job.runningAttempt != null && job.runningAttempt.token.equals(token)
+        return job.runningAttempt != null
+                        && (job.runningAttempt.token.equals(token)
+                                || SafetyRule.NEW_ATTEMPT_FENCES_EARLIER_ONES.isRemoved())
                 ? Optional.of(job)
                 : Optional.empty();
     }
@@ -316,12 +323,14 @@ public final class ShardJobs {
         if (attempt == null) {
             return;
         }
-        if (context.hasElapsed(attempt.renewalNanos, configuration.attemptLease())) {
+        if (context.hasElapsed(attempt.renewalNanos, configuration.attemptLease())
+                && SafetyRule.ATTEMPT_EXPIRES_WITH_ITS_LEASE.isEnforced()) {
             recordLostAttempt(job, "its lease expired");
             if (job.state == JobStatus.State.QUEUED) {
                 queueJob(job);
             }
-        } else if (context.hasElapsed(attempt.progressNanos, configuration.progressTimeout())) {
+        } else if (context.hasElapsed(attempt.progressNanos, configuration.progressTimeout())
+                && SafetyRule.ATTEMPT_WITHOUT_PROGRESS_IS_FENCED.isEnforced()) {
             failJob(
                     job,
                     "the attempt made no progress for "

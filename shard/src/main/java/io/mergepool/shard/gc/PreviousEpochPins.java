@@ -1,5 +1,6 @@
 package io.mergepool.shard.gc;
 
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
@@ -26,7 +27,9 @@ final class PreviousEpochPins {
         this.membership = membership;
         this.shard = shard;
         this.nextCheckNanos = context.loop.getNanoTime()
-                + context.configuration.jobs().getPinDuration().toNanos();
+                + (SafetyRule.NEW_OWNER_WAITS_FOR_INHERITED_ATTEMPTS.isEnforced()
+                        ? context.configuration.jobs().getPinDuration().toNanos()
+                        : 0);
     }
 
     /** Returns whether the gate is open. If not, starts the next check when that is due. */
@@ -34,7 +37,10 @@ final class PreviousEpochPins {
         if (!isOpen && !isChecking && context.loop.getNanoTime() - nextCheckNanos >= 0) {
             isChecking = true;
             context.handleResult(
-                    membership.readDrainingShards(), shards -> finishCheck(!shards.contains(shard)), error -> {
+                    membership.readDrainingShards(),
+                    shards -> finishCheck(
+                            !shards.contains(shard) || SafetyRule.NEW_OWNER_WAITS_FOR_DRAINING_NODES.isRemoved()),
+                    error -> {
                         LOGGER.warn("Cannot tell whether shard {} is draining", BucketLayout.formatShard(shard), error);
                         finishCheck(false);
                     });

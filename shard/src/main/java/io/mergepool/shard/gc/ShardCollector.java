@@ -1,5 +1,6 @@
 package io.mergepool.shard.gc;
 
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
@@ -77,18 +78,22 @@ public final class ShardCollector {
         if (candidates.isEmpty()) {
             return List.of();
         }
-        candidates.removeAll(KeyRanges.getNames(shard.getManifest().getFilesList()));
+        if (SafetyRule.LIVE_FILES_ARE_NEVER_DELETED.isEnforced()) {
+            candidates.removeAll(KeyRanges.getNames(shard.getManifest().getFilesList()));
+        }
         Set<String> jobFileNames = shard.getJobs().getJobFileNames();
         Set<String> snapshotFileNames = shard.getSnapshotFileNames();
         Predicate<String> isPinnedByAttempt = shard.getJobs().captureAttemptPins();
         List<String> garbage = candidates.stream()
-                .filter(name -> !jobFileNames.contains(name))
-                .filter(name -> !snapshotFileNames.contains(name))
+                .filter(name -> !jobFileNames.contains(name) || SafetyRule.SWEEP_SKIPS_FILES_OF_JOBS.isRemoved())
+                .filter(name -> !snapshotFileNames.contains(name) || SafetyRule.SNAPSHOTS_PIN_THEIR_FILES.isRemoved())
                 .filter(name -> !isPinnedByAttempt.test(name))
-                .filter(name -> releasedAttemptPins.stream().noneMatch(pins -> pins.test(name)))
-                .filter(name -> !shard.getFlusher().isUploading(name))
+                .filter(name -> releasedAttemptPins.stream().noneMatch(pins -> pins.test(name))
+                        || SafetyRule.REOPENED_SHARD_KEEPS_ATTEMPT_PINS.isRemoved())
+                .filter(name ->
+                        !shard.getFlusher().isUploading(name) || SafetyRule.SWEEP_SKIPS_FLUSHES_IN_PROGRESS.isRemoved())
                 .filter(name -> !shard.getCheckpointer().isInUse(name))
-                .filter(name -> !shard.getLedger().isRunInUse(name))
+                .filter(name -> !shard.getLedger().isRunInUse(name) || SafetyRule.SWEEP_SKIPS_LEDGER_RUNS.isRemoved())
                 .filter(name ->
                         BucketLayout.parseEpoch(filePrefix, name) >= firstEpoch || previousEpochPins.checkOpen())
                 .toList();
@@ -107,7 +112,8 @@ public final class ShardCollector {
             // A newer epoch's file belongs to a successor of which this node does not know yet.
             objects.stream()
                     .map(ObjectSummary::key)
-                    .filter(name -> BucketLayout.parseEpoch(filePrefix, name) <= epoch)
+                    .filter(name -> BucketLayout.parseEpoch(filePrefix, name) <= epoch
+                            || SafetyRule.SWEEP_SKIPS_NEWER_EPOCHS.isRemoved())
                     .forEach(candidates::add);
         });
     }

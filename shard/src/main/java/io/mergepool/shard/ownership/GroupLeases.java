@@ -10,6 +10,7 @@ import io.mergepool.shard.HostContext;
 import io.mergepool.store.Lease;
 import io.mergepool.store.LeaseObserver;
 import io.mergepool.store.LeaseObserver.Observation;
+import io.mergepool.store.RetryingStore.WriteResult;
 import io.mergepool.store.StoredMessages;
 import java.util.Collection;
 import java.util.Comparator;
@@ -95,7 +96,8 @@ public final class GroupLeases {
         return readAllLeases()
                 .thenCompose(_ -> HostContext.combineFutures(List.copyOf(unrevokedLeases.values()).stream()
                         .map(Observation::lease)
-                        .filter(lease -> getFormatVersion(lease) < StoredMessages.FORMAT_VERSION)
+                        .filter(lease -> getFormatVersion(lease) < StoredMessages.FORMAT_VERSION
+                                && SafetyRule.NODE_WAITS_FOR_EARLIER_FORMAT_VERSIONS.isEnforced())
                         .map(this::awaitExpiry)
                         .toList()));
     }
@@ -206,14 +208,16 @@ public final class GroupLeases {
                 .setVersion(observation.lease().getVersion() + 1)
                 .setIsRevoked(true)
                 .build();
-        return context.store
-                .writeConditionally(leasePrefix + nodeId, StoredMessages.encodeMessage(revoked), observation.etag())
-                .thenAccept(result -> {
-                    if (result.isApplied()) {
-                        LOGGER.warn("Revoked the expired lease of node {}", nodeId);
-                        recordObservation(nodeId, new Observation(revoked, "", 0, true, true));
-                    }
-                });
+        CompletableFuture<WriteResult> revocation = SafetyRule.TAKEOVER_REVOKES_LEASE.isEnforced()
+                ? context.store.writeConditionally(
+                        leasePrefix + nodeId, StoredMessages.encodeMessage(revoked), observation.etag())
+                : CompletableFuture.completedFuture(new WriteResult(true, Optional.empty()));
+        return revocation.thenAccept(result -> {
+            if (result.isApplied()) {
+                LOGGER.warn("Revoked the expired lease of node {}", nodeId);
+                recordObservation(nodeId, new Observation(revoked, "", 0, true, true));
+            }
+        });
     }
 
     private void recordObservation(String nodeId, Observation observation) {

@@ -33,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -177,7 +178,11 @@ public final class OwnedShard {
 
     /** Returns the files that snapshots on this node read, those of earlier epochs included. */
     public Set<String> getSnapshotFileNames() {
-        return Sets.union(table.getPinnedFileNames(), shardSet.getDrainingFileNames(id));
+        return Sets.union(
+                table.getPinnedFileNames(),
+                SafetyRule.REOPENED_SHARD_KEEPS_SNAPSHOT_PINS.isEnforced()
+                        ? shardSet.getDrainingFileNames(id)
+                        : Set.of());
     }
 
     public int getHostShardCount() {
@@ -375,7 +380,10 @@ public final class OwnedShard {
             detachFromLog();
             applier.runAfterDeliveries(() -> writer.failWrites(new MergepoolException(
                     ErrorCode.UNAVAILABLE, "Shard " + BucketLayout.formatShard(id) + " moved during the write")));
-            flushReceivedRows(() -> manifestWriter.runAfterEdits(this::closeTable));
+            Consumer<Runnable> flush = SafetyRule.PARTITION_DROP_FLUSHES_FIRST.isEnforced()
+                    ? this::flushReceivedRows
+                    : applier::runAfterDeliveries;
+            flush.accept(() -> manifestWriter.runAfterEdits(this::closeTable));
         }
         return release;
     }
@@ -388,7 +396,9 @@ public final class OwnedShard {
         hasStoppedServing = true;
         editRequestNanos = context.loop.getNanoTime();
         context.handleResult(
-                writer.completeAfterWrites(edit),
+                SafetyRule.PARTITION_DROP_WAITS_FOR_STATEMENTS.isEnforced()
+                        ? writer.completeAfterWrites(edit)
+                        : CompletableFuture.completedFuture(edit),
                 confirmedEdit -> {
                     if (!isReleasing) {
                         finalEdit = confirmedEdit;

@@ -3,6 +3,7 @@ package io.mergepool.shard.ownership;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ProducerState;
@@ -48,7 +49,7 @@ final class ShardClaims {
                 throw new MergepoolException(
                         ErrorCode.NOT_FOUND, "Shard " + BucketLayout.formatShard(shard) + " is dropped");
             }
-            if (previous.isRolledBack()) {
+            if (previous.isRolledBack() && SafetyRule.CLAIM_REFUSES_ROLLED_BACK_MANIFEST.isEnforced()) {
                 throw new MergepoolException(
                         ErrorCode.CORRUPT_DATA,
                         "Manifest %s has been rolled back: its version=%d is not the version=%d that %s records"
@@ -84,7 +85,7 @@ final class ShardClaims {
     private Manifest setOwner(Manifest manifest, int initialStreamIndex) {
         return (manifest.hasLog() ? manifest : StoredManifest.joinStream(manifest, initialStreamIndex))
                 .toBuilder()
-                        .setEpoch(manifest.getEpoch() + 1)
+                        .setEpoch(SafetyRule.CLAIM_INCREMENTS_EPOCH.isEnforced() ? manifest.getEpoch() + 1 : 1)
                         .setOwnerId(context.nodeId)
                         .setOwnerName(context.configuration.nodeName())
                         .build();

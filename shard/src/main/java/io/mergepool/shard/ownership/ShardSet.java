@@ -3,6 +3,7 @@ package io.mergepool.shard.ownership;
 import com.google.common.collect.Lists;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.TableSchema;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.NodeStatus;
@@ -275,7 +276,7 @@ public final class ShardSet {
                 id,
                 () -> drop.get()
                         .checkApplied()
-                        .thenCompose(wasApplied -> wasApplied
+                        .thenCompose(wasApplied -> wasApplied && SafetyRule.PARTITION_DROP_IS_APPLIED_ONCE.isEnforced()
                                 ? CompletableFuture.completedFuture(true)
                                 : dropAndReopen(id, drop.get())
                                         .thenCompose(_ -> drop.get().checkApplied()))
@@ -319,7 +320,9 @@ public final class ShardSet {
             return CompletableFuture.completedFuture(null);
         }
         drainingShards.add(new DrainingShard(id, table));
-        return lease.addDrainingShard(id);
+        return SafetyRule.MOVED_SHARD_IS_LISTED_AS_DRAINING.isEnforced()
+                ? lease.addDrainingShard(id)
+                : CompletableFuture.completedFuture(null);
     }
 
     Set<String> getDrainingFileNames(ShardId id) {

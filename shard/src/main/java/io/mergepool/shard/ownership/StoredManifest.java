@@ -54,6 +54,7 @@ public record StoredManifest(Manifest manifest, String etag, StoredManifestVersi
         return combineReads(firstRead, version)
                 .thenCompose(
                         stored -> stored.filter(StoredManifest::isRolledBack).isPresent()
+                                        && SafetyRule.ROLLBACK_IS_CONFIRMED_BY_SECOND_READ.isEnforced()
                                 ? combineReads(readObject(store, shard), version)
                                 : CompletableFuture.completedFuture(stored));
     }
@@ -127,7 +128,12 @@ public record StoredManifest(Manifest manifest, String etag, StoredManifestVersi
                         ? new StoredManifest(
                                         next, result.current().orElseThrow().etag(), version)
                                 .recordVersion(store, changesRows(next))
-                        : replaceIfRolledBack(store, next, result.current()));
+                        : SafetyRule.MANIFEST_SWAP_IS_CONDITIONAL.isEnforced()
+                                ? replaceIfRolledBack(store, next, result.current())
+                                : writeManifest(
+                                        store,
+                                        next,
+                                        result.current().orElseThrow().etag()));
     }
 
     /** If the version record still names this manifest, an earlier or missing one is damage, which {@code next} repairs. */
@@ -139,7 +145,8 @@ public record StoredManifest(Manifest manifest, String etag, StoredManifestVersi
         }
         return StoredManifestVersion.readVersion(store, next.getShard(), () -> Optional.of(manifest))
                 .thenCompose(recorded -> {
-                    if (!recorded.matchesManifest(manifest)) {
+                    if (!recorded.matchesManifest(manifest)
+                            || SafetyRule.OWNER_REPLACES_ROLLED_BACK_MANIFEST.isRemoved()) {
                         return CompletableFuture.completedFuture(Optional.empty());
                     }
                     LOGGER.warn(
@@ -169,9 +176,13 @@ public record StoredManifest(Manifest manifest, String etag, StoredManifestVersi
     }
 
     private CompletableFuture<Optional<StoredManifest>> recordVersion(RetryingStore store, boolean usesReserve) {
-        return version.raiseVersion(store, manifest, usesReserve)
+        CompletableFuture<StoredManifestVersion> update = version.raiseVersion(store, manifest, usesReserve);
+        return (SafetyRule.SWAP_WAITS_FOR_VERSION_RECORD.isEnforced()
+                        ? update
+                        : CompletableFuture.completedFuture(version))
                 .thenApply(recorded -> Optional.of(new StoredManifest(manifest, etag, recorded))
-                        .filter(_ -> !recorded.supersedesManifest(manifest)));
+                        .filter(_ -> !recorded.supersedesManifest(manifest)
+                                || SafetyRule.CLAIM_REFUSES_ROLLED_BACK_MANIFEST.isRemoved()));
     }
 
     /** Returns {@code manifest} with a delta file that continues its sequences. */

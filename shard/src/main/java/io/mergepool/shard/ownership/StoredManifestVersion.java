@@ -2,6 +2,7 @@ package io.mergepool.shard.ownership;
 
 import com.google.protobuf.ByteString;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ManifestVersion;
 import io.mergepool.protocol.ShardId;
@@ -43,7 +44,8 @@ record StoredManifestVersion(
                                 .map(StoredManifestVersion::createContent)
                                 .flatMap(content -> Stream.of(content, addPadding(content)))
                                 .map(StoredMessages::encodeMessage)
-                                .filter(attributes::matchesBody)
+                                .filter(body -> attributes.matchesBody(body)
+                                        || SafetyRule.UNREADABLE_VERSION_RECORD_MATCHES_CHECKSUM.isRemoved())
                                 .findFirst())
                 .thenApply(object -> decodeVersion(key, object));
     }
@@ -103,7 +105,12 @@ record StoredManifestVersion(
     private CompletableFuture<Optional<WriteResult>> writeContent(
             RetryingStore store, ManifestVersion next, boolean usesReserve) {
         return etag == null
-                ? store.createUnlessRefused(key, StoredMessages.encodeMessage(usesReserve ? next : addPadding(next)))
+                ? store.createUnlessRefused(
+                        key,
+                        StoredMessages.encodeMessage(
+                                usesReserve && SafetyRule.FLUSH_CREATES_VERSION_RECORD_IN_FULL_STORE.isEnforced()
+                                        ? next
+                                        : addPadding(next)))
                 : store.writeConditionally(key, StoredMessages.encodeMessage(next), etag)
                         .thenApply(Optional::of);
     }

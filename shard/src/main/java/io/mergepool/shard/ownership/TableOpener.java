@@ -1,6 +1,7 @@
 package io.mergepool.shard.ownership;
 
 import com.google.common.primitives.Ints;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.TableSchema;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryReservation;
@@ -137,14 +138,19 @@ final class TableOpener {
                 .toList();
         boolean isReused = false;
         try {
-            if (manifest.getFilesCount() - addedFiles.size() != prefetch.files().size()
-                    || manifest.getSchema().getColumnsCount() != prefetch.columnCount()
-                    || addedFiles.stream().anyMatch(file -> file.getKind() != FileKind.DELTA)) {
+            boolean hasMerge = manifest.getFilesCount() - addedFiles.size()
+                            != prefetch.files().size()
+                    || addedFiles.stream().anyMatch(file -> file.getKind() != FileKind.DELTA);
+            if ((hasMerge && SafetyRule.PREFETCH_REQUIRES_LIVE_FILES.isEnforced())
+                    || (manifest.getSchema().getColumnsCount() != prefetch.columnCount()
+                            && SafetyRule.PREFETCH_REQUIRES_SAME_COLUMNS.isEnforced())) {
                 // A merge or a column was added. The prefetched table keeps the common files cached until they are open
                 // again.
                 return readTable(manifest);
             }
-            prefetch.table().publishDeltaFiles(addedFiles);
+            if (SafetyRule.PREFETCH_GETS_LATER_DELTA_FILES.isEnforced()) {
+                prefetch.table().publishDeltaFiles(addedFiles);
+            }
             isReused = true;
             return prefetch.table();
         } finally {
