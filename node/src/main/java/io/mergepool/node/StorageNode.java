@@ -62,6 +62,7 @@ import io.mergepool.storage.cache.FileCache;
 import io.mergepool.storage.memtable.RowClusterer;
 import io.mergepool.storage.scan.RowMutation;
 import io.mergepool.store.ObjectStore;
+import io.mergepool.store.RetryingStore;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -105,6 +106,7 @@ final class StorageNode implements Incarnation {
     private final StorageShardHost host;
     private final RowClusterer rowClusterer;
     private final Catalog catalog;
+    private final DeploymentIdLoader deploymentIdLoader;
     private final Peers peers;
     private final Membership membership;
     private final FlightSqlService sql;
@@ -171,6 +173,9 @@ final class StorageNode implements Incarnation {
         createdHost.complete(host);
         rowClusterer = new RowClusterer(host::listTables, memory);
 
+        deploymentIdLoader = new DeploymentIdLoader(
+                new RetryingStore(store, controlLoop, new SplittableRandom()),
+                settings.storeLocation().getBucket());
         catalog = new Catalog(settings.groupName(), store, controlLoop);
         // The bucket distinguishes a copy that was taken while the catalog had members, and so keeps its group_id.
         catalog.addChangeListener(snapshot -> jobQueue.setGroupId("%s/%x"
@@ -276,6 +281,8 @@ final class StorageNode implements Incarnation {
         Futures.awaitResult(warmUp, STARTUP_TIMEOUT, "load the SQL planner");
         catalog.enableLookups(host::isLeaseValid);
         membership.joinGroup(isDrained);
+        jobQueue.setDeploymentId(
+                Futures.awaitResult(deploymentIdLoader.loadId(), STARTUP_TIMEOUT, "read the deployment id"));
         // Joining may have replaced the group id.
         jobQueue.start();
         lateRecordEraser.schedulePasses(controlLoop, backgroundThreads);

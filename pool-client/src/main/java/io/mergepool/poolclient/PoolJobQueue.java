@@ -57,6 +57,7 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
     private final Set<String> runningJobIds = new HashSet<>();
     private String groupName = "";
     private String groupId = "";
+    private String deploymentId = "";
     private boolean isResendingJobs;
     private boolean isFlushScheduled;
     private boolean wasConnected;
@@ -103,6 +104,11 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
 
     public void start() {
         loop.execute(link::connect);
+    }
+
+    /** Sets the id that all groups of this node's bucket have. Call it before {@link #start}. */
+    public void setDeploymentId(String newDeploymentId) {
+        loop.execute(() -> deploymentId = newDeploymentId);
     }
 
     /** Sets the id that tells this node's group from others of the same name. */
@@ -195,7 +201,8 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
         NodeUpdate.Builder update = NodeUpdate.newBuilder()
                 .setHasWaited(isResendingJobs)
                 .setGroupName(groupName)
-                .setGroupId(groupId);
+                .setGroupId(groupId)
+                .setDeploymentId(deploymentId);
         for (String tenantName : changedTenantNames) {
             TenantPolicy policy = policies.get(tenantName);
             if (policy != null) {

@@ -170,10 +170,9 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
                 .setRunningJobCount(
                         tenants.stream().mapToInt(Tenant::getRunningCount).sum())
                 .setQueuedJobCount(
-                        tenants.stream().mapToInt(tenant -> tenant.queue.size()).sum())
-                .setDeferredJobCount(tenants.stream()
-                        .mapToInt(tenant -> tenant.deferredJobCount)
-                        .sum())
+                        tenants.stream().mapToInt(Tenant::getQueuedCount).sum())
+                .setDeferredJobCount(
+                        tenants.stream().mapToInt(Tenant::getDeferredCount).sum())
                 .setDesiredExecutorCount(autoscaler.getDesiredExecutorCount(loop.getNanoTime()))
                 .setAssignmentCount(getAssignmentCount())
                 .setPreemptionCount(preemptionCount)
@@ -184,16 +183,16 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
     }
 
     public List<TenantStatus> listTenants() {
-        return jobs.getTenants().stream()
-                .map(tenant -> TenantStatus.newBuilder()
-                        .setPolicy(tenant.policy)
-                        .setGroupName(tenant.groupName)
-                        .setRunningJobCount(tenant.getRunningCount())
-                        .setQueuedJobCount(tenant.queue.size())
-                        .setDeferredJobCount(tenant.deferredJobCount)
-                        .setEntitledSlotCount(fairShare.getShare(tenant))
-                        .setUsedSlotSeconds(tenant.usedSlotSeconds)
-                        .setSecondsBelowShare(Math.max(0, lastTickNanos - tenant.floorMetAtNanos) / 1e9)
+        return jobs.listQueues().stream()
+                .map(queue -> TenantStatus.newBuilder()
+                        .setPolicy(queue.policy)
+                        .setGroupName(queue.groupName)
+                        .setRunningJobCount(queue.getRunningCount())
+                        .setQueuedJobCount(queue.jobs.size())
+                        .setDeferredJobCount(queue.deferredJobCount)
+                        .setEntitledSlotCount(fairShare.getShare(queue))
+                        .setUsedSlotSeconds(queue.usedSlotSeconds)
+                        .setSecondsBelowShare(Math.max(0, lastTickNanos - queue.tenant.floorMetAtNanos) / 1e9)
                         .build())
                 .toList();
     }
@@ -225,7 +224,10 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
     /** Returns the first {@code maxJobsPerTenant} jobs of each tenant's queue. */
     public List<JobDescriptor> listQueuedJobs(int maxJobsPerTenant) {
         return jobs.getTenantsWithQueuedJobs().stream()
-                .flatMap(tenant -> tenant.queue.stream().limit(maxJobsPerTenant))
+                .flatMap(tenant -> tenant.queues.stream()
+                        .flatMap(queue -> queue.jobs.stream().limit(maxJobsPerTenant))
+                        .sorted(Job.QUEUE_ORDER)
+                        .limit(maxJobsPerTenant))
                 .map(job -> job.descriptor)
                 .toList();
     }
@@ -263,7 +265,7 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
             JobDescriptor job = node.labelJob(submittedJob);
             jobs.submitJob(node, job, runningJobIds.contains(job.getJobId()));
             if (update.getHasWaited()) {
-                fairShare.exhaustTolerance(jobs.getTenant(job.getTenantName(), job.getGroupName()));
+                fairShare.exhaustTolerance(jobs.getQueue(job).tenant);
             }
         }
         if (update.getHasWaited()) {
@@ -291,6 +293,7 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
         if (node.groupName.isEmpty()) {
             node.groupName = update.getGroupName();
             node.groupId = update.getGroupId();
+            node.deploymentId = update.getDeploymentId();
             groupLabels.addNode(node);
         } else if (!node.groupId.equals(update.getGroupId())) {
             closeNode(node, "The group_id has changed");
@@ -430,9 +433,9 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
                     || (!fairShare.isBelowShare(tenant) && executors.getFreeSlotCount() <= countReservedSlots())) {
                 return;
             }
-            Job job = tenant.queue.first();
-            ExecutorSession executor =
-                    executors.selectFreeExecutor(tenant.groupName, job.avoidedExecutorNames, loop.getNanoTime());
+            Job job = tenant.getNextJob();
+            ExecutorSession executor = executors.selectFreeExecutor(
+                    job.descriptor.getGroupName(), job.avoidedExecutorNames, loop.getNanoTime());
             long assignmentId = ++executor.lastAssignmentId;
             executors.updateExecutor(executor, () -> {
                 executor.lastAssignmentSequence = assignmentCount.incrementAndGet();

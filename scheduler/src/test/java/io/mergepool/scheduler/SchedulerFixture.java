@@ -87,7 +87,15 @@ public final class SchedulerFixture {
 
         /** Adds the group's name and id to all later updates. */
         FakeNode setGroup(String name, String id) {
-            group = NodeUpdate.newBuilder().setGroupName(name).setGroupId(id).build();
+            return setGroup(name, id, "");
+        }
+
+        FakeNode setGroup(String name, String id, String deploymentId) {
+            group = NodeUpdate.newBuilder()
+                    .setDeploymentId(deploymentId)
+                    .setGroupName(name)
+                    .setGroupId(id)
+                    .build();
             sendUpdate(NodeUpdate.newBuilder());
             return this;
         }

@@ -39,6 +39,10 @@ public final class BucketLayout {
         return addHash("groups/" + groupName + "/dropped/");
     }
 
+    public static String getDeploymentIdKey() {
+        return addHash("deployment-id");
+    }
+
     public static String getCatalogVersionKey(String groupName) {
         return addHash("groups/" + groupName + "/catalog-version");
     }

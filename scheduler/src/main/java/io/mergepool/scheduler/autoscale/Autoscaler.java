@@ -2,6 +2,7 @@ package io.mergepool.scheduler.autoscale;
 
 import io.mergepool.scheduler.SchedulerConfig;
 import io.mergepool.scheduler.session.ExecutorSession;
+import io.mergepool.scheduler.share.GroupQueue;
 import io.mergepool.scheduler.share.Tenant;
 import java.time.Duration;
 import java.util.Collection;
@@ -104,13 +105,19 @@ public final class Autoscaler {
 
     /** A tenant adds no more slots than its limit, nor more than it has jobs to fill at the target utilization. */
     private static double computeNeededSlots(Tenant tenant, long nowNanos) {
-        double waitingSlotCount = (tenant.queuedWorkSeconds + tenant.deferredWorkSeconds) / QUEUE_DRAIN_SECONDS;
+        return tenant.queues.stream()
+                .mapToDouble(queue -> computeNeededSlots(queue, nowNanos))
+                .sum();
+    }
+
+    private static double computeNeededSlots(GroupQueue queue, long nowNanos) {
+        double waitingSlotCount = (queue.queuedWorkSeconds + queue.deferredWorkSeconds) / QUEUE_DRAIN_SECONDS;
         // A shard's queued job grows instead of being joined by others, so a short queue can hide a large shortage.
-        if (!tenant.queue.isEmpty() && nowNanos - tenant.queue.first().queuedAtNanos >= LONG_WAIT_NANOS) {
-            waitingSlotCount = Math.max(waitingSlotCount, Math.min(tenant.queue.size(), tenant.getRunningCount() + 1));
+        if (!queue.jobs.isEmpty() && nowNanos - queue.jobs.first().queuedAtNanos >= LONG_WAIT_NANOS) {
+            waitingSlotCount = Math.max(waitingSlotCount, Math.min(queue.jobs.size(), queue.getRunningCount() + 1));
         }
         return Math.min(
-                Math.min(tenant.getSlotLimit(), tenant.getDemand() / TARGET_UTILIZATION),
-                tenant.getRunningCount() / TARGET_UTILIZATION + waitingSlotCount);
+                Math.min(queue.getSlotLimit(), queue.getDemand() / TARGET_UTILIZATION),
+                queue.getRunningCount() / TARGET_UTILIZATION + waitingSlotCount);
     }
 }

@@ -6,8 +6,8 @@ import io.mergepool.protocol.JobDescriptor;
 import io.mergepool.protocol.NodeDirective;
 import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.TenantPolicy;
+import io.mergepool.scheduler.share.GroupQueue;
 import io.mergepool.scheduler.share.Job;
-import io.mergepool.scheduler.share.Tenant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,8 +21,8 @@ public final class NodeSession extends PeerSession<NodeDirective> {
     private static final int RETRY_AFTER_MILLIS = 500;
 
     public final Set<Job> jobs = new LinkedHashSet<>();
-    public final Map<Tenant, DeferredDemand> deferredDemands = new LinkedHashMap<>();
-    public final Map<Tenant, TenantPolicy> policies = new LinkedHashMap<>();
+    public final Map<GroupQueue, DeferredDemand> deferredDemands = new LinkedHashMap<>();
+    public final Map<GroupQueue, TenantPolicy> policies = new LinkedHashMap<>();
 
     /** The executors on which the node's jobs have ended as UNREACHABLE since one last ended otherwise. */
     public final Set<String> failedExecutorNames = new HashSet<>();
@@ -38,6 +38,7 @@ public final class NodeSession extends PeerSession<NodeDirective> {
 
     public String groupName = "";
     public String groupId = "";
+    public String deploymentId = "";
     /** See {@link GroupLabels}. */
     public String groupLabel = "";
 
@@ -51,11 +52,14 @@ public final class NodeSession extends PeerSession<NodeDirective> {
         super(directives);
     }
 
-    /** Returns {@code job} with the group's label as its group_name. */
+    /** Returns {@code job} with the deployment_id, and the group's label as its group_name. */
     public JobDescriptor labelJob(JobDescriptor job) {
-        return groupLabel.equals(groupName)
+        return groupName.isEmpty()
                 ? job
-                : job.toBuilder().setGroupName(groupLabel).build();
+                : job.toBuilder()
+                        .setGroupName(groupLabel)
+                        .setDeploymentId(deploymentId)
+                        .build();
     }
 
     /** Returns the latest status with the group's label as its group_name. */

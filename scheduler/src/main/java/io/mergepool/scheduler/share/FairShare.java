@@ -65,7 +65,7 @@ public final class FairShare {
         maxHeadroomSlotCount = (int) Math.min(MAX_HEADROOM_FRACTION * slotCount, recentArrivalCount);
         double decayFactor = Math.exp(-elapsedSeconds / LAG_DECAY_SECONDS);
         for (Tenant tenant : tenants) {
-            tenant.usedSlotSeconds += tenant.getRunningCount() * elapsedSeconds;
+            tenant.queues.forEach(queue -> queue.usedSlotSeconds += queue.getRunningCount() * elapsedSeconds);
             tenant.lagSlotSeconds = Math.clamp(
                     tenant.lagSlotSeconds * decayFactor
                             + (getShare(tenant) - tenant.getRunningCount()) * elapsedSeconds,
@@ -98,7 +98,7 @@ public final class FairShare {
 
     /** Called after {@code tenant} has received a slot. */
     public void recordAssignment(Tenant tenant, long nowNanos) {
-        if (tenant.queue.isEmpty() && tenant.deferredJobCount == 0) {
+        if (tenant.getQueuedCount() == 0 && tenant.getDeferredCount() == 0) {
             recentArrivalCount++;
         }
         recordService(tenant, nowNanos);
@@ -117,6 +117,13 @@ public final class FairShare {
 
     public double getShare(Tenant tenant) {
         return Math.min(tenant.getDemand(), tenant.getWeight() * slotsPerWeight);
+    }
+
+    /** Returns the part of the tenant's share that is in proportion to the demand of {@code queue}. */
+    public double getShare(GroupQueue queue) {
+        return queue.getDemand() == 0
+                ? 0
+                : getShare(queue.tenant) * ((double) queue.getDemand() / queue.tenant.getDemand());
     }
 
     public int getShareFloor(Tenant tenant) {

@@ -7,18 +7,18 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One submission of a job. It is in exactly one of three states: queued (in its tenant's queue), assigned (it has an
+ * One submission of a job. It is in exactly one of three states: queued (in its {@link #queue}), assigned (it has an
  * assignment) or held (it is queued when {@link #holdEndNanos} passes).
  */
 public final class Job {
     /** Most urgent first, then in order of submission, which puts a preempted job ahead of those not yet started. */
-    static final Comparator<Job> QUEUE_ORDER = (left, right) -> {
+    public static final Comparator<Job> QUEUE_ORDER = (left, right) -> {
         int urgencyOrder = Double.compare(right.descriptor.getUrgency(), left.descriptor.getUrgency());
         return urgencyOrder != 0 ? urgencyOrder : Long.compare(left.sequence, right.sequence);
     };
 
     public final NodeSession node;
-    final Tenant tenant;
+    final GroupQueue queue;
     final long sequence;
 
     /** Must not change while the job is in a queue. */
@@ -34,9 +34,9 @@ public final class Job {
     /** The executors that could not reach the job's owner or store. The next assignment prefers any other. */
     public Set<String> avoidedExecutorNames = Set.of();
 
-    Job(NodeSession node, Tenant tenant, long sequence, JobDescriptor descriptor) {
+    Job(NodeSession node, GroupQueue queue, long sequence, JobDescriptor descriptor) {
         this.node = node;
-        this.tenant = tenant;
+        this.queue = queue;
         this.sequence = sequence;
         this.descriptor = descriptor;
     }

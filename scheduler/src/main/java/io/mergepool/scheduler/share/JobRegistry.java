@@ -11,6 +11,7 @@ import io.mergepool.scheduler.session.ExecutorSession;
 import io.mergepool.scheduler.session.NodeSession;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -43,6 +44,7 @@ public final class JobRegistry {
     private final Consumer<NodeSession> refusalListener;
 
     private final Map<TenantKey, Tenant> tenants = new LinkedHashMap<>();
+    private final Map<QueueKey, GroupQueue> queues = new LinkedHashMap<>();
     private final Set<Tenant> tenantsWithQueuedJobs = new LinkedHashSet<>();
     private final Set<Tenant> tenantsWithDeferredJobs = new LinkedHashSet<>();
     private final Map<String, Job> jobs = new HashMap<>();
@@ -54,7 +56,9 @@ public final class JobRegistry {
     private int failingJobCount;
     private String failureCause = "";
 
-    private record TenantKey(String tenantName, String groupName) {}
+    private record TenantKey(String tenantName, String deploymentId) {}
+
+    private record QueueKey(TenantKey tenant, String groupName) {}
 
     /** @param refusalListener called after a job id is added to a node's refusedJobIds */
     public JobRegistry(EventLoop loop, int defaultMaxQueuedJobCount, Consumer<NodeSession> refusalListener) {
@@ -65,6 +69,18 @@ public final class JobRegistry {
 
     public Collection<Tenant> getTenants() {
         return tenants.values();
+    }
+
+    /** Returns one queue for each tenant name and group label. Of two deployments that have used a label, the active one counts. */
+    public Collection<GroupQueue> listQueues() {
+        Map<List<String>, GroupQueue> queuesByNames = new LinkedHashMap<>();
+        for (GroupQueue queue : queues.values()) {
+            queuesByNames.merge(
+                    List.of(queue.policy.getTenantName(), queue.groupName),
+                    queue,
+                    (earlier, later) -> earlier.policyNodes.isEmpty() ? later : earlier);
+        }
+        return queuesByNames.values();
     }
 
     public Collection<Tenant> getTenantsWithQueuedJobs() {
@@ -91,41 +107,43 @@ public final class JobRegistry {
      * Applies the highest version that a connected node has sent. Ignores a policy whose weight is not a positive number.
      */
     public void updatePolicy(NodeSession node, TenantPolicy policy) {
-        Tenant tenant = getTenant(policy.getTenantName(), node.groupLabel);
-        TenantPolicy previous = node.policies.get(tenant);
+        GroupQueue queue = getQueue(policy.getTenantName(), node.groupLabel, node.deploymentId);
+        TenantPolicy previous = node.policies.get(queue);
         if (policy.getWeight() > 0
                 && Double.isFinite(policy.getWeight())
                 && (previous == null || policy.getVersion() > previous.getVersion())) {
-            node.policies.put(tenant, policy);
-            tenant.policyNodes.add(node);
-            if (tenant.policyNodes.size() == 1 || policy.getVersion() > tenant.policy.getVersion()) {
-                tenant.policy = policy;
+            node.policies.put(queue, policy);
+            queue.policyNodes.add(node);
+            if (queue.policyNodes.size() == 1 || policy.getVersion() > queue.policy.getVersion()) {
+                queue.policy = policy;
             }
         }
     }
 
     /** A restored catalog has lower versions, so a version must not outlive the nodes that have sent it. */
     private static void removePolicies(NodeSession node) {
-        for (Tenant tenant : node.policies.keySet()) {
-            tenant.policyNodes.remove(node);
-            tenant.policy = tenant.policyNodes.stream()
-                    .map(other -> Objects.requireNonNull(other.policies.get(tenant)))
+        for (GroupQueue queue : node.policies.keySet()) {
+            queue.policyNodes.remove(node);
+            queue.policy = queue.policyNodes.stream()
+                    .map(other -> Objects.requireNonNull(other.policies.get(queue)))
                     .max(Comparator.comparingLong(TenantPolicy::getVersion))
-                    .orElse(tenant.policy);
+                    .orElse(queue.policy);
         }
     }
 
     public void updateDeferredDemand(NodeSession node, DeferredDemand demand) {
-        Tenant tenant = getTenant(demand.getTenantName(), node.groupLabel);
+        GroupQueue queue = getQueue(demand.getTenantName(), node.groupLabel, node.deploymentId);
         DeferredDemand previous = Objects.requireNonNullElse(
-                node.deferredDemands.put(tenant, demand), DeferredDemand.getDefaultInstance());
-        tenant.deferredJobCount += demand.getJobCount() - previous.getJobCount();
-        tenant.deferredWorkSeconds += demand.getWorkSeconds() - previous.getWorkSeconds();
-        if (tenant.deferredJobCount > 0) {
-            tenantsWithDeferredJobs.add(tenant);
+                node.deferredDemands.put(queue, demand), DeferredDemand.getDefaultInstance());
+        queue.deferredJobCount += demand.getJobCount() - previous.getJobCount();
+        queue.deferredWorkSeconds += demand.getWorkSeconds() - previous.getWorkSeconds();
+        if (queue.deferredJobCount == 0) {
+            queue.deferredWorkSeconds = 0;
+        }
+        if (queue.tenant.getDeferredCount() > 0) {
+            tenantsWithDeferredJobs.add(queue.tenant);
         } else {
-            tenantsWithDeferredJobs.remove(tenant);
-            tenant.deferredWorkSeconds = 0;
+            tenantsWithDeferredJobs.remove(queue.tenant);
         }
     }
 
@@ -144,14 +162,14 @@ public final class JobRegistry {
             }
             removeJob(existing);
         }
-        Tenant tenant = getTenant(descriptor.getTenantName(), descriptor.getGroupName());
+        GroupQueue queue = getQueue(descriptor);
         SlotAssignment assignment = latestAssignmentsByJobId.get(descriptor.getJobId());
         if (assignment != null && assignment.descriptor.getSubmissionNumber() == descriptor.getSubmissionNumber()) {
-            attachAssignment(addJob(node, tenant, descriptor), assignment);
+            attachAssignment(addJob(node, queue, descriptor), assignment);
         } else if (isRunning) {
-            holdJob(addJob(node, tenant, descriptor), RECOVERY_HOLD);
-        } else if (!isQueueFull(tenant) || displaceLessUrgentJob(tenant, descriptor)) {
-            enqueueJob(addJob(node, tenant, descriptor));
+            holdJob(addJob(node, queue, descriptor), RECOVERY_HOLD);
+        } else if (!isQueueFull(queue.tenant) || displaceJob(queue, descriptor)) {
+            enqueueJob(addJob(node, queue, descriptor));
         } else {
             refuseJob(node, descriptor);
         }
@@ -177,10 +195,10 @@ public final class JobRegistry {
     /** Records that {@code executor} runs {@code descriptor}, whether newly assigned or registered after a failover. */
     public void addAssignment(
             ExecutorSession executor, long assignmentId, JobDescriptor descriptor, long startedAtNanos) {
-        Tenant tenant = getTenant(descriptor.getTenantName(), descriptor.getGroupName());
-        SlotAssignment assignment = new SlotAssignment(assignmentId, executor, tenant, descriptor, startedAtNanos);
+        GroupQueue queue = getQueue(descriptor);
+        SlotAssignment assignment = new SlotAssignment(assignmentId, executor, queue, descriptor, startedAtNanos);
         executor.assignments.put(assignmentId, assignment);
-        tenant.assignments.add(assignment);
+        queue.assignments.add(assignment);
         Job job = jobs.get(descriptor.getJobId());
         if (job == null) {
             latestAssignmentsByJobId.put(descriptor.getJobId(), assignment);
@@ -192,28 +210,28 @@ public final class JobRegistry {
         }
     }
 
-    /** The assignment has another tenant than its job if the group's label has changed since it began. */
+    /** The assignment has another queue than its job if the group's label has changed since it began. */
     private static void attachAssignment(Job job, SlotAssignment assignment) {
         job.assignment = assignment;
-        if (assignment.tenant != job.tenant) {
-            if (assignment.tenant.assignments.remove(assignment)) {
-                job.tenant.assignments.add(assignment);
+        if (assignment.queue != job.queue) {
+            if (assignment.queue.assignments.remove(assignment)) {
+                job.queue.assignments.add(assignment);
             }
-            if (assignment.tenant.stoppingAssignments.remove(assignment)) {
-                job.tenant.stoppingAssignments.add(assignment);
+            if (assignment.queue.stoppingAssignments.remove(assignment)) {
+                job.queue.stoppingAssignments.add(assignment);
             }
-            assignment.tenant = job.tenant;
+            assignment.queue = job.queue;
             assignment.descriptor = job.descriptor;
         }
     }
 
-    /** Frees the slot of {@code assignment} early, unless a successor could take its tenant past the slot limit. */
+    /** Frees the slot of {@code assignment} early, unless a successor could take its group past the slot limit. */
     public void markEnding(SlotAssignment assignment) {
-        Tenant tenant = assignment.tenant;
-        if (!assignment.isEnding && !assignment.isPreempted && tenant.getSlotLimit() == Integer.MAX_VALUE) {
+        GroupQueue queue = assignment.queue;
+        if (!assignment.isEnding && !assignment.isPreempted && queue.getSlotLimit() == Integer.MAX_VALUE) {
             assignment.isEnding = true;
             assignment.executor.endingCount++;
-            tenant.assignments.remove(assignment);
+            queue.assignments.remove(assignment);
         }
     }
 
@@ -255,33 +273,59 @@ public final class JobRegistry {
         heldJobs.removeExpiredJobs(loop.getNanoTime(), this::enqueueJob);
     }
 
-    public Tenant getTenant(String name, String groupName) {
-        return tenants.computeIfAbsent(
-                new TenantKey(name, groupName), _ -> new Tenant(name, groupName, loop.getNanoTime()));
+    public GroupQueue getQueue(JobDescriptor job) {
+        return getQueue(job.getTenantName(), job.getGroupName(), job.getDeploymentId());
     }
 
-    private Job addJob(NodeSession node, Tenant tenant, JobDescriptor descriptor) {
-        Job job = new Job(node, tenant, nextSequence++, descriptor);
+    private GroupQueue getQueue(String tenantName, String groupName, String deploymentId) {
+        // A node of an earlier release sends no deploymentId, so its group counts as a deployment of its own.
+        TenantKey tenantKey = new TenantKey(tenantName, deploymentId.isEmpty() ? groupName : deploymentId);
+        return queues.computeIfAbsent(new QueueKey(tenantKey, groupName), _ -> {
+            Tenant tenant = tenants.computeIfAbsent(tenantKey, _ -> new Tenant(loop.getNanoTime()));
+            GroupQueue queue = new GroupQueue(tenant, tenantName, groupName);
+            tenant.queues.add(queue);
+            return queue;
+        });
+    }
+
+    private Job addJob(NodeSession node, GroupQueue queue, JobDescriptor descriptor) {
+        Job job = new Job(node, queue, nextSequence++, descriptor);
         jobs.put(descriptor.getJobId(), job);
         node.jobs.add(job);
         return job;
     }
 
+    /** Returns the highest limit among the tenant's groups with queued or refused jobs, and at least 1. */
     public int getQueueLimit(Tenant tenant) {
-        int policyLimit = tenant.policy.getMaxQueuedJobCount();
-        return policyLimit > 0 ? policyLimit : defaultMaxQueuedJobCount;
+        int limit = 1;
+        for (GroupQueue queue : tenant.queues) {
+            int policyLimit = queue.policy.getMaxQueuedJobCount();
+            if (!queue.jobs.isEmpty() || queue.deferredJobCount > 0) {
+                limit = Math.max(limit, policyLimit > 0 ? policyLimit : defaultMaxQueuedJobCount);
+            }
+        }
+        return limit;
     }
 
     private boolean isQueueFull(Tenant tenant) {
-        return tenant.queue.size() >= getQueueLimit(tenant)
-                || (queuedJobCount >= MAX_QUEUED_JOB_COUNT && !tenant.queue.isEmpty());
+        int jobCount = tenant.getQueuedCount();
+        return jobCount >= getQueueLimit(tenant) || (queuedJobCount >= MAX_QUEUED_JOB_COUNT && jobCount > 0);
     }
 
-    /** Refuses the last job of a non-empty queue if {@code descriptor} is more urgent, and returns whether it did. */
-    private boolean displaceLessUrgentJob(Tenant tenant, JobDescriptor descriptor) {
-        Job lastJob = tenant.queue.last();
-        if (descriptor.getUrgency() <= lastJob.descriptor.getUrgency()) {
-            return false;
+    /**
+     * Returns whether {@code descriptor} may join {@code queue} at its tenant's limit. It displaces the last job of a
+     * longer queue, or a less urgent one of its own. Each group may queue one job, so that a paused one blocks no other.
+     */
+    private boolean displaceJob(GroupQueue queue, JobDescriptor descriptor) {
+        GroupQueue longest = Collections.max(queue.tenant.queues, Comparator.comparingInt(each -> each.jobs.size()));
+        Job lastJob;
+        if (longest.jobs.size() > queue.jobs.size() + 1) {
+            lastJob = longest.jobs.last();
+        } else if (!queue.jobs.isEmpty()
+                && descriptor.getUrgency() > queue.jobs.last().descriptor.getUrgency()) {
+            lastJob = queue.jobs.last();
+        } else {
+            return queue.jobs.isEmpty();
         }
         removeJob(lastJob);
         refuseJob(lastJob.node, lastJob.descriptor);
@@ -308,8 +352,8 @@ public final class JobRegistry {
     private @Nullable Job removeAssignment(SlotAssignment assignment) {
         assignment.executor.assignments.remove(assignment.id);
         assignment.executor.endingCount -= assignment.isEnding ? 1 : 0;
-        assignment.tenant.assignments.remove(assignment);
-        assignment.tenant.stoppingAssignments.remove(assignment);
+        assignment.queue.assignments.remove(assignment);
+        assignment.queue.stoppingAssignments.remove(assignment);
         latestAssignmentsByJobId.remove(assignment.descriptor.getJobId(), assignment);
         Job job = jobs.get(assignment.descriptor.getJobId());
         if (job == null || job.assignment != assignment) {
@@ -337,22 +381,24 @@ public final class JobRegistry {
     }
 
     private void insertIntoQueue(Job job) {
-        job.tenant.queue.add(job);
-        job.tenant.queuedWorkSeconds += job.descriptor.getEstimatedWorkSeconds();
-        tenantsWithQueuedJobs.add(job.tenant);
+        job.queue.jobs.add(job);
+        job.queue.queuedWorkSeconds += job.descriptor.getEstimatedWorkSeconds();
+        tenantsWithQueuedJobs.add(job.queue.tenant);
         queuedJobCount++;
     }
 
     /** Returns whether the job was queued. */
     private boolean dequeueJob(Job job) {
-        if (!job.tenant.queue.remove(job)) {
+        if (!job.queue.jobs.remove(job)) {
             return false;
         }
         queuedJobCount--;
-        job.tenant.queuedWorkSeconds -= job.descriptor.getEstimatedWorkSeconds();
-        if (job.tenant.queue.isEmpty()) {
-            job.tenant.queuedWorkSeconds = 0;
-            tenantsWithQueuedJobs.remove(job.tenant);
+        job.queue.queuedWorkSeconds -= job.descriptor.getEstimatedWorkSeconds();
+        if (job.queue.jobs.isEmpty()) {
+            job.queue.queuedWorkSeconds = 0;
+        }
+        if (job.queue.tenant.getQueuedCount() == 0) {
+            tenantsWithQueuedJobs.remove(job.queue.tenant);
         }
         return true;
     }

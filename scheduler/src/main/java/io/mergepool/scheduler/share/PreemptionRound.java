@@ -10,8 +10,10 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Selects the assignments to preempt at one instant. The freed slots are not reserved: {@link FairShare#selectTenant}
@@ -74,17 +76,22 @@ public final class PreemptionRound {
 
     private void enforceSlotLimits() {
         for (Tenant tenant : tenants) {
-            while (tenant.getRetainedCount() > tenant.getSlotLimit() && hasCandidate(tenant)) {
-                preemptCandidate(tenant);
+            for (GroupQueue queue : tenant.queues) {
+                int excessCount = queue.getRetainedCount() - queue.getSlotLimit();
+                if (excessCount > 0) {
+                    listCandidates(List.of(queue)).stream().limit(excessCount).forEach(this::preemptAssignment);
+                }
             }
         }
     }
 
     private void countPendingSlots() {
         for (Tenant tenant : tenants) {
-            tenant.stoppingAssignments.removeIf(
-                    assignment -> nowNanos - assignment.preemptedAtNanos >= CHECKPOINT_TIMEOUT_NANOS);
-            pendingSlotCount += tenant.stoppingAssignments.size();
+            for (GroupQueue queue : tenant.queues) {
+                queue.stoppingAssignments.removeIf(
+                        assignment -> nowNanos - assignment.preemptedAtNanos >= CHECKPOINT_TIMEOUT_NANOS);
+                pendingSlotCount += queue.stoppingAssignments.size();
+            }
         }
     }
 
@@ -94,7 +101,7 @@ public final class PreemptionRound {
         for (Tenant tenant : tenants) {
             if (hasWaited(tenant, tenant.floorMetAtNanos) || hasWaitedRepeatedly(tenant)) {
                 missingSlotCount += Math.clamp(
-                        fairShare.getShareFloor(tenant) - (long) tenant.getRunningCount(), 0, tenant.queue.size());
+                        fairShare.getShareFloor(tenant) - (long) tenant.getRunningCount(), 0, tenant.getQueuedCount());
             }
         }
         int victimCount = missingSlotCount - claimPendingSlots(missingSlotCount);
@@ -139,29 +146,31 @@ public final class PreemptionRound {
         }
     }
 
-    /** Preempts within a tenant, one batch at a time. */
+    /** Preempts within a tenant, one batch at a time. A group at its slot limit can use only a slot that it holds. */
     private void promoteUrgentJobs() {
         for (Tenant tenant : tenants) {
-            if (!tenant.stoppingAssignments.isEmpty()) {
-                continue;
-            }
-            for (Job job : tenant.queue) {
-                if (nowNanos - job.queuedAtNanos < getDelayNanos(job) || !hasLessUrgentCandidate(tenant, job)) {
-                    break;
+            if (tenant.getRetainedCount() == tenant.getRunningCount()) {
+                for (GroupQueue queue : tenant.queues) {
+                    promoteUrgentJobs(queue, queue.canStartJob() ? tenant.queues : List.of(queue));
                 }
-                preemptCandidate(tenant);
             }
         }
     }
 
-    private boolean hasLessUrgentCandidate(Tenant tenant, Job job) {
-        for (SlotAssignment assignment : tenant.assignments) {
-            if (job.descriptor.getUrgency() - assignment.descriptor.getUrgency() >= MIN_URGENCY_DIFFERENCE
-                    && isPreemptible(assignment)) {
-                return true;
+    private void promoteUrgentJobs(GroupQueue queue, List<GroupQueue> donorQueues) {
+        for (Job job : queue.jobs) {
+            if (nowNanos - job.queuedAtNanos < getDelayNanos(job)) {
+                return;
             }
+            Optional<SlotAssignment> victim = streamPreemptible(donorQueues)
+                    .filter(assignment ->
+                            job.descriptor.getUrgency() - assignment.descriptor.getUrgency() >= MIN_URGENCY_DIFFERENCE)
+                    .min(VICTIM_ORDER);
+            if (victim.isEmpty()) {
+                return;
+            }
+            preemptAssignment(victim.get());
         }
-        return false;
     }
 
     private int claimPendingSlots(int maxSlotCount) {
@@ -171,7 +180,7 @@ public final class PreemptionRound {
     }
 
     private boolean hasWaited(Tenant tenant, long sinceNanos) {
-        return tenant.canStartJob() && nowNanos - sinceNanos >= getDelayNanos(tenant.queue.first());
+        return tenant.canStartJob() && nowNanos - sinceNanos >= getDelayNanos(tenant.getNextJob());
     }
 
     /**
@@ -198,12 +207,15 @@ public final class PreemptionRound {
     }
 
     private Deque<SlotAssignment> getCandidates(Tenant tenant) {
-        return candidatesByTenant.computeIfAbsent(
-                tenant,
-                _ -> tenant.assignments.stream()
-                        .filter(this::isPreemptible)
-                        .sorted(VICTIM_ORDER)
-                        .collect(Collectors.toCollection(ArrayDeque::new)));
+        return candidatesByTenant.computeIfAbsent(tenant, _ -> listCandidates(tenant.queues));
+    }
+
+    private Deque<SlotAssignment> listCandidates(List<GroupQueue> queues) {
+        return streamPreemptible(queues).sorted(VICTIM_ORDER).collect(Collectors.toCollection(ArrayDeque::new));
+    }
+
+    private Stream<SlotAssignment> streamPreemptible(List<GroupQueue> queues) {
+        return queues.stream().flatMap(queue -> queue.assignments.stream()).filter(this::isPreemptible);
     }
 
     private boolean isPreemptible(SlotAssignment assignment) {
@@ -213,10 +225,13 @@ public final class PreemptionRound {
     }
 
     private void preemptCandidate(Tenant tenant) {
-        SlotAssignment victim = getCandidates(tenant).removeFirst();
+        preemptAssignment(getCandidates(tenant).removeFirst());
+    }
+
+    private void preemptAssignment(SlotAssignment victim) {
         victim.isPreempted = true;
         victim.preemptedAtNanos = nowNanos;
-        tenant.stoppingAssignments.add(victim);
+        victim.queue.stoppingAssignments.add(victim);
         victims.add(victim);
     }
 }

@@ -42,7 +42,9 @@ public final class RecoveryPeriod {
     public Collection<Tenant> filterTenants(Collection<Tenant> tenants, long nowNanos) {
         return isRunning(nowNanos)
                 ? Collections2.filter(
-                        tenants, tenant -> tenant.queue.first().descriptor.getEstimatedWorkSeconds() <= MAX_JOB_SECONDS)
+                        tenants,
+                        tenant -> tenant.canStartJob()
+                                && tenant.getNextJob().descriptor.getEstimatedWorkSeconds() <= MAX_JOB_SECONDS)
                 : tenants;
     }
 }

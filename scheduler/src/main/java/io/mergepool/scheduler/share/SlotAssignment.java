@@ -9,7 +9,7 @@ public final class SlotAssignment {
     public final ExecutorSession executor;
     final long startedAtNanos;
 
-    Tenant tenant;
+    GroupQueue queue;
     public JobDescriptor descriptor;
     /** Its slot is already available to a successor. */
     boolean isEnding;
@@ -17,10 +17,10 @@ public final class SlotAssignment {
     boolean isPreempted;
     long preemptedAtNanos;
 
-    SlotAssignment(long id, ExecutorSession executor, Tenant tenant, JobDescriptor descriptor, long startedAtNanos) {
+    SlotAssignment(long id, ExecutorSession executor, GroupQueue queue, JobDescriptor descriptor, long startedAtNanos) {
         this.id = id;
         this.executor = executor;
-        this.tenant = tenant;
+        this.queue = queue;
         this.descriptor = descriptor;
         this.startedAtNanos = startedAtNanos;
     }

@@ -1,29 +1,13 @@
 package io.mergepool.scheduler.share;
 
-import io.mergepool.protocol.TenantPolicy;
-import io.mergepool.scheduler.session.NodeSession;
-import java.util.LinkedHashSet;
-import java.util.NavigableSet;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.ToIntFunction;
 
-/** A tenant's policy, queue, slots and service history in one node group. */
+/** A tenant's share and service history in the region. It has a queue in each of its node groups. */
 public final class Tenant {
-    public final String groupName;
-    public final NavigableSet<Job> queue = new TreeSet<>(Job.QUEUE_ORDER);
-    final Set<SlotAssignment> assignments = new LinkedHashSet<>();
-
-    /** The preempted assignments that are expected to free their slots soon. */
-    final Set<SlotAssignment> stoppingAssignments = new LinkedHashSet<>();
-
-    /** The connected nodes that have sent a policy. */
-    final Set<NodeSession> policyNodes = new LinkedHashSet<>();
-
-    public TenantPolicy policy;
-    public double queuedWorkSeconds;
-    public int deferredJobCount;
-    public double deferredWorkSeconds;
-    public double usedSlotSeconds;
+    public final List<GroupQueue> queues = new ArrayList<>();
 
     /** Entitled slot time minus received slot time, bounded and decaying. */
     double lagSlotSeconds;
@@ -37,43 +21,62 @@ public final class Tenant {
     /** The last time at which the tenant held its whole share. */
     long shareMetAtNanos;
 
-    Tenant(String name, String groupName, long nowNanos) {
-        this.groupName = groupName;
-        this.policy = TenantPolicy.newBuilder()
-                .setTenantName(name)
-                .setVersion(-1)
-                .setWeight(1)
-                .build();
+    Tenant(long nowNanos) {
         this.floorMetAtNanos = nowNanos;
         this.shareMetAtNanos = nowNanos;
     }
 
+    /** Returns the highest weight among the groups with demand, or 1 if there is none. */
     double getWeight() {
-        return policy.getWeight();
+        double weight = 0;
+        for (GroupQueue queue : queues) {
+            weight = queue.getDemand() > 0 ? Math.max(weight, queue.policy.getWeight()) : weight;
+        }
+        return weight > 0 ? weight : 1;
     }
 
     public int getRunningCount() {
-        return assignments.size();
+        return sumCounts(GroupQueue::getRunningCount);
     }
 
     /** Returns the slots that the tenant will hold once its preempted jobs have stopped. */
     int getRetainedCount() {
-        return assignments.size() - stoppingAssignments.size();
+        return sumCounts(GroupQueue::getRetainedCount);
     }
 
-    public int getSlotLimit() {
-        if (policy.getIsCompactionPaused()) {
-            return 0;
-        }
-        return policy.getMaxSlotCount() > 0 ? policy.getMaxSlotCount() : Integer.MAX_VALUE;
+    public int getQueuedCount() {
+        return sumCounts(queue -> queue.jobs.size());
     }
 
-    /** Returns the slots that the tenant could use: its running, queued and refused jobs, up to its limit. */
+    public int getDeferredCount() {
+        return sumCounts(queue -> queue.deferredJobCount);
+    }
+
+    /** Returns the slots that the tenant could use. */
     public int getDemand() {
-        return Math.min(getSlotLimit(), assignments.size() + queue.size() + deferredJobCount);
+        return sumCounts(GroupQueue::getDemand);
     }
 
     public boolean canStartJob() {
-        return !queue.isEmpty() && assignments.size() < getSlotLimit();
+        return sumCounts(queue -> queue.canStartJob() ? 1 : 0) > 0;
+    }
+
+    /** Returns the most urgent job of the groups that are below their slot limit. Requires {@link #canStartJob}. */
+    public Job getNextJob() {
+        Job next = null;
+        for (GroupQueue queue : queues) {
+            if (queue.canStartJob() && (next == null || Job.QUEUE_ORDER.compare(queue.jobs.first(), next) < 0)) {
+                next = queue.jobs.first();
+            }
+        }
+        return Objects.requireNonNull(next);
+    }
+
+    private int sumCounts(ToIntFunction<GroupQueue> getCount) {
+        int count = 0;
+        for (GroupQueue queue : queues) {
+            count += getCount.applyAsInt(queue);
+        }
+        return count;
     }
 }
