@@ -1,7 +1,6 @@
 package io.mergepool.shard.ledger;
 
 import com.google.common.hash.Hashing;
-import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.LedgerEntries;
 import io.mergepool.protocol.LedgerState;
@@ -10,7 +9,6 @@ import io.mergepool.protocol.ProducerState;
 import io.mergepool.protocol.RequestExpiry;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.UnfinishedMutation;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Collection;
@@ -37,18 +35,8 @@ public final class LedgerStates {
 
     /** Returns the form in which {@code requestId} is logged. */
     public static ProducerState createRequest(RequestId requestId) {
-        long producerHash = hashProducerId(requestId.getProducerId());
-        byte[] identity = ByteBuffer.allocate(3 * Long.BYTES)
-                .putLong(producerHash)
-                .putLong(requestId.getBatchNumber())
-                .putLong(SafetyRule.REQUEST_ID_INCLUDES_CONTENT.isEnforced() ? requestId.getFingerprint() : 0)
-                .array();
-        return ProducerState.newBuilder()
-                .setProducerHash(producerHash)
-                .setBatchNumber(requestId.getBatchNumber())
-                .setRequestHash(
-                        Hashing.farmHashFingerprint64().hashBytes(identity).asLong())
-                .build();
+        return CommitRecords.toProducerState(
+                CommitRecords.createIdentity(requestId).build());
     }
 
     /** Returns the manifest's ledger, with the producers that format version 1 stored. */
