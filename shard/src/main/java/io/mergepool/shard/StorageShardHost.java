@@ -361,8 +361,7 @@ public final class StorageShardHost implements ShardHost {
                 // The shard has gained a column, which the mutation would clear. The caller builds it again.
                 throw context.createNotOwnerError(shard);
             }
-            owned.runWhileClosed(
-                    result, () -> owned.getMutationSequencer().submitMutation(mutation, isChecked, request, result));
+            owned.getMutationSequencer().submitMutation(mutation, isChecked, request, result);
         });
     }
 

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** One incarnation of a storage node: the production shard host and job queue on a simulated process. */
 final class SimulatedNode {
@@ -44,12 +45,15 @@ final class SimulatedNode {
     private boolean isStarted;
     /** The size of this node's unanswered requests to leaders on other nodes. */
     long inFlightLogBytes;
+    /** Draws how long a task of the background executor takes. */
+    Supplier<Duration> backgroundDelay;
 
     SimulatedNode(SimulatedCluster cluster, ShardHostConfiguration configuration) {
         this.cluster = cluster;
         this.memory = cluster.memoryFactory.get();
         this.simulator = cluster.simulator;
         process = new SimulatedProcess(simulator, configuration.nodeName());
+        backgroundDelay = () -> simulator.drawMillis(0, simulator.drawBoolean(0.1) ? 1500 : 20);
         fileCache = new BucketFileCache(
                 cluster.bucket,
                 name -> simulator.checkInvariant(
@@ -72,9 +76,7 @@ final class SimulatedNode {
                         cluster.bucket.createClient(process),
                         fileCache,
                         task -> runWorkerTask(task, simulator.drawMillis(0, simulator.drawBoolean(0.05) ? 200 : 2)),
-                        task -> process.schedule(
-                                simulator.drawMillis(0, simulator.drawBoolean(0.1) ? 1500 : 20),
-                                () -> runWithReadFaults(task)),
+                        task -> process.schedule(backgroundDelay.get(), () -> runWithReadFaults(task)),
                         jobQueue,
                         memory,
                         new SimpleMeterRegistry()));

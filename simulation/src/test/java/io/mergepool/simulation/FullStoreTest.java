@@ -80,7 +80,7 @@ class FullStoreTest {
         assertThat(listSlotKeys()).isSubsetOf(earlierSlotKeys);
         assertThat(script.queryRows()).isEqualTo(script.expectedRows);
         script.cluster.bucket.releaseHeldRequests();
-        script.waitUntil(() -> script.owner.host.findOpenStream(SHARD).isPresent());
+        script.simulator.advanceTime(ScriptedCluster.TIMEOUT);
         script.upsertRows(2, 2);
         script.verifyRows();
     }

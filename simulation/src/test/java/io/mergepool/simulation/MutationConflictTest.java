@@ -66,7 +66,7 @@ class MutationConflictTest {
         script.upsertRows(2, 2);
 
         // This statement closes the shard, which needs the log. The next two are evaluated while neither can be stored.
-        script.simulator.waitForResult(script.owner.host.mutate(SHARD, new Replacement(0, 0), false, null));
+        script.simulator.waitForResult(script.owner.host.mutate(SHARD, new Replacement(1, 1), false, null));
         script.cluster.bucket.setFaultScript(
                 request -> request.key().contains("/slots/") ? SimulatedBucket.Fault.HOLD : SimulatedBucket.Fault.NONE);
         List<CompletableFuture<RequestOutcome>> statements = Stream.of(new Replacement(1, 2), new Replacement(2, 1))
@@ -140,7 +140,7 @@ class MutationConflictTest {
     void returnsSkippedKeysOfStatementThatAddedColumnInterrupts() {
         ScriptedCluster script = new ScriptedCluster(BOUND, TABLE);
         script.upsertRows(1, 1);
-        script.simulator.waitForResult(script.owner.host.mutate(SHARD, new Replacement(0, 0), false, null));
+        script.simulator.waitForResult(script.owner.host.mutate(SHARD, new Replacement(1, 1), false, null));
         script.cluster.bucket.setFaultScript(
                 request -> request.key().contains("/slots/") ? SimulatedBucket.Fault.HOLD : SimulatedBucket.Fault.NONE);
         CompletableFuture<RequestOutcome> statement = skipRow(script, TABLE, 1);
@@ -247,7 +247,7 @@ class MutationConflictTest {
     void reportsNoOutcomeWhileStatementIsEvaluated() {
         ScriptedCluster script = new ScriptedCluster(BOUND, TABLE);
         script.upsertRows(1, 1);
-        script.simulator.waitForResult(script.owner.host.mutate(SHARD, new Replacement(0, 0), false, null));
+        script.simulator.waitForResult(script.owner.host.mutate(SHARD, new Replacement(1, 1), false, null));
         script.cluster.bucket.setFaultScript(
                 request -> request.key().contains("/slots/") ? SimulatedBucket.Fault.HOLD : SimulatedBucket.Fault.NONE);
         // The second statement conflicts with the first, which cannot be stored, and so waits outside the ledger.

@@ -337,7 +337,7 @@ public final class OwnedShard {
             }
         };
         context.handleResult(
-                log.suspendAppends(),
+                log.closeShard(this),
                 SafetyRule.SHARD_IS_FLUSHED_BEFORE_STREAM_CHANGE.isEnforced()
                         ? _ -> flushReceivedRows(joinStream)
                         : _ -> joinStream.run(),
@@ -347,21 +347,6 @@ public final class OwnedShard {
 
     private void flushReceivedRows(Runnable continuation) {
         applier.runAfterDeliveries(() -> context.handleResult(flusher.flushAll(), _ -> continuation.run()));
-    }
-
-    /** Runs a statement once direct appends have stopped, so that the owner sees every write that it could conflict with. */
-    public <T> void runWhileClosed(CompletableFuture<T> completion, Runnable statement) {
-        context.handleResult(completion, _ -> log.reopenShard(), _ -> log.reopenShard());
-        CompletableFuture<?> closing = log.closeShard();
-        var _ = (SafetyRule.STATEMENT_WAITS_FOR_CLOSE.isEnforced() ? closing : CompletableFuture.completedFuture(null))
-                .thenCompose(_ -> applier.getPublication())
-                .whenComplete((_, error) -> context.loop.execute(() -> {
-                    if (error == null && isServing()) {
-                        statement.run();
-                    } else {
-                        completion.completeExceptionally(context.createNotOwnerError(id));
-                    }
-                }));
     }
 
     private void detachFromLog() {

@@ -10,6 +10,7 @@ import java.util.List;
  */
 public record Commit(
         LogPosition position,
+        long firstSequence,
         List<byte[]> encodedBatches,
         long rowCount,
         long expandedBytes,

@@ -1,6 +1,7 @@
 package io.mergepool.shard.wal;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -19,11 +20,14 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -65,8 +69,6 @@ public final class ShardLog {
     private final Consumer<Throwable> damageHandler;
     /** Appended and not yet received, in order. */
     private final Deque<PendingEntry> pendingEntries = new ArrayDeque<>();
-    /** Appended while the shard changes its stream. */
-    private final List<PendingEntry> deferredEntries = new ArrayList<>();
 
     /** With whether each is for a query, and not for a status. */
     private final Map<CompletableFuture<Void>, Boolean> waitingReads = new LinkedHashMap<>();
@@ -84,12 +86,15 @@ public final class ShardLog {
     private boolean isResending;
 
     private long resendNanos;
-    /** The receipt of the CLOSE entry, unless an OPEN entry follows it. */
+    /** Completes when everything before the CLOSE entry is visible. Null if an OPEN entry follows that. */
     private volatile @Nullable CompletableFuture<Void> closing;
 
-    private int closeCount;
+    /** The statements, or the change of stream, for which the shard must stay closed. */
+    private final Set<Object> closeHolders = new HashSet<>();
+    /** Whether a blind write was received, or has waited at the leader, since the last OPEN entry was appended. */
+    private boolean hasBlindWrites;
+
     private long lastCloseNanos;
-    private boolean isSuspended;
     private boolean isDetached;
 
     // GroupLog divides the node's credit by these.
@@ -153,32 +158,15 @@ public final class ShardLog {
         inFlightAppendCount = 0;
         isResending = false;
         storedAppendNumber = 0;
-        isSuspended = false;
-        // A deferred entry may be the result of a statement, which no direct append may precede.
-        boolean isOpen = closeCount == 0 && subscriber.acceptsDirectAppends() && deferredEntries.isEmpty();
-        CompletableFuture<Void> receipt = appendControl(isOpen ? LogEntry.Kind.OPEN : LogEntry.Kind.CLOSE);
-        closing = isOpen ? null : receipt;
-        deferredEntries.forEach(this::addEntry);
-        deferredEntries.clear();
-        return receipt;
-    }
-
-    /** Ends all appends to this stream. Completes when the subscriber has its last batch; then attach again. */
-    public CompletableFuture<Void> suspendAppends() {
-        CompletableFuture<Void> receipt = appendControl(LogEntry.Kind.CLOSE);
-        closing = receipt;
-        isSuspended = true;
-        return receipt;
+        closeHolders.clear();
+        return appendControl(subscriber.acceptsDirectAppends() ? LogEntry.Kind.OPEN : LogEntry.Kind.CLOSE);
     }
 
     /** Stops following. Entries that were not received may still be logged, and then reach the next owner. */
     public void detachShard(MergepoolException error) {
         isDetached = true;
         follower.removeShard(this);
-        Stream.concat(
-                        Stream.concat(pendingEntries.stream(), deferredEntries.stream())
-                                .map(PendingEntry::receipt),
-                        waitingReads.keySet().stream())
+        Stream.concat(pendingEntries.stream().map(PendingEntry::receipt), waitingReads.keySet().stream())
                 .toList()
                 .forEach(future -> future.completeExceptionally(error));
     }
@@ -195,13 +183,23 @@ public final class ShardLog {
         addEntry(new PendingEntry(entry, new CompletableFuture<>()));
     }
 
-    /** Stops direct appends until {@link #reopenShard}. Completes when the subscriber has the last of them. */
-    public CompletableFuture<Void> closeShard() {
-        closeCount++;
+    /** Stops blind writes until {@link #reopenShard} for {@code holder}. Completes, on any thread, when all are visible. */
+    public CompletableFuture<Void> closeShard(Object holder) {
+        closeHolders.add(holder);
         if (closing == null) {
-            closing = appendControl(LogEntry.Kind.CLOSE);
+            var _ = appendControl(LogEntry.Kind.CLOSE);
         }
-        return closing;
+        return requireNonNull(closing);
+    }
+
+    public boolean hasCloseHolder(Object holder) {
+        return closeHolders.contains(holder);
+    }
+
+    /** Returns whether every blind write that precedes an entry appended now is visible. */
+    public boolean isClosed() {
+        CompletableFuture<Void> publication = closing;
+        return publication != null && publication.state() == Future.State.SUCCESS;
     }
 
     /** Thread-safe. */
@@ -209,9 +207,17 @@ public final class ShardLog {
         return closing == null;
     }
 
-    public void reopenShard() {
-        closeCount--;
+    /** Opens the shard at once if it has blind writes and no other holder, and otherwise after REOPEN_DELAY. */
+    public void reopenShard(Object holder) {
+        closeHolders.remove(holder);
         lastCloseNanos = context.loop.getNanoTime();
+        reopenIfDue();
+    }
+
+    /** Handles the leader's report that commit records wait for this shard. */
+    void handleWaitingRecords() {
+        hasBlindWrites = true;
+        reopenIfDue();
     }
 
     /** Returns the cause while the store refuses the writes of this node or of the stream's leader. */
@@ -219,15 +225,12 @@ public final class ShardLog {
         return context.store.findRefusal().or(follower::findStoreRefusal);
     }
 
-    /** The shard stays closed while the store is full, or each statement would log CLOSE and OPEN in the store's reserve. */
     void reopenIfDue() {
         if (closing != null
-                && closeCount == 0
+                && closeHolders.isEmpty()
                 && subscriber.acceptsDirectAppends()
-                && !isSuspended
-                && context.hasElapsed(lastCloseNanos, REOPEN_DELAY)
-                && (findStoreRefusal().isEmpty() || SafetyRule.SHARD_STAYS_CLOSED_WHILE_STORE_IS_FULL.isRemoved())) {
-            closing = null;
+                && (hasBlindWrites || context.hasElapsed(lastCloseNanos, REOPEN_DELAY))) {
+            hasBlindWrites = false;
             var _ = appendControl(LogEntry.Kind.OPEN);
         }
     }
@@ -235,6 +238,7 @@ public final class ShardLog {
     private CompletableFuture<Void> appendControl(LogEntry.Kind kind) {
         PendingEntry pending = new PendingEntry(LogEntry.newBuilder().setKind(kind), new CompletableFuture<>());
         lastCloseNanos = context.loop.getNanoTime();
+        closing = kind == LogEntry.Kind.OPEN ? null : pending.receipt().thenCompose(_ -> subscriber.getPublication());
         addEntry(pending);
         return pending.receipt();
     }
@@ -242,8 +246,6 @@ public final class ShardLog {
     private void addEntry(PendingEntry pending) {
         if (isDetached) {
             pending.receipt().completeExceptionally(context.createNotOwnerError(id));
-        } else if (isSuspended) {
-            deferredEntries.add(pending);
         } else {
             pending.entry().setGeneration(lastAppendNumber == 0 ? generation : 0);
             pending.entry().setAttachment(attachment).setAppendNumber(++lastAppendNumber);
@@ -404,6 +406,7 @@ public final class ShardLog {
                 }
                 if (!isControlEntry(entry)) {
                     batches.add(entry);
+                    hasBlindWrites |= entry.getAttachment() == 0;
                     recentRowCount += entry.getRowCount();
                 }
             }

@@ -33,7 +33,6 @@ public final class LogApplier implements ShardLog.Subscriber {
         final List<LogEntry> newEntries = new ArrayList<>();
         final List<ShardWriter.Write> ownWrites = new ArrayList<>();
         final CompletableFuture<Void> publication = new CompletableFuture<>();
-        long firstSequence;
 
         /** Of the deliveries that are published together, the first has the commit of all. */
         @Nullable
@@ -150,7 +149,6 @@ public final class LogApplier implements ShardLog.Subscriber {
             if (!duplicateFilter.moveNewEntries(delivery.uncheckedEntries, delivery.newEntries)) {
                 return;
             }
-            delivery.firstSequence = publisher.assignSequences(delivery.newEntries);
             uncollectedDeliveries.add(uncheckedDeliveries.removeFirst());
             unpublishedDeliveries.add(delivery);
             shard.executeSerially(this::publishDeliveries);
@@ -187,15 +185,16 @@ public final class LogApplier implements ShardLog.Subscriber {
         Delivery first = deliveries.getFirst();
         LogPosition position =
                 first.position.withEndSlot(deliveries.getLast().position.endSlot());
-        return publisher.publishEntries(position, entries, first.firstSequence).commit();
+        return publisher.publishEntries(position, entries).commit();
     }
 
-    /** Passes the published deliveries to the flusher. */
-    private void collectCommits() {
+    /** Passes the published deliveries to the flusher and to the running statements. */
+    void collectCommits() {
         while (!uncollectedDeliveries.isEmpty() && uncollectedDeliveries.getFirst().isPublished) {
             Commit commit = uncollectedDeliveries.removeFirst().commit;
             if (commit != null) {
                 shard.getFlusher().addCommit(commit);
+                shard.getMutationSequencer().addCommit(commit);
             }
         }
         shard.getWriter().removeAnsweredWrites();

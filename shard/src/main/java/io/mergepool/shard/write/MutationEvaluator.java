@@ -39,6 +39,7 @@ public final class MutationEvaluator {
     /**
      * The rows that one part of a statement writes.
      *
+     * @param rowCount the rows changed in the snapshot, those removed by {@link #removeOverwrittenRows} included
      * @param resumeKey the normalized key at which the next part starts; empty if no row remains
      * @param skippedRowCount the rows of this part to which the statement cannot be applied
      * @param skippedKeys the normalized keys of the first of those
@@ -311,6 +312,31 @@ public final class MutationEvaluator {
                 resumeKey,
                 skippedRowCount,
                 skippedKeys.stream().limit(skippedRowCount).toList());
+    }
+
+    /**
+     * Returns {@code changes} without the rows that blind writes of {@code writtenKeys} would have overwritten, had they
+     * followed them. With a version column a tombstone stays, because the version filter decides whether it wins.
+     */
+    Changes removeOverwrittenRows(Changes changes, Stream<ByteBuffer> writtenKeys) {
+        Set<ByteBuffer> keys = new HashSet<>(changes.keys());
+        writtenKeys.forEach(keys::remove);
+        if (keys.size() == changes.keys().size()) {
+            return changes;
+        }
+        RowBatch rows = BatchCodec.decode(changes.encodedRows());
+        List<ByteBuffer> rowKeys = listKeys(rows).toList();
+        int[] selection = IntStream.range(0, rows.rowCount())
+                .filter(index ->
+                        keys.contains(rowKeys.get(index)) || (schema.versioning() != null && rows.isTombstone(index)))
+                .toArray();
+        return new Changes(
+                changes.rowCount(),
+                BatchCodec.encode(RowBatches.selectRows(rows, selection, selection.length)),
+                keys,
+                changes.resumeKey(),
+                changes.skippedRowCount(),
+                changes.skippedKeys());
     }
 
     Stream<ByteBuffer> listKeys(RowBatch rows) {

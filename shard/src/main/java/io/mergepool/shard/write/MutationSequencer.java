@@ -8,6 +8,7 @@ import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.format.batch.RowBatch;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.ProducerState;
@@ -15,6 +16,8 @@ import io.mergepool.shard.HostContext;
 import io.mergepool.shard.ledger.RequestLookup;
 import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.shard.ownership.OwnedShard;
+import io.mergepool.shard.wal.Commit;
+import io.mergepool.shard.wal.ShardLog;
 import io.mergepool.shard.write.MutationEvaluator.Changes;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.scan.RowMutation;
@@ -33,16 +36,26 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Detects a shard's repeated requests, and orders its UPDATE and DELETE statements among its plain writes. A statement is
- * evaluated on a snapshot and is applied only if no write that the snapshot may lack has a key that the statement changes
- * or, if another statement is among those writes, a row that it matches. After repeated conflicts it is evaluated exclusively, with other writes deferred, so it cannot starve. A large statement
- * is applied in parts, one per call, and the ledger holds the key at which the next one starts.
+ * Detects a shard's repeated requests, and orders its UPDATE and DELETE statements among its blind writes. A statement is
+ * evaluated on a snapshot while the shard is open. It then closes the shard, and is applied only if no write that the snapshot
+ * lacks has a key that the statement changes or, if another statement is among those writes, a row that it matches. A large
+ * statement is applied in parts, one per call, and the ledger holds the key at which the next one starts.
  */
 public final class MutationSequencer {
     private record DeferredRequest(Runnable task, CompletableFuture<RequestOutcome> completion) {}
+
+    /** A statement leaves OPTIMISTIC after repeated conflicts, so it cannot starve. */
+    private enum EvaluationMode {
+        OPTIMISTIC,
+        /** Other statements wait. Blind writes continue, and win for their keys. */
+        EXCLUSIVE,
+        /** Blind writes wait too. For a statement that names few keys, or whose concurrent writes exceed their memory. */
+        CLOSED
+    }
 
     private static final class Statement {
         final RowMutation mutation;
@@ -60,6 +73,9 @@ public final class MutationSequencer {
         boolean isChecked;
         boolean hasPartPermit;
         int conflictCount;
+        EvaluationMode mode = EvaluationMode.OPTIMISTIC;
+        /** The last sequence in the snapshot of the current evaluation. */
+        long snapshotSequence;
 
         Statement(
                 RowMutation mutation,
@@ -143,8 +159,24 @@ public final class MutationSequencer {
                 statement.memory.close();
                 context.executeOnLoop(() -> unansweredStatements.remove(statement));
             });
-            scheduleEvaluation(statement);
+            if (shard.getLog().isClosed() || SafetyRule.STATEMENT_READS_ACKNOWLEDGED_WRITES.isRemoved()) {
+                scheduleEvaluation(statement);
+            } else {
+                context.handleResult(
+                        ShardLog.awaitAcknowledgedWrites(List.of(shard.getLog())),
+                        _ -> scheduleEvaluation(statement),
+                        completion::completeExceptionally);
+            }
         }
+    }
+
+    /** Receives each commit after its publication. */
+    void addCommit(Commit commit) {
+        activeStatements.forEach((statement, writes) -> {
+            if (statement.mode != EvaluationMode.CLOSED && SafetyRule.STATEMENT_COMPARES_BLIND_WRITES.isEnforced()) {
+                writes.addCommit(commit);
+            }
+        });
     }
 
     /** See {@link io.mergepool.shard.ShardHost#checkMutation}. */
@@ -338,17 +370,34 @@ public final class MutationSequencer {
                         context.environment.memory().createReservation(shard.getTenantName(), MemoryUse.STATEMENT));
                 activeStatements.put(statement, writes);
                 statement.hasLaterPart = false;
-                if (statement.conflictCount >= MAX_OPTIMISTIC_EVALUATION_COUNT) {
-                    exclusiveRequest = statement;
-                    writer.runAfterWrites(() -> evaluateStatement(statement, scanEnd));
-                } else {
+                if (statement.mode == EvaluationMode.OPTIMISTIC) {
                     if (SafetyRule.STATEMENT_COUNTS_WRITES_IN_FLIGHT.isEnforced()) {
                         writer.getWritesInFlight().forEach(writes::addWrite);
                     }
                     evaluateStatement(statement, scanEnd);
+                    return;
+                }
+                exclusiveRequest = statement;
+                Runnable evaluation = () -> writer.runAfterWrites(() -> evaluateStatement(statement, scanEnd));
+                if (statement.mode == EvaluationMode.CLOSED) {
+                    closeShard(statement, evaluation);
+                } else {
+                    evaluation.run();
                 }
             }
         });
+    }
+
+    /**
+     * Keeps the shard closed until the evaluation of {@code statement} ends or is deferred. That starts in a later step of the
+     * event loop, so that the statement which has just ended can open the shard for the blind writes that wait.
+     */
+    private void closeShard(Statement statement, Runnable continuation) {
+        context.executeOnLoop(() ->
+                context.handleResult(shard.getLog().closeShard(statement), _ -> continuation.run(), _ -> {
+                    endEvaluation(statement);
+                    statement.completion.completeExceptionally(context.createNotOwnerError(shard.getId()));
+                }));
     }
 
     private void evaluateStatement(Statement statement, CompletableFuture<Void> scanEnd) {
@@ -393,76 +442,102 @@ public final class MutationSequencer {
         MutationEvaluator evaluator = createEvaluator(statement.mutation);
         long partBytes = context.configuration.requests().mutationPartBytes();
         statement.memory.setBytes(0);
+        ShardSnapshot snapshot = shard.acquireSnapshot();
+        statement.snapshotSequence = snapshot.getLastSequence();
         if (statement.hasPartPermit) {
             ByteString startKey = statement.progress == null || SafetyRule.STATEMENT_RESUMES_AFTER_LAST_PART.isRemoved()
                     ? ByteString.EMPTY
                     : statement.progress.resumeKey();
-            return Optional.of(evaluator.computePart(shard.acquireSnapshot(), startKey, partBytes, statement.memory));
+            return Optional.of(evaluator.computePart(snapshot, startKey, partBytes, statement.memory));
         }
         return Optional.ofNullable(evaluator.tryComputeChanges(
-                shard.acquireSnapshot(), statement.isChecked, partBytes / SMALL_STATEMENTS_PER_PART, statement.memory));
+                snapshot, statement.isChecked, partBytes / SMALL_STATEMENTS_PER_PART, statement.memory));
     }
 
     /**
      * Admits {@code changes} unless they conflict. A long comparison runs beside other writes once. The writes that arrive meanwhile
-     * are compared exclusively, so they cannot starve the statement.
+     * are compared exclusively and with the shard closed, so they cannot starve the statement.
      */
     private void validateChanges(Statement statement, Changes changes, boolean isFirstComparison) {
+        // A statement that writes no row is ordered at its snapshot.
+        boolean needsClose = !changes.keys().isEmpty()
+                && !shard.getLog().isClosed()
+                && SafetyRule.STATEMENT_WAITS_FOR_CLOSE.isEnforced();
+        shard.getApplier().collectCommits();
         ConcurrentWrites concurrentWrites = requireNonNull(activeStatements.get(statement));
-        List<ShardWriter.Write> writes = concurrentWrites.listUncomparedWrites();
+        List<ConcurrentWrites.Rows> writes = concurrentWrites.listUncomparedWrites(statement.snapshotSequence);
         boolean comparesMatches = concurrentWrites.hasStatement();
         boolean canConflict = comparesMatches || !changes.keys().isEmpty();
         boolean isShort = writes.isEmpty()
                 || !canConflict
-                || ((!comparesMatches || isLookup(statement))
+                || (statement.mode == EvaluationMode.OPTIMISTIC
+                        && (!comparesMatches || isLookup(statement))
                         && writes.stream()
-                                        .mapToLong(ShardWriter.Write::rowCount)
+                                        .mapToLong(ConcurrentWrites.Rows::rowCount)
                                         .sum()
                                 <= MAX_LOOP_COMPARISON_ROW_COUNT);
-        Supplier<Boolean> comparison = () -> canConflict && hasConflict(statement, changes, writes, comparesMatches);
+        Supplier<Optional<Changes>> comparison = () -> canConflict && !writes.isEmpty()
+                ? compareWrites(statement, changes, writes, comparesMatches)
+                : Optional.of(changes);
+        Consumer<Changes> validateAgain = remainingChanges -> validateChanges(statement, remainingChanges, false);
+        if (exclusiveRequest == null && !isFirstComparison && !isShort) {
+            exclusiveRequest = statement;
+        }
         if (statement.hasLaterPart) {
             // The ledger has the outcome of the other attempt.
             endEvaluation(statement);
             scheduleEvaluation(statement);
         } else if (canConflict && concurrentWrites.hasOverflowed()) {
-            statement.conflictCount = MAX_OPTIMISTIC_EVALUATION_COUNT;
+            statement.mode = EvaluationMode.CLOSED;
             repeatEvaluation(statement);
         } else if (exclusiveRequest != null && exclusiveRequest != statement && (isShort || !isFirstComparison)) {
-            deferredRequests.add(
-                    new DeferredRequest(() -> validateChanges(statement, changes, false), statement.completion));
-        } else if (!isShort) {
-            if (!isFirstComparison) {
-                exclusiveRequest = statement;
-            }
+            shard.getLog().reopenShard(statement);
+            deferredRequests.add(new DeferredRequest(() -> validateAgain.accept(changes), statement.completion));
+        } else if (!isFirstComparison
+                && (needsClose || (!isShort && !shard.getLog().hasCloseHolder(statement)))) {
+            closeShard(statement, () -> validateAgain.accept(changes));
+        } else if (isShort) {
             concurrentWrites.markCompared();
-            context.handleResult(context.computeInBackground(comparison).exceptionally(_ -> true), isConflict -> {
-                if (isConflict) {
-                    repeatEvaluation(statement);
-                } else {
-                    validateChanges(statement, changes, false);
-                }
-            });
-        } else if (comparison.get()) {
-            repeatEvaluation(statement);
+            comparison
+                    .get()
+                    .ifPresentOrElse(
+                            needsClose
+                                    ? validateAgain
+                                    : validChanges -> {
+                                        admitChanges(statement, validChanges);
+                                        endEvaluation(statement);
+                                    },
+                            () -> repeatEvaluation(statement));
         } else {
-            admitChanges(statement, changes);
-            endEvaluation(statement);
+            concurrentWrites.markCompared();
+            context.handleResult(
+                    context.computeInBackground(comparison).exceptionally(_ -> Optional.empty()),
+                    result -> result.ifPresentOrElse(validateAgain, () -> repeatEvaluation(statement)));
         }
     }
 
-    /** For a statement that names few keys, those stand for the rows that it matches, so that no expression is evaluated. */
-    private boolean hasConflict(
-            Statement statement, Changes changes, List<ShardWriter.Write> writes, boolean comparesMatches) {
+    /**
+     * Returns the changes that may follow {@code writes}, or nothing after a conflict. For a statement that names few keys,
+     * those stand for the rows that it matches, so that no expression is evaluated.
+     */
+    private Optional<Changes> compareWrites(
+            Statement statement, Changes changes, List<ConcurrentWrites.Rows> writes, boolean comparesMatches) {
         MutationEvaluator evaluator = createEvaluator(statement.mutation);
+        Stream<RowBatch> batches = writes.stream().map(write -> BatchCodec.decode(write.encodedRows()));
+        if (statement.mode == EvaluationMode.EXCLUSIVE) {
+            return Optional.of(
+                    SafetyRule.EXCLUSIVE_STATEMENT_OMITS_OVERWRITTEN_ROWS.isRemoved()
+                            ? changes
+                            : evaluator.removeOverwrittenRows(changes, batches.flatMap(evaluator::listKeys)));
+        }
         Set<ByteBuffer> keys = comparesMatches && isLookup(statement)
                 ? statement.mutation.getScanRequest().getKeysList().stream()
                         .map(ByteString::asReadOnlyByteBuffer)
                         .collect(Collectors.toSet())
                 : changes.keys();
-        return writes.stream()
-                .map(write -> BatchCodec.decode(write.encodedRows()))
-                .anyMatch(rows -> evaluator.listKeys(rows).anyMatch(keys::contains)
-                        || (comparesMatches && !isLookup(statement) && evaluator.matchesAnyRow(rows)));
+        boolean hasConflict = batches.anyMatch(rows -> evaluator.listKeys(rows).anyMatch(keys::contains)
+                || (comparesMatches && !isLookup(statement) && evaluator.matchesAnyRow(rows)));
+        return hasConflict ? Optional.empty() : Optional.of(changes);
     }
 
     private static boolean isLaterPart(Statement statement, @Nullable ProducerState request) {
@@ -499,7 +574,11 @@ public final class MutationSequencer {
 
     private void repeatEvaluation(Statement statement) {
         context.metrics.mutationConflicts.increment();
-        statement.conflictCount++;
+        if (statement.mode != EvaluationMode.OPTIMISTIC) {
+            statement.mode = EvaluationMode.CLOSED;
+        } else if (++statement.conflictCount >= MAX_OPTIMISTIC_EVALUATION_COUNT) {
+            statement.mode = isLookup(statement) ? EvaluationMode.CLOSED : EvaluationMode.EXCLUSIVE;
+        }
         endEvaluation(statement);
         scheduleEvaluation(statement);
     }
@@ -509,6 +588,7 @@ public final class MutationSequencer {
         if (exclusiveRequest == statement) {
             endExclusion();
         }
+        shard.getLog().reopenShard(statement);
     }
 
     private void filterVersionedWrites() {

@@ -28,7 +28,7 @@ final class RowPublisher {
 
     private final HostContext context;
     private final OwnedShard shard;
-    private long committedSequence;
+    private volatile long committedSequence;
     /** Serial executor only. Once set, committed rows still reach the flusher but are no longer published. */
     private @Nullable RuntimeException tableError;
 
@@ -38,19 +38,9 @@ final class RowPublisher {
         this.committedSequence = shard.getManifest().getFlushedSequence();
     }
 
-    /** Event loop only. */
+    /** Returns the sequence of the last published row. Thread-safe. */
     long getCommittedSequence() {
         return committedSequence;
-    }
-
-    /** Returns the sequence of the first row of {@code entries}. Event loop only. */
-    long assignSequences(List<LogEntry> entries) {
-        long firstSequence = committedSequence + 1;
-        entries.forEach(entry -> committedSequence += entry.getRowCount());
-        if (shard.isServing()) {
-            context.metrics.acknowledgedRows.increment((double) (committedSequence + 1 - firstSequence));
-        }
-        return firstSequence;
     }
 
     /** Returns whether the table lacks committed rows. Serial executor only. */
@@ -59,7 +49,8 @@ final class RowPublisher {
     }
 
     /** Serial executor only. */
-    Publication publishEntries(LogPosition position, List<LogEntry> entries, long firstSequence) {
+    Publication publishEntries(LogPosition position, List<LogEntry> entries) {
+        long firstSequence = committedSequence + 1;
         long rowCount = 0;
         long expandedBytes = 0;
         List<byte[]> batches = new ArrayList<>();
@@ -76,9 +67,13 @@ final class RowPublisher {
                 requests.add(entry.getProducer());
             }
         }
+        List<byte[]> blocks = publishBatches(batches, firstSequence);
+        committedSequence = firstSequence + rowCount - 1;
+        if (shard.isServing()) {
+            context.metrics.acknowledgedRows.increment((double) rowCount);
+        }
         return new Publication(
-                new Commit(position, publishBatches(batches, firstSequence), rowCount, expandedBytes, requests),
-                lastSequences.build());
+                new Commit(position, firstSequence, blocks, rowCount, expandedBytes, requests), lastSequences.build());
     }
 
     /** Returns the blocks to flush, also if the rows could not be published. */

@@ -29,7 +29,7 @@ class ConcurrentWritesTest {
         }
 
         assertThat(writes.hasOverflowed()).isTrue();
-        assertThat(writes.listUncomparedWrites()).isEmpty();
+        assertThat(writes.listUncomparedWrites(0)).isEmpty();
         assertThat(memory.getReservedBytes(MemoryUse.STATEMENT)).isLessThan(WRITE_BYTES);
     }
 
@@ -38,10 +38,10 @@ class ConcurrentWritesTest {
         writes.addWrite(createWrite(1, false));
         writes.markCompared();
         writes.addWrite(createWrite(1, false));
-        assertThat(writes.listUncomparedWrites()).hasSize(1);
+        assertThat(writes.listUncomparedWrites(0)).hasSize(1);
 
         writes.addWrite(createWrite(1, true));
 
-        assertThat(writes.listUncomparedWrites()).hasSize(3);
+        assertThat(writes.listUncomparedWrites(0)).hasSize(3);
     }
 }
