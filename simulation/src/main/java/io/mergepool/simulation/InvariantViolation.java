@@ -31,7 +31,9 @@ final class InvariantViolation extends AssertionError {
         NO_LEAKED_OBJECT
     }
 
-    InvariantViolation(Invariant invariant, String detail) {
-        super(invariant + " " + detail);
+    final Invariant invariant;
+
+InvariantViolation(Invariant invariant, String detail) {
+        super(invariant + " " + detail); this.invariant = invariant;
     }
 }

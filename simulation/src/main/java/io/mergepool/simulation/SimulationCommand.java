@@ -1,19 +1,17 @@
 package io.mergepool.simulation;
 
 import com.google.common.base.Throwables;
+import io.mergepool.common.SafetyRule;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** Runs a range of seeds of {@link RandomScenario} in parallel and prints what they covered. */
+/** Runs a range of seeds of {@link RandomScenario} and prints what they covered, or checks the safety rules. */
 @Command(name = "simulate", mixinStandardHelpOptions = true, description = "Runs the deterministic simulation.")
 public final class SimulationCommand implements Callable<Integer> {
     @Option(names = "--first-seed", defaultValue = "0", description = "Default: ${DEFAULT-VALUE}.")
@@ -28,11 +26,15 @@ public final class SimulationCommand implements Callable<Integer> {
             description = "Stops after this many. Default: ${DEFAULT-VALUE}.")
     private int maxFailureCount;
 
-    private final Map<String, Long> eventCounts = new ConcurrentSkipListMap<>();
-    private final AtomicLong nextSeedIndex = new AtomicLong();
-    private final AtomicLong traceHashSum = new AtomicLong();
-    private final AtomicLong passedSeedCount = new AtomicLong();
-    private final AtomicInteger failureCount = new AtomicInteger();
+    @Option(names = "--remove-rule", paramLabel = "RULE", description = "Runs without this constant of SafetyRule.")
+    private @Nullable SafetyRule removedRule;
+
+    @Option(
+            names = "--check-rules",
+            arity = "0..*",
+            paramLabel = "RULE",
+            description = "Removes each rule in turn, and expects a seed to fail. Default: all whose detector is SEED.")
+    private @Nullable List<SafetyRule> checkedRules;
 
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new SimulationCommand()).execute(arguments));
@@ -40,35 +42,56 @@ public final class SimulationCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        try (ExecutorService threads = Executors.newCachedThreadPool()) {
-            IntStream.range(0, Runtime.getRuntime().availableProcessors())
-                    .forEach(_ -> threads.execute(this::runSeeds));
+        if (checkedRules == null) {
+            return runSeeds();
         }
-        eventCounts.forEach((kind, count) -> System.out.printf("%,14d %s%n", count, kind));
-        System.out.printf(
-                "%d seeds passed and %d failed; trace hash %016x%n",
-                passedSeedCount.get(), failureCount.get(), traceHashSum.get());
-        return passedSeedCount.get() == seedCount ? 0 : 1;
+        return checkRules(
+                checkedRules.isEmpty()
+                        ? Arrays.stream(SafetyRule.values())
+                                .filter(rule -> rule.getDetector() == SafetyRule.Detector.SEED)
+                                .toList()
+                        : checkedRules);
     }
 
-    private void runSeeds() {
-        for (long index = nextSeedIndex.getAndIncrement();
-                index < seedCount && failureCount.get() < maxFailureCount;
-                index = nextSeedIndex.getAndIncrement()) {
-            try {
-                Simulator simulator = new RandomScenario(firstSeed + index).runScenario();
-                traceHashSum.addAndGet(simulator.getTraceHash());
-                simulator.getEventCounts().forEach((kind, count) -> eventCounts.merge(kind, count, Long::sum));
-                passedSeedCount.incrementAndGet();
-            } catch (RuntimeException | AssertionError error) {
-                failureCount.incrementAndGet();
+    private int runSeeds() {
+        SafetyRule.setRemovedRule(removedRule);
+        SeedRun run = SeedRun.runSeeds(firstSeed, seedCount, maxFailureCount);
+        run.eventCounts.forEach((kind, count) -> System.out.printf("%,14d %s%n", count, kind));
+        run.errorsBySeed.forEach((seed, error) -> System.out.printf(
+                "FAILED seed %d: %s%n",
+                seed,
+                error instanceof InvariantViolation ? error.getMessage() : Throwables.getStackTraceAsString(error)));
+        System.out.printf(
+                "%d seeds passed and %d failed; trace hash %016x%n",
+                run.passedSeedCount.get(), run.errorsBySeed.size(), run.traceHashSum.get());
+        return run.passedSeedCount.get() == seedCount ? 0 : 1;
+    }
+
+    /** Prints a Markdown table. */
+    private int checkRules(List<SafetyRule> rules) {
+        System.out.println("| Removed rule | Failing seed | Failure |\n|---|---|---|");
+        int exitCode = 0;
+        for (SafetyRule rule : rules) {
+            SafetyRule.setRemovedRule(rule);
+            Map.Entry<Long, Throwable> failure =
+                    SeedRun.runSeeds(firstSeed, seedCount, 1).errorsBySeed.firstEntry();
+            SafetyRule.setRemovedRule(null);
+            if (failure == null) {
+                System.out.printf("| %s | none | NOT DETECTED |%n", rule);
+                exitCode = 1;
+            } else if (SeedRun.runSeeds(failure.getKey(), 1, 1).errorsBySeed.isEmpty()) {
                 System.out.printf(
-                        "FAILED seed %d: %s%n",
-                        firstSeed + index,
-                        error instanceof InvariantViolation
-                                ? error.getMessage()
-                                : Throwables.getStackTraceAsString(error));
+                        "| %s | %d | %s |%n",
+                        rule,
+                        failure.getKey(),
+                        failure.getValue() instanceof InvariantViolation violation
+                                ? violation.invariant
+                                : failure.getValue().getClass().getSimpleName());
+            } else {
+                System.out.printf("| %s | %d | FAILS WITH THE RULE TOO |%n", rule, failure.getKey());
+                exitCode = 1;
             }
         }
+        return exitCode;
     }
 }
