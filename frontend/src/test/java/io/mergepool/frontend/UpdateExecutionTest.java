@@ -7,6 +7,7 @@ import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.frontend.statement.ProducerPool;
 import io.mergepool.frontend.statement.SessionCatalog;
 import io.mergepool.frontend.statement.StatementStore;
@@ -23,6 +24,7 @@ import io.mergepool.sql.bind.StatementPlanner;
 import io.mergepool.sql.parse.SqlParser;
 import io.mergepool.store.InMemoryObjectStore;
 import io.mergepool.store.ObjectStore;
+import io.mergepool.testsupport.DetectsRemoval;
 import io.mergepool.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -229,7 +231,7 @@ class UpdateExecutionTest {
         assertThat(findLastBatchNumber()).hasValue(REQUEST_ID.getBatchNumber());
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.BATCH_NUMBER_IS_STORED_BEFORE_RECORD)
     void recordIsNotCommittedUnlessBatchNumberIsStored() throws Exception {
         String sql = "INSERT INTO t (k, n) SELECT 2, n FROM t WHERE k = 1";
         failsProducerWrites = true;

@@ -9,6 +9,8 @@ import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcChannels;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
+import io.mergepool.testsupport.DetectsRemoval;
 import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -178,7 +180,7 @@ class LateAttemptTest {
         assertThat(client.executeWithId("p", 1, sql)).isZero();
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.DEFINITION_WITH_EVICTED_FENCE_IS_REFUSED)
     void refusedDefinitionIsNotAppliedAfterItsFenceIsEvicted() {
         client.execute("CREATE TABLE t (k INT PRIMARY KEY)");
         CompletableFuture<Void> eviction = new CompletableFuture<>();

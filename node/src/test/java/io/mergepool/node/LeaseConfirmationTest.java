@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.client.MergepoolClient;
+import io.mergepool.common.SafetyRule;
+import io.mergepool.testsupport.DetectsRemoval;
 import io.mergepool.testsupport.SlowTest;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,13 +14,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A node that takes no calls confirms a catalog in its lease, and only after the changes that this catalog refuses. */
 @SlowTest
 class LeaseConfirmationTest {
-    @Test
+    @DetectsRemoval(SafetyRule.ROUND_WAITS_FOR_LEASE_OF_SILENT_NODE)
     void renameWaitsForInsertOnStoppingNode(@TempDir Path directory) throws Exception {
         try (TestGroup group = new TestGroup(directory)) {
             StorageNode owner = group.startNode("a");

@@ -10,6 +10,7 @@ import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcChannels;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.common.TlsSettings;
 import io.mergepool.format.ColumnType;
@@ -27,6 +28,7 @@ import io.mergepool.protocol.RequestId;
 import io.mergepool.query.value.Batches;
 import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.wal.GroupLog;
+import io.mergepool.testsupport.DetectsRemoval;
 import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -255,6 +257,11 @@ class NameChangeTest {
         assertThat(first.queryRows("SELECT n FROM t WHERE k = 1")).containsExactly(List.of(11));
     }
 
+    @DetectsRemoval(SafetyRule.REQUEST_IS_FENCED_BEFORE_PARTIAL_OUTCOME)
+    void fencesRequestBeforeReportingPartialOutcome() {
+        runningAttemptChangesNothingAfterFailureWhenNameReturns("UPDATE t SET n = n + 1");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"UPDATE t SET n = n + 1", "INSERT INTO t SELECT k, n + 1 FROM t", "TRUNCATE t"})
     void runningAttemptChangesNothingAfterFailureWhenNameReturns(String sql) {
@@ -322,7 +329,7 @@ class NameChangeTest {
         assertThat(first.queryRows("SELECT n FROM t")).containsExactly(List.of(1));
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.COLUMN_NAME_WAITS_FOR_OTHER_USES)
     void columnGetsNameOnlyAfterChangesThatUseItForAnotherColumn() throws Exception {
         first.execute("CREATE TABLE t" + COLUMNS + " WITH (shard_count = 1)");
         // Opens the shard. Without rows to flush, only the drop writes its manifest afterwards.

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.SafetyRule;
+import io.mergepool.testsupport.DetectsRemoval;
 import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -62,7 +64,7 @@ class PendingRenameTest {
         assertThat(client.queryRows("SELECT id FROM live")).containsExactly(List.of(1));
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.DEFINITION_WAITS_FOR_PENDING_RENAME)
     void writeAfterCreationUnderPreviousNameReachesNewTable() {
         startRename();
 

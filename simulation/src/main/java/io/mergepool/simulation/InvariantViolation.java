@@ -33,7 +33,8 @@ final class InvariantViolation extends AssertionError {
 
     final Invariant invariant;
 
-InvariantViolation(Invariant invariant, String detail) {
-        super(invariant + " " + detail); this.invariant = invariant;
+    InvariantViolation(Invariant invariant, String detail) {
+        super(invariant + " " + detail);
+        this.invariant = invariant;
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
@@ -18,6 +19,7 @@ import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
 import io.mergepool.storage.scan.RowMutation;
 import io.mergepool.store.TransferClass;
+import io.mergepool.testsupport.DetectsRemoval;
 import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -61,6 +63,11 @@ class FullStoreTest {
         assertThat(script.queryRows()).isEqualTo(script.expectedRows);
         script.simulator.waitForResult(script.owner.host.dropShard(SHARD));
         assertThat(script.getManifest().getIsDropped()).isTrue();
+    }
+
+    @DetectsRemoval(SafetyRule.SHARD_STAYS_CLOSED_WHILE_STORE_IS_FULL)
+    void keepsShardClosed() {
+        stopsLoggingForStatementsThatChangeNoRow(false);
     }
 
     @ParameterizedTest
@@ -126,7 +133,7 @@ class FullStoreTest {
         assertThat(script.queryRows()).isEqualTo(script.expectedRows);
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.SLOTS_STAY_SMALL_WHILE_STORE_IS_FULL)
     void splitsResentEntriesOfOneShardIntoControlObjects() {
         script.upsertRows(1, 1);
         script.compactFully();
@@ -301,6 +308,11 @@ class FullStoreTest {
 
         assertThat(script.cluster.bucket.readObject(key)).isPresent();
         script.verifyRows();
+    }
+
+    @DetectsRemoval(SafetyRule.FLUSH_CREATES_VERSION_RECORD_IN_FULL_STORE)
+    void createsVersionRecordWithFlush() {
+        reportsRollbackOfFlushOrTruncationInFullStore(false);
     }
 
     @ParameterizedTest

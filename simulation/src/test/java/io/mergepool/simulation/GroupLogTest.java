@@ -5,6 +5,7 @@ import static io.mergepool.simulation.ScriptedCluster.createRequestId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.DirectAppend;
@@ -20,6 +21,7 @@ import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
 import io.mergepool.store.StoredMessages;
 import io.mergepool.store.TransferClass;
+import io.mergepool.testsupport.DetectsRemoval;
 import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -261,6 +263,11 @@ class GroupLogTest {
         assertThat(script.cluster.bucketChecker.isRevoked("old")).isTrue();
     }
 
+    @DetectsRemoval(SafetyRule.NODE_WAITS_FOR_EARLIER_FORMAT_VERSIONS)
+    void waitsForNodeOfEarlierFormatVersion() {
+        refusesToJoinWhileNodeOfVersion2Renews(false);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void refusesToJoinWhileNodeOfVersion2Renews(boolean startsAfterFirstCheck) {
@@ -345,7 +352,7 @@ class GroupLogTest {
         assertThat(status.getIsBacklogStale()).isTrue();
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.NEW_LEADER_RESTORES_OVERCOMMIT)
     void acceptsRoomOfSilentOwnerOnceAcrossLeaderChanges() {
         followStream(second, 1);
         appendRows(second, 1, 0);
@@ -360,7 +367,7 @@ class GroupLogTest {
         assertThat(appendManyRows(third)).isZero();
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.SLOW_STREAM_WRITES_CHECKPOINTS)
     void deletesFlushedRowsFromLogThatIsNeverIdle() {
         ShardId otherShard = SHARD.toBuilder().setShardIndex(1).build();
         followStream(first, 1);
@@ -377,7 +384,7 @@ class GroupLogTest {
         assertThat(script.cluster.bucket.readObject(slotKey)).isEmpty();
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.OWNER_RESENDS_ONE_APPEND_AT_A_TIME)
     void holdsAtMostOneCopyOfEachAppendInFlightDuringStoreOutage() {
         ScriptedCluster large = new ScriptedCluster();
         large.simulator.waitForResult(large.owner.host.releaseShard(SHARD));
@@ -405,7 +412,7 @@ class GroupLogTest {
         writes.forEach(large.simulator::waitForResult);
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.REFUSED_SLOT_ENDS_TERM)
     void takesOverAndDropsManyShardsInFullStoreAndResumesWrites() {
         List<ShardId> shards = IntStream.range(0, 600)
                 .mapToObj(index -> SHARD.toBuilder().setShardIndex(index).build())

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.protocol.LogSlot;
@@ -21,6 +22,7 @@ import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
 import io.mergepool.store.StoredMessages;
 import io.mergepool.store.TransferClass;
+import io.mergepool.testsupport.DetectsRemoval;
 import io.mergepool.testsupport.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -218,6 +220,11 @@ class LogDamageTest {
     }
 
     /** A failing read proves no damage, even if the slot's other object is missing. */
+    @DetectsRemoval(SafetyRule.FAILED_SLOT_READ_IS_NOT_DAMAGE)
+    void reportsNoDamageForFailedSlotRead() {
+        leaderEndsItsTermIfRecoveryCannotReadSlot(false);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void leaderEndsItsTermIfRecoveryCannotReadSlot(boolean isCopyMissing) {
@@ -236,7 +243,7 @@ class LogDamageTest {
         script.verifyRows();
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.UNREADABLE_SLOT_BLOCKS_NO_OTHER_REPLAY)
     void unreadableSlotBlocksOnlyShardsThatReplayIt() {
         ShardId otherShard = SHARD.toBuilder().setShardIndex(1).build();
         script.createShard(otherShard, "tenant");
@@ -331,7 +338,7 @@ class LogDamageTest {
         assertFailsUntilRestored(key, () -> replaceSlot(key, new byte[50]));
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.SLOT_HOLDS_ITS_OWN_SECTIONS)
     void reportsSlotWithContentOfAnother() {
         List<String> keys = crashWithUnflushedRows(Duration.ZERO);
 
@@ -354,7 +361,7 @@ class LogDamageTest {
         return keys;
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.IN_FLIGHT_LIMIT_PROVES_GAP_COMMITTED)
     void reportsMissingSlotOfFormatVersion2() {
         List<String> keys = crashWithLogOfFormatVersion2();
 
@@ -416,7 +423,7 @@ class LogDamageTest {
         script.verifyRows();
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.STREAM_WITHOUT_FLUSHED_SHARD_IS_REFUSED)
     void reportsMissingStreamOfFlushedShard() {
         script.upsertRows(1, 1);
         script.requestCompaction(false);
@@ -468,7 +475,7 @@ class LogDamageTest {
         assertThat(bucket.readObject(MANIFEST_KEY)).contains(earlierManifest);
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.SWAP_WAITS_FOR_VERSION_RECORD)
     void keepsRowsInLogUntilManifestVersionIsRecorded() {
         script.upsertRows(1, 1);
         byte[] earlierManifest = bucket.readObject(MANIFEST_KEY).orElseThrow();
@@ -486,7 +493,7 @@ class LogDamageTest {
         assertThat(script.queryRows()).isEqualTo(script.expectedRows);
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.LEADER_RECORDS_MANIFEST_VERSION)
     void recordsManifestVersionBeforeTrimmingForCrashedOwner() {
         SimulatedNode leader = script.owner;
         script.createShard(SHARD.toBuilder().setShardIndex(1).build(), "tenant");
@@ -501,6 +508,11 @@ class LogDamageTest {
         simulator.advanceTime(ScriptedCluster.COLLECTION_DURATION);
 
         assertFailsUntilRestored(MANIFEST_KEY, () -> script.putObject(MANIFEST_KEY, earlierManifest));
+    }
+
+    @DetectsRemoval(SafetyRule.OWNER_REPLACES_ROLLED_BACK_MANIFEST)
+    void replacesRolledBackManifest() {
+        runningOwnerReplacesRolledBackOrMissingManifest(false);
     }
 
     @ParameterizedTest
@@ -573,7 +585,7 @@ class LogDamageTest {
         script.verifyRows();
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.UNREADABLE_VERSION_RECORD_MATCHES_CHECKSUM)
     void claimsNoRolledBackManifestWhileVersionRecordReadsKeepFailing() {
         byte[] earlierManifest = flushTwice();
         script.owner.process.kill();
@@ -674,7 +686,7 @@ class LogDamageTest {
                 .containsOnlyKeys(1L);
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.NODE_CHECKS_STREAM_RECORDS_AT_START)
     void refusesToStartOnBackupThatIsMixedWithLaterObjects() {
         script.upsertRows(1, 1);
         simulator.waitForResult(script.owner.host.stop());

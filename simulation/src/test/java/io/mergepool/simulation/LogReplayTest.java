@@ -3,15 +3,16 @@ package io.mergepool.simulation;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
 import io.mergepool.simulation.SimulatedBucket.Request;
+import io.mergepool.testsupport.DetectsRemoval;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 
 /** Which slots a leader reads from the store before a new owner can serve. The first node leads at first. */
 class LogReplayTest {
@@ -57,7 +58,7 @@ class LogReplayTest {
         return slots;
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.RELEASE_REPORTS_FINAL_POSITION)
     void gracefulMoveReadsNoSlotThatThePreviousOwnerReceived() {
         releaseShardWithOldRow();
         List<Long> readSlots = recordSlotReads();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.protocol.DirectAppend;
 import io.mergepool.protocol.Manifest;
@@ -14,6 +15,7 @@ import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.wal.GroupLog;
 import io.mergepool.store.StoredMessages;
+import io.mergepool.testsupport.DetectsRemoval;
 import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.Map;
@@ -96,7 +98,7 @@ class LogRollbackTest {
         assertThat(script.queryRows()).isEqualTo(script.expectedRows);
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.NO_ENTRY_BELOW_OWNER_POSITION)
     void acknowledgesNoWriteBelowPositionOfRunningOwner() {
         simulator.waitForResult(firstLeader.host.releaseShard(SHARD));
         script.acquireOnNewNode("second");

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.DirectAppend;
@@ -14,6 +15,7 @@ import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.wal.GroupLog;
 import io.mergepool.shard.write.BacklogBound;
+import io.mergepool.testsupport.DetectsRemoval;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -46,7 +48,7 @@ class RequestLedgerTest {
         assertThat(script.getManifest().getLedger().getSerializedSize()).isLessThan(40_000);
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.DISCARDED_BATCHES_COUNT_AS_UNFLUSHED)
     void nextOwnerReplaysBatchWhoseLedgerLookupOutlastsRelease() {
         IntStream.range(0, 30)
                 .forEach(round -> writeRows(1, index -> createRequestId("producer-" + (round * 1000 + index), 7)));

@@ -3,8 +3,10 @@ package io.mergepool.simulation;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergepool.common.SafetyRule;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
+import io.mergepool.testsupport.DetectsRemoval;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,6 +63,11 @@ class SlowStoreTest {
 
         script.owner = node;
         assertServesReadsAndWrites();
+    }
+
+    @DetectsRemoval(SafetyRule.OVERDUE_LEASE_RESTARTS_SILENCE_TIMEOUT)
+    void restartsSilenceTimeoutWhileOwnLeaseIsOverdue() {
+        revokesNoLeaseWhileOnlyWritesFail(12);
     }
 
     @ParameterizedTest

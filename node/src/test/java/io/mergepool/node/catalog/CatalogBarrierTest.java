@@ -3,15 +3,16 @@ package io.mergepool.node.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.common.VirtualEventLoop;
 import io.mergepool.node.routing.Peers;
 import io.mergepool.protocol.GroupCatalog;
 import io.mergepool.shard.ShardHost;
 import io.mergepool.store.InMemoryObjectStore;
+import io.mergepool.testsupport.DetectsRemoval;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
 
 class CatalogBarrierTest {
     private final List<Object> confirmedVersions = new ArrayList<>();
@@ -25,7 +26,7 @@ class CatalogBarrierTest {
     private final CatalogBarrier barrier =
             new CatalogBarrier(catalog, new Peers((_, _) -> null, catalog, host), host, operations, _ -> {});
 
-    @Test
+    @DetectsRemoval({SafetyRule.LEASE_CONFIRMS_CATALOG_AFTER_OUTDATED_CHANGES, SafetyRule.LEASE_CONFIRMS_EACH_CATALOG})
     void confirmsVersionInLeaseOnlyAfterOperationsThatItRefuses() {
         CompletableFuture<Void> tableOperation = new CompletableFuture<>();
         CompletableFuture<Void> tenantOperation = new CompletableFuture<>();

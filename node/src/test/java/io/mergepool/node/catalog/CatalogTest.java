@@ -7,6 +7,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.reflect.Reflection;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.CatalogTenant;
@@ -17,6 +18,7 @@ import io.mergepool.store.InMemoryObjectStore;
 import io.mergepool.store.ObjectChecksums;
 import io.mergepool.store.ObjectStore;
 import io.mergepool.store.StoredMessages;
+import io.mergepool.testsupport.DetectsRemoval;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -164,7 +166,7 @@ class CatalogTest {
         assertThat(listTenantNames(reader.readSnapshot())).containsExactly("first", "second");
     }
 
-    @Test
+    @DetectsRemoval({SafetyRule.CATALOG_VERSION_IS_RECORDED_BEFORE_USE, SafetyRule.ROLLED_BACK_CATALOG_IS_REFUSED})
     void readerRecordsVersionWhoseWriterStoppedBeforeRecordingIt() {
         addTenant(new Catalog("g", store, firstLoop), "first").join();
         String key = findCatalogKey();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.format.Column;
 import io.mergepool.protocol.BatchPiece;
@@ -26,6 +27,7 @@ import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.sql.parse.SqlParser;
 import io.mergepool.sql.parse.StatementSyntax;
 import io.mergepool.store.InMemoryObjectStore;
+import io.mergepool.testsupport.DetectsRemoval;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -68,7 +70,7 @@ class RenameFenceTest {
         assertAccepted(createRequest("LIVE"));
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.PREVIOUS_TABLE_NAME_ENDS_WITH_FIRST_ROUND)
     void refusesOlderNameDuringRenameAndPreviousNameInItsSecondRound() {
         ownerResults.complete(ShardResults.getDefaultInstance());
 
@@ -78,7 +80,7 @@ class RenameFenceTest {
         assertRefused(ErrorCode.PARTLY_APPLIED, createRequest("staging"));
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.OWNER_REFUSES_FENCED_COLUMN_NAME)
     void awaitsAndRefusesColumnNameOnceItsReservationIsFenced() {
         ShardOperations request = createRequest("live", "k", "state");
         updateEntry(entry -> entry.addAllColumnNames(List.of("k", "old_state", "new_state")));
@@ -93,7 +95,10 @@ class RenameFenceTest {
         assertAccepted(createRequest("live", "k", Column.createHiddenName(1), "new_state"));
     }
 
-    @Test
+    @DetectsRemoval({
+        SafetyRule.FENCED_RESERVATION_REMOVES_COMPETITORS,
+        SafetyRule.COLUMN_NAME_REQUIRES_FENCED_RESERVATION
+    })
     void onlyLastFencedRenameGetsContestedColumnName() {
         ownerResults.complete(ShardResults.getDefaultInstance());
         CatalogSnapshot snapshot =
@@ -161,7 +166,7 @@ class RenameFenceTest {
                 TableAlterations.completeAlteration(catalog.getSnapshot(), entry, alteration, confirmedVersion));
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.LEADER_CHECKS_COLUMN_NAMES)
     void leaderDeclinesAppendWithReplacedColumn() {
         updateEntry(entry -> entry.addAllColumnNames(List.of("k", "old_state", "state")));
         LogRequest request = LogRequest.newBuilder()
