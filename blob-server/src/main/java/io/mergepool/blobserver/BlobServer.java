@@ -6,6 +6,7 @@ import io.mergepool.blobserver.disk.BodyFiles;
 import io.mergepool.blobserver.disk.BodyStore;
 import io.mergepool.blobserver.disk.ChunkCache;
 import io.mergepool.blobserver.disk.DataDirectory;
+import io.mergepool.blobserver.network.CommitHistory;
 import io.mergepool.blobserver.network.Membership;
 import io.mergepool.blobserver.network.Network;
 import io.mergepool.blobserver.network.Peers;
@@ -61,14 +62,17 @@ final class BlobServer implements AutoCloseable {
                             fileOpener,
                             directory.getHeaderKey()),
                     registry));
-            Membership membership = closer.register(new Membership(config));
+            CommitHistory history = new CommitHistory();
+            Membership membership = closer.register(new Membership(config, history));
             Peers peers = closer.register(new Peers(config, secrets.clusterSecret(), network, membership));
             ObjectIndex index = new ObjectIndex(id -> {
                 cache.removeBody(id);
                 bodies.releaseBody(id);
             });
-            RaftMember raft = closer.register(new RaftMember(config, index, peers, bodies::hasBodies));
-            metadata = closer.register(new MetadataService(config, raft, index, peers, registry));
+            RaftMember raft = closer.register(new RaftMember(config, index, history, peers, bodies.hasBodies()));
+            peers.startHeartbeats();
+            metadata = closer.register(
+                    new MetadataService(config, raft, index, peers, directory.getVolumeMarker(), registry));
             closer.register(new LeaderFailover(config, raft, peers));
             Replicas replicas = new Replicas(config, bodies, cache, peers);
             repairer = closer.register(new ReplicaRepairer(config, index, metadata, bodies, replicas, registry));

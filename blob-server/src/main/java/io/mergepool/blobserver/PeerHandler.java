@@ -168,6 +168,9 @@ final class PeerHandler extends FrameHandler<PeerRequest> {
         if (refusal.isPresent() && !(request.hasGetStatus() && request.hasSenderIdentity())) {
             return failedFuture(S3Error.createUnavailable(refusal.get()));
         }
+        if ((request.hasWriteChunk() || request.hasFetchBody()) && !metadata.canStoreBodies()) {
+            return failedFuture(S3Error.createUnavailable("The server has not yet verified that bodies/ is mounted"));
+        }
         if (request.hasReadChunk()) {
             ReadChunkRequest read = request.getReadChunk();
             return bodies.readChunk(read.getBody().getId(), read.getOffset(), read.getLength())
@@ -175,10 +178,9 @@ final class PeerHandler extends FrameHandler<PeerRequest> {
         }
         CompletableFuture<PeerResponse> response = switch (request.getOperationCase()) {
             case GET_STATUS ->
-                completedFuture(PeerResponse.newBuilder()
+                completedFuture(membership
+                        .answerHeartbeat(request)
                         .setStatus(raft.getStatus())
-                        .setSenderIdentity(membership.getIdentity())
-                        .setIsOnForeignDisk(refusal.isPresent() && membership.isOutvotedBy(request.getSenderIdentity()))
                         .build());
             case METADATA ->
                 metadata.executeAsLeader(request.getMetadata())

@@ -210,11 +210,15 @@ final class MissingLogTest {
     /** Like {@link #createService}, but each server also has a snapshot, which precedes the objects. */
     private void createServiceWithSnapshots() throws IOException {
         cluster = new TestCluster(directory, 3).startAll();
+        waitForSnapshots();
+        writeObjectsAndStop(3);
+    }
+
+    private void waitForSnapshots() {
         for (int index = 0; index < 3; index++) {
             cluster.waitForRaftFiles(
                     index, cluster.createClient(), names -> names.anyMatch(name -> name.matches("snapshot[.0-9_]+")));
         }
-        writeObjectsAndStop(3);
     }
 
     /** Keeps a copy of raft/ for {@link #mountDirectory}. */
@@ -371,40 +375,111 @@ final class MissingLogTest {
         startAndAssertObjects(3);
     }
 
-    @Test
-    void stopsSingleServerWithLogButWithoutBodies() throws IOException {
-        createService(1);
-        unmountDirectory(0, "bodies");
+    @ParameterizedTest
+    @CsvSource({"1, 1", "3, 1", "3, 2", "3, 3"})
+    void refusesStartWithoutBodyVolume(int serverCount, int unmountedCount) throws IOException {
+        createService(serverCount);
+        for (int index : IntStream.range(0, unmountedCount).toArray()) {
+            unmountDirectory(index, "bodies");
+            for (int startCount = 0; startCount < 2; startCount++) {
+                assertThatThrownBy(() -> cluster.startServer(index)).hasMessageContaining("Mount or restore it");
+            }
+        }
 
-        cluster.startServer(0);
+        for (int index = 0; index < unmountedCount; index++) {
+            mountDirectory(index, "bodies");
+        }
+        startAndAssertObjects(serverCount);
+    }
 
-        TestCluster.waitUntil("the start has ended", () -> cluster.getFailure(0).isDone() || cluster.isReady(0));
-        assertThat(cluster.getFailure(0).getNow("")).contains("bodies/ has none");
-        assertFails(cluster.createClient(Duration.ZERO, 0).put("later", encodeText("value")), ErrorCode.UNAVAILABLE);
-        cluster.stopAll();
-        mountDirectory(0, "bodies");
-        startAndAssertObjects(1);
+    /** Leaves the directories as a release without volume markers wrote them. */
+    private void deleteVolumeMarkers(int serverCount) throws IOException {
+        for (int index = 0; index < serverCount; index++) {
+            Files.deleteIfExists(cluster.getDataDirectory(index).resolve("volume-marker-created"));
+            Files.deleteIfExists(cluster.getDataDirectory(index).resolve("bodies/volume-marker"));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "3, 2", "3, 3"})
+    void refusesWritesAfterUpgradeWithoutBodyVolume(int serverCount, int unmountedCount) throws IOException {
+        createService(serverCount);
+        deleteVolumeMarkers(serverCount);
+        for (int index = 0; index < serverCount; index++) {
+            if (index < unmountedCount) {
+                unmountDirectory(index, "bodies");
+            }
+            cluster.startServer(index);
+        }
+        for (int index : IntStream.range(0, serverCount).toArray()) {
+            TestCluster.waitUntil(
+                    "the start has ended", () -> cluster.getFailure(index).isDone() || cluster.isReady(index));
+        }
+
+        for (int index = 0; index < serverCount; index++) {
+            assertFails(
+                    cluster.createClient(Duration.ZERO, index).put("later", encodeText("value")),
+                    ErrorCode.UNAVAILABLE);
+        }
+        for (int index = 0; index < unmountedCount; index++) {
+            assertThat(cluster.getFailure(index).getNow("")).contains("Mount or restore it");
+            cluster.stopServer(index);
+            assertThat(cluster.listFiles(index, "bodies")).isEmpty();
+            mountDirectory(index, "bodies");
+        }
+        startAndAssertObjects(serverCount);
     }
 
     @Test
-    void refusesWritesUntilOneServerHasBodies() throws IOException {
+    void marksBodyVolumesAtUpgradeOfEmptyService() throws IOException {
+        cluster = new TestCluster(directory, 3).startAll();
+        cluster.stopAll();
+        deleteVolumeMarkers(3);
+
+        cluster.startAll();
+        writeObjectsAndStop(3);
+
+        unmountDirectory(0, "bodies");
+        assertThatThrownBy(() -> cluster.startServer(0)).hasMessageContaining("Mount or restore it");
+    }
+
+    @Test
+    void fetchesBodiesAfterReplacedVolumeIsMarked() throws IOException {
         createService(3);
-        for (int index = 0; index < 3; index++) {
-            unmountDirectory(index, "bodies");
-            cluster.startServer(index);
-        }
-        TestCluster.waitUntil("all servers have all entries", () -> cluster.sumMetric("objects") == 9);
+        unmountDirectory(0, "bodies");
+        Files.createFile(cluster.getDataDirectory(0).resolve("bodies/volume-marker"));
 
-        assertFails(
-                cluster.createClient(ELECTION_PERIOD, 0, 1, 2).put("later", encodeText("value")),
-                ErrorCode.UNAVAILABLE);
-
-        // Each body has two replicas, so server 2 can fetch all of its own.
-        for (int index = 0; index < 2; index++) {
-            cluster.stopServer(index);
-            mountDirectory(index, "bodies");
-        }
         startAndAssertObjects(3);
+
+        TestCluster.waitUntil("server 0 has fetched a body", () -> cluster.getMetric(0, "fetched.replicas") > 0);
+    }
+
+    /** The last {@code snapshotCount} servers have a snapshot with the key "later" and no log, and the others an earlier log. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void electsSnapshotThatIsLaterThanRemainingLogsIfTrusted(int snapshotCount) throws IOException {
+        createService(3);
+        int logCount = 3 - snapshotCount;
+        for (int index = 0; index < logCount; index++) {
+            TestCluster.copyDirectory(
+                    cluster.getDataDirectory(index).resolve("raft"), directory.resolve("volume-" + index));
+        }
+        cluster.startAll().createClient().put("later", encodeText("value")).join();
+        waitForSnapshots();
+        cluster.stopAll();
+        for (int index = 0; index < 3; index++) {
+            if (index < logCount) {
+                mountDirectory(index, "raft");
+            } else {
+                deleteLogSegments(index);
+            }
+        }
+        cluster.isRecoveryGateDisabled = true;
+
+        startAndAssertObjects(3);
+
+        assertThat(cluster.createClient().list("later").join()).hasSize(1);
+        assertThat(readText(cluster.createClient(), "later")).isEqualTo("value");
     }
 
     @Test
@@ -424,27 +499,6 @@ final class MissingLogTest {
                 .join();
 
         assertThat(hasServedEarlierState).isFalse();
-    }
-
-    @Test
-    @ExpectedFailure("Two servers without their bodies/ volumes accept writes, which a later mount hides")
-    void keepsWriteAfterTwoServersStartWithoutBodies() throws IOException {
-        createService(3);
-        unmountDirectory(0, "bodies");
-        unmountDirectory(1, "bodies");
-        // Selects servers 0 and 1 for the first two replicas.
-        cluster.startAll().stopServer(2);
-        cluster.createClient().put("later", encodeText("value")).join();
-        cluster.stopAll();
-        mountDirectory(0, "bodies");
-        mountDirectory(1, "bodies");
-        cluster.startAll();
-
-        assertThat(cluster.createClient(ELECTION_PERIOD, 0, 1, 2)
-                        .get("later")
-                        .handle((_, error) -> error)
-                        .join())
-                .isNull();
     }
 
     @Test

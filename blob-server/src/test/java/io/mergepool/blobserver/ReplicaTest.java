@@ -78,7 +78,7 @@ final class ReplicaTest {
     }
 
     private void flipByte(int serverIndex, int offset) throws IOException {
-        for (Path file : cluster.listFiles(serverIndex, "bodies")) {
+        for (Path file : cluster.listBodyFiles(serverIndex)) {
             byte[] bytes = Files.readAllBytes(file);
             bytes[offset] ^= 1;
             Files.write(file, bytes, StandardOpenOption.WRITE);
@@ -132,7 +132,7 @@ final class ReplicaTest {
 
         flipByte(0);
         waitUntil("the corrupt replica is fetched again", () -> cluster.getMetric(0, "fetched.replicas") == 1);
-        Files.delete(cluster.listFiles(0, "bodies").getFirst());
+        Files.delete(cluster.listBodyFiles(0).getFirst());
         waitUntil("the deleted replica is fetched again", () -> cluster.getMetric(0, "fetched.replicas") == 2);
         assertThat(cluster.getMetric(0, "corrupt.replicas")).isEqualTo(2);
     }
@@ -168,7 +168,7 @@ final class ReplicaTest {
         assertThat(cluster.sumMetric("stored.bytes")).isZero();
         cluster.stopAll();
         for (int index = 0; index < 3; index++) {
-            assertThat(cluster.listFiles(index, "bodies")).isEmpty();
+            assertThat(cluster.listBodyFiles(index)).isEmpty();
         }
     }
 

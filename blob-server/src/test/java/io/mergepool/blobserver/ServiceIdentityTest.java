@@ -13,7 +13,6 @@ import com.google.common.primitives.Longs;
 import io.mergepool.blobserver.disk.DataDirectory;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.store.ObjectStore;
-import io.mergepool.testsupport.ExpectedFailure;
 import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.io.StringReader;
@@ -22,12 +21,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Properties;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks and servers of another service that has the same names and secrets. */
@@ -102,13 +103,8 @@ final class ServiceIdentityTest {
     }
 
     @Test
-    @ExpectedFailure("A copy of all directories has the original's identity, so its log is elected for its higher term")
     void refusesDiskOfServiceThatWasStartedFromCopy() throws IOException {
-        cluster.stopAll();
-        try (TestCluster copy = new TestCluster(Files.createDirectory(directory.resolve("copy")), 3)) {
-            for (int index = 0; index < 3; index++) {
-                TestCluster.copyDirectory(cluster.getDataDirectory(index), copy.getDataDirectory(index));
-            }
+        try (TestCluster copy = copyService()) {
             cluster.startAll().createClient().put("later", encodeText("value")).join();
             cluster.stopAll();
             long maxTerm = Longs.max(readTerm(cluster, 0), readTerm(cluster, 1), readTerm(cluster, 2));
@@ -126,6 +122,72 @@ final class ServiceIdentityTest {
         }
 
         assertThat(listKeys(0)).containsExactly("key", "later");
+        assertThat(cluster.isReady(2)).isFalse();
+    }
+
+    /** Returns a stopped service on copies of the directories of {@link #cluster}, which is stopped too. */
+    private TestCluster copyService() throws IOException {
+        cluster.stopAll();
+        TestCluster copy = new TestCluster(Files.createDirectory(directory.resolve("copy")), 3);
+        for (int index = 0; index < 3; index++) {
+            TestCluster.copyDirectory(cluster.getDataDirectory(index), copy.getDataDirectory(index));
+        }
+        return copy;
+    }
+
+    /** Commits {@code entryCount} log entries and then a second object, and waits until all servers have applied them. */
+    private static void extendLog(TestCluster service, int entryCount, String key) throws IOException {
+        ObjectStore store = service.startAll().createClient();
+        IntStream.range(0, entryCount).forEach(_ -> store.getAttributes("key").join());
+        store.put(key, encodeText("value")).join();
+        waitUntil("all servers have all entries", () -> service.sumMetric("objects") == 6);
+    }
+
+    /** The service with 200 entries is ahead, and has the entries at the other's position only in a snapshot. */
+    @ParameterizedTest
+    @CsvSource({"200, 0", "0, 200"})
+    void refusesDiskOfCopyAfterSnapshot(int originalEntryCount, int copyEntryCount) throws IOException {
+        try (TestCluster copy = copyService()) {
+            extendLog(cluster, originalEntryCount, "later");
+            cluster.stopAll();
+            extendLog(copy, copyEntryCount, "foreign");
+            copy.stopAll();
+            copy.startAll().stopAll();
+            cluster.deleteDisk(2);
+            Files.move(copy.getDataDirectory(2), cluster.getDataDirectory(2));
+        }
+
+        for (int index = 0; index < 3; index++) {
+            cluster.startServer(index);
+        }
+
+        assertThat(listKeys(0)).containsExactly("key", "later");
+        assertFails(cluster.createClient(Duration.ofSeconds(1), 2).list(""), ErrorCode.UNAVAILABLE);
+
+        cluster.stopServer(2);
+        cluster.deleteDisk(2);
+        cluster.startAll().stopServer(0);
+        assertThat(readText(cluster.createClient(), "later")).isEqualTo("value");
+    }
+
+    @Test
+    void refusesServerOfCopyAtPeerAddress() throws IOException {
+        try (TestCluster copy = copyService()) {
+            extendLog(copy, 0, "foreign");
+            cluster.startAll().stopAll();
+            extendLog(cluster, 20, "later");
+            cluster.stopServer(2);
+            DroppingProxy proxy = cluster.redirectPeer(2, copy);
+            waitUntil("the copy's server has been refused repeatedly", () -> proxy.getConnectionCount() > 20);
+            proxy.close();
+
+            cluster.startAll();
+
+            assertThat(listKeys(2)).containsExactly("key", "later");
+            assertThat(copy.createClient().list("").join())
+                    .extracting(ObjectStore.ObjectSummary::key)
+                    .containsExactly("foreign", "key");
+        }
     }
 
     private static long readTerm(TestCluster service, int index) throws IOException {

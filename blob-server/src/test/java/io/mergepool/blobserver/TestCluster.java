@@ -213,6 +213,12 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
+    List<Path> listBodyFiles(int index) throws IOException {
+        return listFiles(index, "bodies").stream()
+                .filter(file -> !file.endsWith("volume-marker"))
+                .toList();
+    }
+
     /** Adds log entries until the server's file names meet {@code condition}: only an entry publishes a snapshot. */
     void waitForRaftFiles(int index, ObjectStore store, Predicate<Stream<String>> condition) {
         File[] groups = getDataDirectory(index).resolve("raft").toFile().listFiles(File::isDirectory);

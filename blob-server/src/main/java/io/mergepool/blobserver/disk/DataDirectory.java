@@ -32,10 +32,16 @@ public final class DataDirectory implements Closeable {
 
     private final FileChannel lockChannel;
     private final HeaderKey headerKey;
+    private final BodyVolumeMarker volumeMarker;
 
-    private DataDirectory(FileChannel lockChannel, HeaderKey headerKey) {
+    private DataDirectory(FileChannel lockChannel, HeaderKey headerKey, BodyVolumeMarker volumeMarker) {
         this.lockChannel = lockChannel;
         this.headerKey = headerKey;
+        this.volumeMarker = volumeMarker;
+    }
+
+    public BodyVolumeMarker getVolumeMarker() {
+        return volumeMarker;
     }
 
     public HeaderKey getHeaderKey() {
@@ -52,9 +58,10 @@ public final class DataDirectory implements Closeable {
             BlobServerConfig.checkSetting(tryLock(channel), "Another server uses --data-directory=" + directory);
             HeaderKey headerKey = loadIdentity(config, directory);
             checkRaftState(config, directory);
+            BodyVolumeMarker volumeMarker = new BodyVolumeMarker(directory, Files.exists(getGroupDirectory(directory)));
             syncPath(directory);
             syncPath(requireNonNull(directory.getParent()));
-            return new DataDirectory(channel, headerKey);
+            return new DataDirectory(channel, headerKey, volumeMarker);
         } catch (IOException | RuntimeException error) {
             channel.close();
             throw error;
@@ -69,9 +76,13 @@ public final class DataDirectory implements Closeable {
         }
     }
 
+    private static Path getGroupDirectory(Path directory) {
+        return directory.resolve("raft").resolve(RAFT_GROUP_UUID.toString());
+    }
+
     /** A single server has no other copy of the index. With an empty one, it would delete every body as an orphan. */
     private static void checkRaftState(BlobServerConfig config, Path directory) throws IOException {
-        Path groupDirectory = directory.resolve("raft").resolve(RAFT_GROUP_UUID.toString());
+        Path groupDirectory = getGroupDirectory(directory);
         BlobServerConfig.checkSetting(
                 config.getServerNames().size() > 1
                         || Files.exists(groupDirectory)

@@ -3,6 +3,9 @@ package io.mergepool.blobserver.network;
 import io.mergepool.blobserver.BlobServerConfig;
 import io.mergepool.blobserver.Threads;
 import io.mergepool.blobserver.disk.ServiceIdentityFile;
+import io.mergepool.protocol.blob.CommitPosition;
+import io.mergepool.protocol.blob.PeerRequest;
+import io.mergepool.protocol.blob.PeerResponse;
 import io.mergepool.protocol.blob.ServiceIdentity;
 import java.io.Closeable;
 import java.io.IOException;
@@ -11,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import org.slf4j.Logger;
@@ -25,18 +29,28 @@ import org.slf4j.LoggerFactory;
  *
  * <p>An empty directory takes no part until it has joined. One of an earlier release does, so that a rolling upgrade
  * works, but only in a service that an earlier release created.
+ *
+ * <p>A service that was started from a copy of the directories has the same ids. Each heartbeat therefore also compares the
+ * two servers' {@link CommitHistory}, and a server sends no other request to a peer before a heartbeat has succeeded.
  */
 public final class Membership implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+    private static final String DIVERGENCE_MESSAGE =
+            "the directories have committed different Raft log entries, as after a copy"
+                    + " of the service has run. Correct --peer, or start the server that differs from the others on its own or an"
+                    + " empty directory";
 
     private final ServiceIdentityFile file;
+    private final CommitHistory history;
+    private final Set<String> divergedPeerNames = ConcurrentHashMap.newKeySet();
     private final int serverCount;
     private final boolean isRecoveryGateDisabled;
     private final Map<String, ServiceIdentity> reportsByName = new ConcurrentHashMap<>();
     private final ScheduledExecutorService scheduler = Threads.createScheduler("blob-membership");
     private volatile ServiceIdentity identity = ServiceIdentity.getDefaultInstance();
 
-    public Membership(BlobServerConfig config) throws IOException {
+    public Membership(BlobServerConfig config, CommitHistory history) throws IOException {
+        this.history = history;
         file = new ServiceIdentityFile(config.dataDirectory().resolve("raft"));
         serverCount = config.getServerNames().size();
         isRecoveryGateDisabled = config.isRecoveryGateDisabled();
@@ -50,12 +64,41 @@ public final class Membership implements Closeable {
         return identity;
     }
 
-    /** Records the identity of the server at the address of {@code peerName}. */
-    void recordReport(String peerName, ServiceIdentity report) {
+    PeerRequest.Builder createHeartbeat() {
+        return PeerRequest.newBuilder()
+                .setGetStatus(true)
+                .setSenderIdentity(identity)
+                .setSenderPosition(history.getLastPosition());
+    }
+
+    /** Returns the response to a heartbeat, without the Raft status. */
+    public PeerResponse.Builder answerHeartbeat(PeerRequest request) {
+        // Read first: if the caller's position is too late for the comparison below, the caller can compare this one.
+        CommitPosition position = history.getLastPosition();
+        return PeerResponse.newBuilder()
+                .setSenderIdentity(identity)
+                .setSenderPosition(position)
+                .setHasDiverged(history.conflictsWith(request.getSenderPosition()))
+                .setIsOnForeignDisk(isOutvotedBy(request.getSenderIdentity()));
+    }
+
+    /** Records the heartbeat response from the address of {@code peerName}, and returns the cause if that server is refused. */
+    Optional<String> recordHeartbeat(String peerName, PeerResponse response) {
+        ServiceIdentity report = response.getSenderIdentity();
         ServiceIdentity previous = reportsByName.put(peerName, report);
         if (!report.equals(previous)) {
             findConflict(report).ifPresent(conflict -> LOG.error("Refusing server={}: {}", peerName, conflict));
         }
+        Optional<String> refusal = findRefusal(report);
+        if (refusal.isPresent()
+                || !(response.getHasDiverged() || history.conflictsWith(response.getSenderPosition()))) {
+            divergedPeerNames.remove(peerName);
+            return refusal;
+        }
+        if (divergedPeerNames.add(peerName)) {
+            LOG.error("Refusing server={}: {}", peerName, DIVERGENCE_MESSAGE);
+        }
+        return Optional.of(DIVERGENCE_MESSAGE);
     }
 
     /** Returns why this server exchanges nothing but identities with {@code other}, or an empty result if it accepts it. */
@@ -79,11 +122,13 @@ public final class Membership implements Closeable {
      * Returns whether a majority of this server's own --peer addresses lead to the service of {@code other}. This server
      * is then a member of that service on a wrong disk, and not a server of another one that a wrong address has reached.
      */
-    public boolean isOutvotedBy(ServiceIdentity other) {
-        return reportsByName.values().stream()
+    private boolean isOutvotedBy(ServiceIdentity other) {
+        long peerCount = findRefusal(other).isEmpty()
+                ? divergedPeerNames.size()
+                : reportsByName.values().stream()
                         .filter(report -> !areCompatible(identity, report) && areCompatible(other, report))
-                        .count()
-                >= BlobServerConfig.computeMajority(serverCount);
+                        .count();
+        return peerCount >= BlobServerConfig.computeMajority(serverCount);
     }
 
     private void updateIdentity() {

@@ -190,10 +190,7 @@ public final class Peer {
         long startNanos = System.nanoTime();
         PeerConnection connection = getConnection(TrafficClass.CONTROL);
         var _ = connection
-                .call(
-                        PeerRequest.newBuilder().setGetStatus(true).setSenderIdentity(membership.getIdentity()),
-                        Unpooled.EMPTY_BUFFER,
-                        HEARTBEAT_TIMEOUT)
+                .call(membership.createHeartbeat(), Unpooled.EMPTY_BUFFER, HEARTBEAT_TIMEOUT)
                 .whenComplete((reply, error) -> {
                     if (error != null) {
                         hasForeignDisk = false;
@@ -208,8 +205,7 @@ public final class Peer {
     }
 
     private void handleHeartbeatResponse(PeerConnection connection, PeerResponse response) {
-        membership.recordReport(getName(), response.getSenderIdentity());
-        Optional<String> refusal = membership.findRefusal(response.getSenderIdentity());
+        Optional<String> refusal = membership.recordHeartbeat(getName(), response);
         hasForeignDisk = refusal.isPresent() && response.getIsOnForeignDisk();
         if (hasForeignDisk) {
             recordStatus(EMPTY_DISK_STATUS.toBuilder()

@@ -31,6 +31,10 @@ public final class Peers implements Closeable {
                 peersByName.put(name, peer);
             }
         });
+    }
+
+    /** Call it once the {@link CommitHistory} is loaded. No peer is responsive before that. */
+    public void startHeartbeats() {
         Threads.scheduleRepeatedly(scheduler, Peer.HEARTBEAT_INTERVAL, this::sendHeartbeats);
     }
 

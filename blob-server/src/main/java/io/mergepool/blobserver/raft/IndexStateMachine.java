@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.Futures;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.mergepool.blobserver.Threads;
 import io.mergepool.blobserver.disk.DataDirectory;
+import io.mergepool.blobserver.network.CommitHistory;
 import io.mergepool.protocol.blob.CommandBatch;
 import io.mergepool.protocol.blob.CommandBatchResult;
 import io.mergepool.protocol.blob.ObjectRecord;
@@ -58,14 +59,16 @@ final class IndexStateMachine extends BaseStateMachine {
     private static final Logger LOGGER = LoggerFactory.getLogger(IndexStateMachine.class);
 
     private final ObjectIndex index;
+    private final CommitHistory history;
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
     private final CompletableFuture<String> failure = new CompletableFuture<>();
     private volatile boolean hasSnapshot;
     private volatile boolean isSnapshotDamaged;
     private volatile @Nullable FutureTask<SingleFileSnapshotInfo> snapshotWrite;
 
-    IndexStateMachine(ObjectIndex index) {
+    IndexStateMachine(ObjectIndex index, CommitHistory history) {
         this.index = index;
+        this.history = history;
     }
 
     /** Completes with the cause once Ratis cannot write its log or has shut itself down. */
@@ -105,18 +108,23 @@ final class IndexStateMachine extends BaseStateMachine {
         return hasSnapshot ? storage.getLatestSnapshot() : null;
     }
 
+    static CommandBatch parseBatch(LogEntryProto entry) throws InvalidProtocolBufferException {
+        return CommandBatch.parseFrom(
+                entry.getStateMachineLogEntry().getLogData().toByteArray());
+    }
+
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
         CommandBatch batch;
         try {
-            batch = CommandBatch.parseFrom(
-                    entry.getStateMachineLogEntry().getLogData().toByteArray());
+            batch = parseBatch(entry);
         } catch (InvalidProtocolBufferException error) {
             failure.complete("Cannot parse the Raft log entry at index=" + entry.getIndex());
             throw new UncheckedIOException(error);
         }
         CommandBatchResult result = index.applyBatch(batch, entry.getIndex());
+        history.recordEntry(entry.getIndex(), batch.getWriterId());
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         if (isSnapshotDamaged) {
             try {
@@ -138,7 +146,12 @@ final class IndexStateMachine extends BaseStateMachine {
         FutureTask<SingleFileSnapshotInfo> write = snapshotWrite;
         if (write == null) {
             TermIndex lastApplied = getLastAppliedTermIndex();
-            ObjectIndex.Snapshot snapshot = index.createSnapshot();
+            ObjectIndex.Snapshot state = index.createSnapshot();
+            ObjectIndex.Snapshot snapshot = new ObjectIndex.Snapshot(
+                    state.header().toBuilder()
+                            .addAllWriterChanges(history.listWriterChanges(lastApplied.getIndex()))
+                            .build(),
+                    state.objects());
             // Outside the snapshot directory, which Ratis replaces when it receives a snapshot.
             Path temporaryFile =
                     requireNonNull(getSnapshotPath(lastApplied).getParent()).resolveSibling("incomplete-snapshot");
@@ -249,6 +262,7 @@ final class IndexStateMachine extends BaseStateMachine {
                 objects.add(object);
             }
             index.restoreSnapshot(new ObjectIndex.Snapshot(header, objects));
+            history.restoreSnapshot(latest.getIndex(), header.getWriterChangesList());
         }
         setLastAppliedTermIndex(latest.getTermIndex());
     }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.mergepool.blobserver.BlobServerConfig;
 import io.mergepool.blobserver.S3Error;
 import io.mergepool.blobserver.Threads;
+import io.mergepool.blobserver.disk.BodyVolumeMarker;
 import io.mergepool.blobserver.network.Peer;
 import io.mergepool.blobserver.network.Peers;
 import io.mergepool.protocol.blob.MetadataRequest;
@@ -15,6 +16,7 @@ import io.mergepool.protocol.blob.PeerResponse;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.Closeable;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -32,7 +34,6 @@ public final class MetadataService implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataService.class);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(20);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
-    private static final Duration MISSING_BODIES_LOG_INTERVAL = Duration.ofSeconds(5);
     private static final int ATTEMPTS_PER_LOG_MESSAGE = 250;
     private static final MetadataResponse NOT_LEADER =
             MetadataResponse.newBuilder().setOutcome(Outcome.NOT_LEADER).build();
@@ -41,41 +42,37 @@ public final class MetadataService implements Closeable {
     private final RaftMember raft;
     private final ObjectIndex index;
     private final Peers peers;
+    private final BodyVolumeMarker volumeMarker;
     private final RequestBatcher batcher;
     private final Duration leaderTimeout;
     private final ScheduledExecutorService scheduler = Threads.createScheduler("blob-metadata");
-    private volatile long catchUpIndex = Long.MAX_VALUE;
-    private volatile boolean hasPassedBodyCheck;
+    private volatile boolean isCaughtUp;
 
     public MetadataService(
-            BlobServerConfig config, RaftMember raft, ObjectIndex index, Peers peers, MeterRegistry registry) {
+            BlobServerConfig config,
+            RaftMember raft,
+            ObjectIndex index,
+            Peers peers,
+            BodyVolumeMarker volumeMarker,
+            MeterRegistry registry) {
         this.name = config.name();
         this.raft = raft;
         this.index = index;
         this.peers = peers;
+        this.volumeMarker = volumeMarker;
         this.batcher = new RequestBatcher(raft, index, config.timing().uploadTimeout(), registry);
         this.leaderTimeout = config.timing().electionTimeout().multipliedBy(2);
         Gauge.builder("mergepool.blob.objects", index::getObjectCount).register(registry);
         Gauge.builder("mergepool.blob.stored.bytes", index::getStoredBytes).register(registry);
         Gauge.builder("mergepool.blob.is.leader", () -> raft.isLeader() ? 1 : 0).register(registry);
         scheduler.execute(() -> requestCatchUpIndex(1));
-        Threads.scheduleRepeatedly(scheduler, MISSING_BODIES_LOG_INTERVAL, () -> {
-            if (hasAppliedCatchUpIndex() && !isCaughtUp()) {
-                LOG.error("The index lists objects, but no server has a body. Stop all, and mount or restore bodies/");
-            }
-        });
     }
 
     /** This server has caught up once it has applied an entry that it proposed itself after starting. */
     private void requestCatchUpIndex(int attemptNumber) {
         var _ = sendToLeader(BARRIER).whenComplete((response, error) -> {
             if (error == null && response.getOutcome() == Outcome.SUCCEEDED) {
-                if (hasLostAllBodies()) {
-                    getFailure().complete("The index lists objects, but bodies/ has none. Mount or restore it");
-                } else {
-                    catchUpIndex = response.getLogIndex();
-                    scheduleRetry(this::deleteRecoveryMarkerAfterCatchUp);
-                }
+                scheduler.execute(() -> completeCatchUp(response.getLogIndex()));
                 return;
             }
             if (attemptNumber % ATTEMPTS_PER_LOG_MESSAGE == 0) {
@@ -86,17 +83,30 @@ public final class MetadataService implements Closeable {
         });
     }
 
-    private void deleteRecoveryMarkerAfterCatchUp() {
-        if (hasAppliedCatchUpIndex()) {
-            raft.deleteRecoveryMarker();
-        } else {
-            scheduleRetry(this::deleteRecoveryMarkerAfterCatchUp);
+    private void completeCatchUp(long catchUpIndex) {
+        if (raft.getAppliedIndex() < catchUpIndex) {
+            scheduleRetry(() -> completeCatchUp(catchUpIndex));
+            return;
+        }
+        raft.deleteRecoveryMarker();
+        try {
+            verifyBodyVolume();
+            isCaughtUp = true;
+        } catch (IOException error) {
+            getFailure().complete("Cannot store bodies: " + error.getMessage());
         }
     }
 
-    /** A single server cannot fetch them, and a later mount of bodies/ would hide the writes that it accepted meanwhile. */
-    private boolean hasLostAllBodies() {
-        return peers.getPeers().isEmpty() && !raft.getStatus().getHasInitialBodies() && index.getStoredBytes() > 0;
+    /** A directory without a marker has no body, so the index must list none that this server has synced. */
+    private void verifyBodyVolume() throws IOException {
+        if (volumeMarker.isPresent()) {
+            return;
+        }
+        if (index.createSnapshot().objects().stream()
+                .anyMatch(object -> ObjectIndex.isInWriteMajority(object.getBody(), name))) {
+            throw new IOException(volumeMarker.describeMissingVolume());
+        }
+        volumeMarker.createFiles();
     }
 
     private List<String> describePeers() {
@@ -183,26 +193,12 @@ public final class MetadataService implements Closeable {
         return raft.isLeader() && reachesMajority() ? batcher.submitRequest(request) : completedFuture(NOT_LEADER);
     }
 
-    /** Stays false after a start while all servers lack their bodies, because a later mount would hide new writes. */
     public boolean isCaughtUp() {
-        if (!hasAppliedCatchUpIndex()) {
-            return false;
-        }
-        if (!hasPassedBodyCheck && !areBodiesMissingOnAllServers()) {
-            hasPassedBodyCheck = true;
-        }
-        return hasPassedBodyCheck;
+        return isCaughtUp;
     }
 
-    private boolean hasAppliedCatchUpIndex() {
-        return raft.getAppliedIndex() >= catchUpIndex;
-    }
-
-    private boolean areBodiesMissingOnAllServers() {
-        return index.getStoredBytes() > 0
-                && raft.getStatus().getHasNoBodies()
-                && peers.getPeers().stream()
-                        .allMatch(peer -> peer.getLatestStatus().getHasNoBodies());
+    public boolean canStoreBodies() {
+        return volumeMarker.isPresent();
     }
 
     public boolean isServing() {

@@ -15,7 +15,8 @@ import org.apache.ratis.proto.RaftProtos.TermIndexProto;
  * or old, and the servers would delete the bodies that it lacks as orphans.
  *
  * <p>No server accepts a body before a majority has stored an entry, so bodies distinguish this state from a first start.
- * A snapshot does not count as a log: it is published only after a later entry, which a majority has stored.
+ * A snapshot does not count as a log: it is published only after a later entry, which a majority has stored. Ratis
+ * ranks a server without a log by its snapshot, so a recovery elects that server if no remaining log is newer.
  *
  * @param isDirectoryTrusted whether the newest remaining log may be elected nevertheless, once all servers have reported
  * @param hasRecoveryMarker returns whether this server has a {@link RecoveryMarkerFile}
@@ -34,7 +35,8 @@ record MissingLogCheck(
         List<RaftStatus> statusesWithLog =
                 statuses.stream().filter(MissingLogCheck::hasLog).toList();
         boolean hasNewestLog = statuses.size() == serverCount
-                && statusesWithLog.stream()
+                && !statusesWithLog.isEmpty()
+                && statuses.stream()
                         .max(RecoveryGate.LOG_ORDER)
                         .filter(status -> status.getLastEntryTerm() == lastEntry.getTerm()
                                 && status.getLastEntryIndex() == lastEntry.getIndex())
@@ -53,9 +55,15 @@ record MissingLogCheck(
                 && statusesWithLog.stream().anyMatch(RaftStatus::getHasInitialBodies)) {
             throw new IOException("The candidate's log is empty, but another server has a log and bodies");
         }
-        if (requiresNewestLog()) {
-            checkNoLogIsNewer(statuses, lastEntry);
+        if (requiresNewestLog() && statuses.size() < serverCount) {
+            throw new IOException("Recovering: statusCount=%d, serverCount=%d".formatted(statuses.size(), serverCount));
         }
+        // A snapshot holds only committed entries, whereas the end of a log may be uncommitted.
+        checkNoLogIsNewer(
+                statuses.stream()
+                        .filter(status -> requiresNewestLog() || status.getIsLogMissing())
+                        .toList(),
+                lastEntry);
     }
 
     /** Returns whether this server votes only for the newest log, and only after all servers have reported. */
@@ -63,16 +71,12 @@ record MissingLogCheck(
         return isDirectoryTrusted && hasRecoveryMarker.getAsBoolean();
     }
 
-    private void checkNoLogIsNewer(List<RaftStatus> statuses, TermIndexProto lastEntry) throws IOException {
-        if (statuses.size() < serverCount) {
-            throw new IOException("Recovering: statusCount=%d, serverCount=%d".formatted(statuses.size(), serverCount));
-        }
+    private static void checkNoLogIsNewer(List<RaftStatus> statuses, TermIndexProto lastEntry) throws IOException {
         RaftStatus candidate = RaftStatus.newBuilder()
                 .setLastEntryTerm(lastEntry.getTerm())
                 .setLastEntryIndex(lastEntry.getIndex())
                 .build();
-        if (statuses.stream()
-                .anyMatch(status -> hasLog(status) && RecoveryGate.LOG_ORDER.compare(candidate, status) < 0)) {
+        if (statuses.stream().anyMatch(status -> RecoveryGate.LOG_ORDER.compare(candidate, status) < 0)) {
             throw new IOException(
                     "The candidate's log is older than another server's: lastEntryIndex=" + lastEntry.getIndex());
         }

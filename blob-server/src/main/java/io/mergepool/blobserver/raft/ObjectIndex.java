@@ -1,5 +1,7 @@
 package io.mergepool.blobserver.raft;
 
+import io.mergepool.blobserver.BlobServerConfig;
+import io.mergepool.protocol.blob.Body;
 import io.mergepool.protocol.blob.BodyId;
 import io.mergepool.protocol.blob.CommandBatch;
 import io.mergepool.protocol.blob.CommandBatchResult;
@@ -47,6 +49,12 @@ public final class ObjectIndex {
     public static String formatEtag(BodyId id) {
         return "\"" + HexFormat.of().toHexDigits(id.getStartClockMillis())
                 + HexFormat.of().toHexDigits(id.getNonce()) + "-1\"";
+    }
+
+    /** Returns whether {@code serverName} had synced {@code body} before its commit. */
+    public static boolean isInWriteMajority(Body body, String serverName) {
+        int holderIndex = body.getHoldersList().indexOf(serverName);
+        return holderIndex >= 0 && holderIndex < BlobServerConfig.computeMajority(body.getHoldersCount());
     }
 
     synchronized CommandBatchResult applyBatch(CommandBatch batch, long logIndex) {

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.mergepool.blobserver.BlobServerConfig;
 import io.mergepool.blobserver.Threads;
 import io.mergepool.blobserver.disk.DataDirectory;
+import io.mergepool.blobserver.network.CommitHistory;
 import io.mergepool.blobserver.network.Peer;
 import io.mergepool.blobserver.network.Peers;
 import io.mergepool.protocol.blob.CommandBatch;
@@ -15,6 +16,7 @@ import io.mergepool.protocol.blob.RaftStatus;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -26,7 +28,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
@@ -67,7 +68,6 @@ public final class RaftMember implements Closeable {
     private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(DataDirectory.RAFT_GROUP_UUID);
 
     private final Peers peers;
-    private final BooleanSupplier hasBodies;
     private final boolean hasInitialBodies;
     /** Distinguishes lost segments from a log that Ratis has emptied because it has received a snapshot. */
     private final boolean hasInitialEntries;
@@ -91,15 +91,16 @@ public final class RaftMember implements Closeable {
 
     private final ScheduledExecutorService snapshotScheduler = Threads.createScheduler("blob-snapshot-check");
     private final ClientId clientId = ClientId.randomId();
+    private final long writerId = new SecureRandom().nextLong();
     private final AtomicLong lastCallId = new AtomicLong();
     private volatile boolean isStarted;
 
-    /** @param hasBodies returns whether the directory currently holds a body */
-    public RaftMember(BlobServerConfig config, ObjectIndex index, Peers peers, BooleanSupplier hasBodies)
+    /** @param hasInitialBodies whether the directory holds a body */
+    public RaftMember(
+            BlobServerConfig config, ObjectIndex index, CommitHistory history, Peers peers, boolean hasInitialBodies)
             throws IOException {
         this.peers = peers;
-        this.hasBodies = hasBodies;
-        this.hasInitialBodies = hasBodies.getAsBoolean();
+        this.hasInitialBodies = hasInitialBodies;
         this.uploadTimeout = config.timing().uploadTimeout();
         List<String> names = config.getServerNames();
         commitIndexFile = new CommitIndexFile(config.dataDirectory());
@@ -122,7 +123,7 @@ public final class RaftMember implements Closeable {
                 missingLogCheck);
         leaderStall = new StallDetector(config.timing().electionTimeout().multipliedBy(2));
         diskStall = new StallDetector(config.timing().electionTimeout().multipliedBy(10));
-        stateMachine = new IndexStateMachine(index);
+        stateMachine = new IndexStateMachine(index, history);
         raftDirectory = new RaftDirectory(directory.resolve(GROUP_ID.getUuid().toString()));
         raftDirectory.deleteIncompleteSnapshots();
         transport = new RaftTransport(peers, gate, raftDirectory);
@@ -160,6 +161,7 @@ public final class RaftMember implements Closeable {
                 recoveryMarker.createFile();
             }
             checkMembership(names);
+            loadCommittedEntries(history);
             raftDirectory.syncAll();
         } catch (IOException | RuntimeException error) {
             server.close();
@@ -177,6 +179,22 @@ public final class RaftMember implements Closeable {
         isStarted = true;
         requestHandler = new RaftRequestHandler(division, gate, raftDirectory);
         Threads.scheduleRepeatedly(snapshotScheduler, SNAPSHOT_CHECK_INTERVAL, this::replaceDamagedSnapshot);
+    }
+
+    /**
+     * Ratis applies the entries after the snapshot only once there is a leader, but {@code history} is compared before any vote.
+     * A log that ends before commit-index is an earlier copy, whose last entries may never have been committed.
+     */
+    private void loadCommittedEntries(CommitHistory history) throws IOException {
+        RaftLog log = division.getRaftLog();
+        if (peers.getPeers().isEmpty() || log.getNextIndex() <= initialCommitIndex) {
+            return;
+        }
+        for (long entryIndex = getSnapshotIndex() + 1; entryIndex <= initialCommitIndex; entryIndex++) {
+            history.recordEntry(
+                    entryIndex,
+                    IndexStateMachine.parseBatch(log.get(entryIndex)).getWriterId());
+        }
     }
 
     /** Ratis stores the membership without a checksum, and a leader commits the one that it has read. */
@@ -314,12 +332,13 @@ public final class RaftMember implements Closeable {
     /** Blocks until {@code batch} is applied. After a failure, the batch may or may not be committed. */
     CommandBatchResult commitBatch(CommandBatch batch)
             throws IOException, InterruptedException, ExecutionException, TimeoutException {
+        CommandBatch entry = batch.toBuilder().setWriterId(writerId).build();
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(clientId)
                 .setServerId(server.getId())
                 .setGroupId(GROUP_ID)
                 .setCallId(lastCallId.incrementAndGet())
-                .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(batch.toByteArray())))
+                .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry.toByteArray())))
                 .setType(RaftClientRequest.writeRequestType())
                 .build();
         // The division runs the submission on this thread, whereas the server would hand it to another and wait.
@@ -374,7 +393,6 @@ public final class RaftMember implements Closeable {
                 .setLastEntryTerm(lastEntry == null ? -1 : lastEntry.getTerm())
                 .setLastEntryIndex(lastEntry == null ? -1 : lastEntry.getIndex())
                 .setHasInitialBodies(hasInitialBodies)
-                .setHasNoBodies(!hasBodies.getAsBoolean())
                 .setIsLogMissing(isLogMissing)
                 .setInitialCommitIndex(
                         commitIndexRecorder == null || commitIndexRecorder.hasAppliedEntry() ? 0 : initialCommitIndex)

@@ -119,7 +119,7 @@ public final class ReplicaRepairer implements Closeable {
             }
             long missingSinceNanos = firstMissingNanos.getOrDefault(body.getId(), nowNanos);
             stillMissingNanos.put(body.getId(), missingSinceNanos);
-            if (isInWriteMajority(body)) {
+            if (ObjectIndex.isInWriteMajority(body, config.name())) {
                 lostObjects.add(object);
             } else if (nowNanos - missingSinceNanos
                     >= config.timing().replicationDelay().toNanos()) {
@@ -129,11 +129,6 @@ public final class ReplicaRepairer implements Closeable {
         firstMissingNanos = stillMissingNanos;
         lostObjects.addAll(delayedObjects);
         return lostObjects;
-    }
-
-    /** This server must be a holder of {@code body}. */
-    private boolean isInWriteMajority(Body body) {
-        return body.getHoldersList().indexOf(config.name()) < BlobServerConfig.computeMajority(body.getHoldersCount());
     }
 
     private void fetchReplicas(List<ObjectRecord> objects) {
@@ -174,7 +169,9 @@ public final class ReplicaRepairer implements Closeable {
                 false,
                 false,
                 body.getSizeBytes(),
-                isInWriteMajority(body) ? TransferClass.MAINTENANCE : TransferClass.CRITICAL);
+                ObjectIndex.isInWriteMajority(body, config.name())
+                        ? TransferClass.MAINTENANCE
+                        : TransferClass.CRITICAL);
         return replicas.fetchBody(body, transferClass).thenRun(() -> {
             fetchedReplicaCounter.increment();
             if (!index.isCurrent(object)) {

@@ -4,13 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.protocol.blob.RaftStatus;
-import io.mergepool.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class MissingLogCheckTest {
     @Test
@@ -77,15 +78,19 @@ final class MissingLogCheckTest {
         check.checkCandidate(createRequest(9));
     }
 
-    @Test
-    @ExpectedFailure("A server with a later snapshot and no log can later replace the elected log")
-    void refusesCandidateBehindSnapshotOfServerWithoutLog() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesCandidateBehindSnapshotOfServerWithoutLog(boolean hasRecoveryMarker) throws IOException {
         RaftStatus snapshotStatus =
                 createStatus(1, 9).toBuilder().setIsLogMissing(true).build();
         MissingLogCheck check = new MissingLogCheck(
-                3, true, () -> true, () -> List.of(createStatus(1, 5), createStatus(1, 5), snapshotStatus));
+                3,
+                true,
+                () -> hasRecoveryMarker,
+                () -> List.of(createStatus(1, 5), createStatus(1, 5), snapshotStatus));
 
         assertThatThrownBy(() -> check.checkCandidate(createRequest(5))).isInstanceOf(IOException.class);
+        check.checkCandidate(createRequest(9));
     }
 
     private static RaftStatus createStatus(long lastEntryTerm, long lastEntryIndex) {

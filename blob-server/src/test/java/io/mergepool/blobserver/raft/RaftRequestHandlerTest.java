@@ -7,6 +7,7 @@ import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.mergepool.blobserver.BlobServerConfig;
+import io.mergepool.blobserver.network.CommitHistory;
 import io.mergepool.blobserver.network.Membership;
 import io.mergepool.blobserver.network.Network;
 import io.mergepool.blobserver.network.Peers;
@@ -157,8 +158,10 @@ final class RaftRequestHandlerTest {
                 true);
         Files.createDirectories(directory.resolve("raft"));
         Network network = closer.register(new Network(TlsSettings.DISABLED, 10));
-        Peers peers = closer.register(new Peers(config, "secret", network, closer.register(new Membership(config))));
-        RaftMember member = closer.register(new RaftMember(config, new ObjectIndex(_ -> {}), peers, () -> false));
+        CommitHistory history = new CommitHistory();
+        Peers peers =
+                closer.register(new Peers(config, "secret", network, closer.register(new Membership(config, history))));
+        RaftMember member = closer.register(new RaftMember(config, new ObjectIndex(_ -> {}), history, peers, false));
         // With the marker, the member would vote only after its peers have reported.
         member.deleteRecoveryMarker();
         return member;
