@@ -6,7 +6,7 @@
 
 **Cause:** The ids are in the directories, so they are copied too. Raft then compares terms that two services have counted independently.
 
-**Open.** No fix was built. There are three cases:
+There are three cases:
 
 | Case | Can it be detected? |
 |---|---|
@@ -14,6 +14,21 @@
 | A foreign directory from before 0.3.0, in a service from before 0.3.0 | Not in general. Like the service's own old disks it has no id, and purged logs leave no entries to compare |
 | One disk of a copy that has run | In principle, but not from terms and indexes: the servers report the same as one current disk and two old ones |
 
-The last case needs a random id for each term, kept beyond log purges and compared before any vote. That changes the snapshot format and the election protocol, and an earlier release would drop the ids from its snapshots during a rolling upgrade.
+**Fix** of the last case. Each log entry carries a random id of the leader's process. `CommitHistory` keeps the index of each change of that id,
+and snapshots store it. At a start it is extended from the log up to `commit-index`, before the first heartbeat. A heartbeat and its response carry
+the last committed index and its id, and the server that is ahead compares. The two then refuse each other, as servers with different identities do.
 
-**Test:** `ServiceIdentityTest.refusesDiskOfServiceThatWasStartedFromCopy`, an expected failure.
+| Option | Verdict |
+|---|---|
+| An id for each term, compared by term | Misses a copy of a running service, whose original stays in the shared term, and terms that only one side has used |
+| The history in a file of its own | A follower that installs a snapshot would have a gap |
+| The leader's commit index in each entry, instead of `commit-index` | Never covers the last entry |
+
+A snapshot of an earlier release has no ids, and empties the history. An unknown id conflicts with none, so a rolling upgrade causes no refusal.
+
+**Cost.** 9 bytes in each log entry, and a start reads the log after the snapshot twice.
+
+**Limits.** Both sides need a `commit-index` or snapshot that covers an entry after the copy. If `raft/` alone is replaced by an earlier copy whose
+uncommitted end reaches `commit-index`, the server is refused although it could have caught up; deleting `raft/` repairs that.
+
+**Tests:** `ServiceIdentityTest.refusesDiskOfServiceThatWasStartedFromCopy`, `refusesDiskOfCopyAfterSnapshot` and `refusesServerOfCopyAtPeerAddress`, and `CommitHistoryTest`.

@@ -12,4 +12,4 @@
 
 **Several servers** had the same fault if all lacked `bodies/`. One that starts now answers 503 while its index lists bytes and every server reports `has_no_bodies`. It does not exit, because a report can be a heartbeat old. One body on any server passes the check.
 
-**Tests:** `MissingLogTest.stopsSingleServerWithLogButWithoutBodies` and `refusesWritesUntilOneServerHasBodies`.
+A [volume marker](bug-two-blob-servers-start-without-bodies.md) has since replaced both checks and their tests.

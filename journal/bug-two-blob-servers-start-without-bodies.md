@@ -1,6 +1,6 @@
 # Two of three blob servers accept writes without their bodies/ volumes
 
-Found by a model developer, by reading. It is open.
+Found by a model developer, by reading.
 
 **Symptom.** Two servers start with an empty `bodies/`, as with an unmounted volume, and acknowledge a PUT. Mounting the volumes hides both
 replicas. If the third server has not yet copied the body, which it does after 60 s, reads of the object fail.
@@ -11,6 +11,14 @@ replicas. If the third server has not yet copied the body, which it does after 6
 volumes, which must serve in order to fetch their replicas. Distinguishing these needs a marker in `bodies/` and an operator's
 confirmation for each replaced volume.
 
-**Workaround.** Stop the writers, and let all three servers run for two minutes before mounting the volumes.
+Asking the index at every start whether a server without bodies should have some would also refuse an old disk and an interrupted replacement.
+Letting one unmarked server serve would lose the same writes after two restarts in sequence.
 
-**Test.** `MissingLogTest.keepsWriteAfterTwoServersStartWithoutBodies` is an expected failure.
+**Fix.** `BodyVolumeMarker` is that marker, and the operator confirms a new volume by creating it there. A directory of an earlier release without
+body files stores none until it has caught up. It exits if the index says that it had synced one, and otherwise gets the marker. This replaces
+both [earlier checks](bug-single-blob-server-starts-without-bodies.md).
+
+**Cost.** A server that loses only `bodies/` no longer repairs itself without an operator. One on a wholly empty directory still does.
+
+**Tests.** `MissingLogTest.refusesStartWithoutBodyVolume`, `refusesWritesAfterUpgradeWithoutBodyVolume`, `marksBodyVolumesAtUpgradeOfEmptyService` and
+`fetchesBodiesAfterReplacedVolumeIsMarked`.

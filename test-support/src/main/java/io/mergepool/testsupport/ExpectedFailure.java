@@ -14,7 +14,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailureInterceptor.class)
 public @interface ExpectedFailure {
-    /** Describes the bug, which the README lists under "Known issues". */
+    /** Describes the bug, which the README lists under "Known issues", or the fault outside the fault model. */
     String value();
 
     /** Whether the bug shows only in some runs. Otherwise a run without a failed assertion fails the test. */
