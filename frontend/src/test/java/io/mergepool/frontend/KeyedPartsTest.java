@@ -11,6 +11,7 @@ import io.mergepool.query.SqlLimits;
 import io.mergepool.sql.bind.StatementPlanner;
 import io.mergepool.sql.parse.SqlParser;
 import io.mergepool.testsupport.ExpectedFailure;
+import io.mergepool.testsupport.SlowTest;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The sizes of the parts in which an UPDATE or DELETE with a subquery or join becomes visible. */
+@SlowTest
 class KeyedPartsTest {
     private static final int ROW_COUNT = 350_000;
 

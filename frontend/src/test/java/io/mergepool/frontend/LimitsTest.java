@@ -9,6 +9,7 @@ import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.QuerySelection;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.TableDefinition;
+import io.mergepool.testsupport.SlowTest;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Limits on memory, time and statement size, flow control and cancellation. */
+@SlowTest
 class LimitsTest {
     private static final Duration LONG_TIMEOUT = Duration.ofMinutes(5);
     private static final String ENDLESS_QUERY = "SELECT count(*) FROM t a, t b, t c WHERE a.k + b.k + c.k < 0";

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.query.SqlLimits;
+import io.mergepool.testsupport.SlowTest;
 import java.sql.PreparedStatement;
 import java.time.Duration;
 import java.util.stream.Collectors;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Short UPDATE and DELETE statements whose evaluation could take far more memory than their rows. */
+@SlowTest
 class MutationMemoryTest {
     @AutoClose
     private final SqlServerFixture server = new SqlServerFixture(

@@ -17,6 +17,7 @@ import io.mergepool.merge.RandomTable.Row;
 import io.mergepool.protocol.Checkpoint;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.MergeSpecification;
+import io.mergepool.testsupport.SlowTest;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares merges of random tables, with random interruptions, with a sort of Java objects. */
+@SlowTest
 class MergerPropertyTest {
     private static final Comparator<ByteString> KEY_ORDER = ByteString.unsignedLexicographicalComparator();
 

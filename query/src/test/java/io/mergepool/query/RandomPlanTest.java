@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
 import io.mergepool.query.plan.PlanNode;
+import io.mergepool.testsupport.SlowTest;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares the engine with {@link ReferenceEngine} on rows in every storage state. -Dquery.seeds=N runs more seeds. */
+@SlowTest
 class RandomPlanTest {
     static IntStream listSeeds() {
         return IntStream.range(0, Integer.getInteger("query.seeds", 2));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.ShardId;
+import io.mergepool.testsupport.SlowTest;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -12,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Removes 100 of 500 executors in the middle of their merges. The bucket checker fails any early deletion. */
+@SlowTest
 class ScaleDownTest {
     private static final int EXECUTOR_COUNT = 500;
     private static final int REMOVED_COUNT = 100;

@@ -10,6 +10,7 @@ import io.mergepool.storage.memtable.ClusteringPolicy;
 import io.mergepool.storage.scan.Scans;
 import io.mergepool.storage.visibility.SequenceRanges;
 import io.mergepool.storage.visibility.VisibilityVerifier;
+import io.mergepool.testsupport.SlowTest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Seeded random writes, installs, restarts and scans, compared with a map that never compacts. */
+@SlowTest
 final class ShardTableModelTest {
     private static final int SEED_COUNT = Integer.getInteger("mergepool.seedCount", 4);
 

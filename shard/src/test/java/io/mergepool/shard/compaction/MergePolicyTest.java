@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.Manifest;
+import io.mergepool.testsupport.SlowTest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@SlowTest
 class MergePolicyTest {
     private final MergePolicy policy = new MergePolicy(MergePolicyConfiguration.DEFAULT, true);
 
