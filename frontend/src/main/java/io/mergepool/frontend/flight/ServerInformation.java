@@ -14,33 +14,43 @@ import org.apache.arrow.flight.sql.SqlInfoBuilder;
 import org.apache.arrow.flight.sql.impl.FlightSql;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandGetSqlInfo;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandGetXdbcTypeInfo;
+import org.apache.arrow.flight.sql.impl.FlightSql.XdbcDataType;
+import org.apache.arrow.flight.sql.impl.FlightSql.XdbcDatetimeSubcode;
 import org.apache.arrow.vector.UInt4Vector;
 import org.jspecify.annotations.Nullable;
 
 /** What the server supports, for JDBC's DatabaseMetaData and ADBC's GetInfo. */
 final class ServerInformation {
-    private static final int DECIMAL_RADIX = 10;
-
+    /** Ordered by code, as Flight SQL requires. */
     private static final List<TypeDescription> TYPES = List.of(
-            new TypeDescription("BIGINT", java.sql.Types.BIGINT, 19, null),
-            new TypeDescription("DECIMAL", java.sql.Types.DECIMAL, ColumnType.MAX_PRECISION, null),
-            new TypeDescription("INT", java.sql.Types.INTEGER, 10, null),
-            new TypeDescription("DOUBLE", java.sql.Types.DOUBLE, 17, null),
-            new TypeDescription("VARCHAR", java.sql.Types.VARCHAR, SqlLimits.MAX_VALUE_BYTES, "'"),
-            new TypeDescription("BOOLEAN", java.sql.Types.BOOLEAN, 1, null),
-            new TypeDescription("DATE", java.sql.Types.DATE, 10, "DATE '"),
-            new TypeDescription("TIMESTAMP", java.sql.Types.TIMESTAMP, 26, "TIMESTAMP '"));
+            new TypeDescription("BOOLEAN", XdbcDataType.XDBC_BIT, 1, null),
+            new TypeDescription("BIGINT", XdbcDataType.XDBC_BIGINT, 19, null),
+            new TypeDescription("DECIMAL", XdbcDataType.XDBC_DECIMAL, ColumnType.MAX_PRECISION, null),
+            new TypeDescription("INT", XdbcDataType.XDBC_INTEGER, 10, null),
+            new TypeDescription("DOUBLE", XdbcDataType.XDBC_DOUBLE, 53, null),
+            new TypeDescription("VARCHAR", XdbcDataType.XDBC_VARCHAR, SqlLimits.MAX_VALUE_BYTES, "'"),
+            new TypeDescription("DATE", XdbcDataType.XDBC_DATE, 10, "DATE '"),
+            new TypeDescription("TIMESTAMP", XdbcDataType.XDBC_TIMESTAMP, 26, "TIMESTAMP '"));
 
     private record TypeDescription(
-            String name, int code, int size, @Nullable String literalPrefix) {
+            String name,
+            XdbcDataType code,
+            int size,
+            @Nullable String literalPrefix) {
         /** Returns the columns of Flight SQL's type info schema, up to the last that can have a value. */
         List<?> toRow() {
-            boolean isDecimal = code == java.sql.Types.DECIMAL;
-            boolean isText = code == java.sql.Types.VARCHAR;
-            boolean isNumeric = literalPrefix == null && code != java.sql.Types.BOOLEAN;
+            boolean isDecimal = code == XdbcDataType.XDBC_DECIMAL;
+            boolean isText = code == XdbcDataType.XDBC_VARCHAR;
+            boolean isNumeric = literalPrefix == null && code != XdbcDataType.XDBC_BIT;
+            int sizeRadix = code == XdbcDataType.XDBC_DOUBLE ? 2 : 10;
+            Integer datetimeSubcode = switch (code) {
+                case XDBC_DATE -> XdbcDatetimeSubcode.XDBC_SUBCODE_DATE_VALUE;
+                case XDBC_TIMESTAMP -> XdbcDatetimeSubcode.XDBC_SUBCODE_TIMESTAMP_VALUE;
+                default -> null;
+            };
             return Arrays.asList(
                     name,
-                    code,
+                    code.getNumber(),
                     size,
                     literalPrefix,
                     literalPrefix == null ? null : "'",
@@ -54,9 +64,9 @@ final class ServerInformation {
                     name,
                     isDecimal ? Integer.valueOf(0) : null,
                     isDecimal ? Integer.valueOf(ColumnType.MAX_PRECISION) : null,
-                    code,
-                    null,
-                    isNumeric ? Integer.valueOf(DECIMAL_RADIX) : null);
+                    (datetimeSubcode == null ? code : XdbcDataType.XDBC_DATETIME).getNumber(),
+                    datetimeSubcode,
+                    isNumeric ? Integer.valueOf(sizeRadix) : null);
         }
     }
 
@@ -64,7 +74,8 @@ final class ServerInformation {
 
     static List<List<?>> listTypes(CommandGetXdbcTypeInfo request) {
         return TYPES.stream()
-                .filter(type -> !request.hasDataType() || request.getDataType() == type.code())
+                .filter(type -> !request.hasDataType()
+                        || request.getDataType() == type.code().getNumber())
                 .<List<?>>map(TypeDescription::toRow)
                 .toList();
     }
