@@ -243,6 +243,14 @@ final class S3ProtocolTest {
         assertErrorCode(
                 "NotImplemented",
                 () -> client.listObjectsV2(request -> request.bucket(BUCKET).delimiter("/")));
+        assertErrorCode(
+                "NotImplemented",
+                () -> client.putObject(
+                        request -> request.bucket(BUCKET)
+                                .key("encrypted")
+                                .serverSideEncryption("aws:kms")
+                                .ssekmsKeyId("alias/shop"),
+                        RequestBody.fromString("x")));
     }
 
     @Test

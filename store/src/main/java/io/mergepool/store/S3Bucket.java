@@ -44,6 +44,7 @@ final class S3Bucket implements ObjectStore, AutoCloseable {
     private static final int PRECONDITION_FAILED = 412;
 
     private final String bucket;
+    private final String kmsKeyId;
     private final S3Endpoints endpoints;
     private final S3Failover failover;
     private final StoreHealth health = new StoreHealth();
@@ -58,6 +59,7 @@ final class S3Bucket implements ObjectStore, AutoCloseable {
 
     S3Bucket(StoreLocation location, Secrets secrets, TlsSettings tls, MeterRegistry registry) {
         this.bucket = location.getBucket();
+        this.kmsKeyId = location.getKmsKeyId();
         this.endpoints = new S3Endpoints(
                 location, secrets, tls, WRITE_THREAD_COUNT + RANGE_THREAD_COUNT + 2 * THREAD_COUNT_PER_POOL, health);
         this.failover = new S3Failover(endpoints);
@@ -114,6 +116,10 @@ final class S3Bucket implements ObjectStore, AutoCloseable {
             Map<String, String> headers = new HashMap<>(condition);
             if (smallUploadClass != TransferClass.CONTROL) {
                 headers.put(TransferClass.HEADER_NAME, smallUploadClass.name());
+            }
+            if (!kmsKeyId.isEmpty()) {
+                headers.put("x-amz-server-side-encryption", "aws:kms");
+                headers.put("x-amz-server-side-encryption-aws-kms-key-id", kmsKeyId);
             }
             headers.put(ObjectChecksums.HEADER_NAME, ObjectChecksums.formatHeader(ObjectChecksums.compute(content)));
             Function<S3Endpoint, Optional<String>> request = endpoint -> {

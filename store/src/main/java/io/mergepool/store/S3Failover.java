@@ -83,6 +83,7 @@ final class S3Failover {
         // Amazon S3 asks for a lower rate with every 503, and its response to HEAD has no error code.
         boolean isThrottled = error instanceof S3Exception response
                 && (response.isThrottlingException()
+                        || getErrorCode(response).equals("KMS.ThrottlingException")
                         || (response.statusCode() == SERVICE_UNAVAILABLE && endpoints.getEndpointCount() == 1));
         return new MergepoolException(
                 isThrottled ? ErrorCode.UNAVAILABLE : classifyError(error),

@@ -1,5 +1,7 @@
 package io.mergepool.store;
 
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.StoreLocation;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,11 +25,23 @@ public final class StoreOptions {
     @Option(names = "--bucket", paramLabel = "NAME", description = "Name of the bucket. Default: ${DEFAULT-VALUE}.")
     private String bucket = "mergepool";
 
+    @Option(
+            names = "--store-kms-key-id",
+            paramLabel = "KEY",
+            description = "ARN, id or alias of the AWS KMS key that encrypts each object (SSE-KMS)."
+                    + " Default: the bucket's default encryption.")
+    private String kmsKeyId = "";
+
     public StoreLocation getLocation() {
+        if (!kmsKeyId.matches("\\p{Graph}*")) {
+            throw new MergepoolException(
+                    ErrorCode.INVALID_ARGUMENT, "Expected a key's ARN, id or alias: --store-kms-key-id=" + kmsKeyId);
+        }
         return StoreLocation.newBuilder()
                 .addAllEndpoints(endpoints)
                 .setRegion(region)
                 .setBucket(bucket)
+                .setKmsKeyId(kmsKeyId)
                 .build();
     }
 }

@@ -21,9 +21,11 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -42,7 +44,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.WebIdentityTokenFileCredentialsProvider;
+import software.amazon.awssdk.profiles.ProfileFile;
 
 /** The client against scripted servers that answer as Amazon S3 is documented to in its rare cases. */
 @Timeout(60)
@@ -167,6 +172,7 @@ final class S3ObjectStoreTest {
     void retriesTransientErrorsWithStatusBelow500() {
         long startNanos = System.nanoTime();
         addError(400, "ThrottlingException");
+        addError(400, "KMS.ThrottlingException");
         addError(400, "TokenRefreshRequired");
         addError(307, "TemporaryRedirect");
         addResponse(200, "");
@@ -406,6 +412,83 @@ final class S3ObjectStoreTest {
             System.clearProperty("aws.endpointUrlSts");
             System.clearProperty("aws.region");
         }
+    }
+
+    @Test
+    void refreshesTokenAndGetsCredentialsOfSingleSignOnProfile() throws Exception {
+        addResponse(200, "{\"accessToken\": \"new-token\", \"expiresIn\": 3600}");
+        addResponse(200, """
+                {"roleCredentials": {"accessKeyId": "temporary-key", "secretAccessKey": "secret",
+                  "sessionToken": "temporary-token", "expiration": 4102444800000}}
+                """);
+        Path cacheDirectory = Files.createDirectories(Path.of("target/test-home/.aws/sso/cache"));
+        byte[] sessionHash = MessageDigest.getInstance("SHA-1").digest("shop".getBytes(StandardCharsets.UTF_8));
+        Files.writeString(cacheDirectory.resolve(HexFormat.of().formatHex(sessionHash) + ".json"), """
+                {"accessToken": "old-token", "expiresAt": "2020-01-01T00:00:00Z", "refreshToken": "refresh-token",
+                  "clientId": "client", "clientSecret": "secret", "registrationExpiresAt": "2100-01-01T00:00:00Z",
+                  "region": "us-east-1", "startUrl": "%s"}
+                """.formatted(
+                        scriptedEndpoint));
+        ProfileFile profiles = ProfileFile.builder()
+                .type(ProfileFile.Type.CONFIGURATION)
+                .content("""
+                [profile warehouse]
+                sso_session = shop
+                sso_account_id = 123456789012
+                sso_role_name = mergepool
+                [sso-session shop]
+                sso_region = us-east-1
+                sso_start_url = %s
+                """.formatted(scriptedEndpoint))
+                .build();
+        List<String> endpointProperties = List.of("aws.endpointUrlSso", "aws.endpointUrlSsoOidc");
+        endpointProperties.forEach(name -> System.setProperty(name, scriptedEndpoint));
+        try (ProfileCredentialsProvider provider = ProfileCredentialsProvider.builder()
+                .profileFile(profiles)
+                .profileName("warehouse")
+                .build()) {
+            assertThat(provider.resolveCredentials().accessKeyId()).isEqualTo("temporary-key");
+        } finally {
+            endpointProperties.forEach(System::clearProperty);
+        }
+        assertThat(requests.getLast().headers().getFirst("x-amz-sso_bearer_token"))
+                .isEqualTo("new-token");
+    }
+
+    private static StoreLocation parseLocation(String... arguments) {
+        return CommandLine.populateCommand(new StoreOptions(), arguments).getLocation();
+    }
+
+    @Test
+    void signsKmsHeadersOfEveryWriteAndOmitsThemFromReads() {
+        String keyId = "arn:aws:kms:us-east-1:123456789012:key/1234abcd";
+        IntStream.range(0, 5).forEach(_ -> addResponse(200, "body"));
+        StoreLocation location = parseLocation("--store-endpoint", scriptedEndpoint, "--store-kms-key-id", keyId);
+
+        try (S3ObjectStore encrypted =
+                new S3ObjectStore(location, Secrets.generate(), TlsSettings.DISABLED, new SimpleMeterRegistry())) {
+            encrypted.put("key", BODY).join();
+            encrypted.putIfAbsent("key", BODY).join();
+            encrypted.putIfMatch("key", BODY, "etag").join();
+            encrypted.get("key").join();
+        }
+        store.put("key", BODY).join();
+
+        assertThat(requests.subList(0, 3)).extracting(ReceivedRequest::headers).allSatisfy(headers -> {
+            assertThat(headers.getFirst("x-amz-server-side-encryption")).isEqualTo("aws:kms");
+            assertThat(headers.getFirst("x-amz-server-side-encryption-aws-kms-key-id"))
+                    .isEqualTo(keyId);
+            assertThat(headers.getFirst("Authorization"))
+                    .contains("x-amz-server-side-encryption;x-amz-server-side-encryption-aws-kms-key-id");
+        });
+        assertThat(requests.subList(3, 5))
+                .noneMatch(request -> request.headers().containsKey("x-amz-server-side-encryption"));
+    }
+
+    @Test
+    void rejectsKmsKeyIdWithWhitespace() {
+        assertThatThrownBy(() -> parseLocation("--store-kms-key-id", "alias/shop\n"))
+                .hasMessageContaining("--store-kms-key-id=alias/shop");
     }
 
     @Test

@@ -66,6 +66,9 @@ final class PutOperation implements S3Operation {
         if (request.headers().contains("x-amz-copy-source")) {
             throw S3Error.createNotImplemented("CopyObject");
         }
+        if (request.headers().contains("x-amz-server-side-encryption-aws-kms-key-id")) {
+            throw S3Error.createNotImplemented("encryption with a KMS key");
+        }
         if (sizeBytes < 0) {
             throw new S3Error(411, "MissingContentLength", "PUT needs Content-Length");
         }
