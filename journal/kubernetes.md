@@ -17,6 +17,20 @@ before the sale, which was 4 after the preload's merges. It now takes the last s
 The second run, while builds kept the machine's 20 CPUs at a load average of 37, needed 39 s and failed. The third, at `7840d86` with
 those CPUs free, needed 13 s and passed. Starting 18 JVMs on one machine takes most of that time.
 
+## DNS names beyond 1,000 Pods
+
+One headless Service selected every Pod. Kubernetes truncates a Service's Endpoints at 1,000, so a DNS server that reads them instead of
+EndpointSlices would omit the other names.
+
+| Option | Verdict |
+|---|---|
+| A Service for each StatefulSet | A wildcard covers one label, so a region's certificate would need 375 of them. `serviceName` is immutable, so every installation would have to delete its StatefulSets. Not built |
+| Hash the groups over several Services | The same migration, and again whenever their number changes. Not built |
+| Named subdomains, and a refusal above 1,000 | Chosen. Smaller installations keep their names and certificates, and 3,000 nodes need four wildcards |
+
+The first Service keeps its selector: a new label would remove the names of the running Pods during a rolling upgrade. So the Pods that it must
+not select get another `app.kubernetes.io/name`.
+
 ## A tenant in several groups
 
 The scheduler kept one policy per tenant, that of the latest change in any group, so a pause in one group stopped the others. Copying

@@ -3,4 +3,4 @@ name: mergepool
 description: A multi-tenant analytics store whose merges run in a shared, autoscaled pool
 type: application
 version: 0.3.0
-kubeVersion: ">=1.27.0-0"
+kubeVersion: ">=1.28.0-0"

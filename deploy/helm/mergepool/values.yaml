@@ -11,11 +11,17 @@ allowPlaintext: false
 # For every service account, such as eks.amazonaws.com/role-arn.
 serviceAccountAnnotations: {}
 
+# The availability zones (topology.kubernetes.io/zone) over which Pods are spread. Blob servers stay Pending if there
+# are fewer. Set 1 for a cluster in one zone or without that label.
+zoneCount: 3
+
 store:
   bucket: mergepool
   region: us-east-1
   # With blobServer.replicas=0: the URLs of an S3-compatible store, or none for Amazon S3.
   endpoints: []
+  # For a bucket policy that requires SSE-KMS headers: the ARN of the key.
+  kmsKeyId: ""
 
 # Each role also takes extraArgs (flags of docs/configuration.md), nodeSelector and tolerations.
 blobServer:
@@ -39,6 +45,9 @@ storageNode:
   # The node count of each node group.
   groups:
     default: 3
+  # A group's Pods are named POD.RELEASE-SUBDOMAIN.NAMESPACE.svc. A subdomain holds up to 1,000 Pods, and that of
+  # the groups not listed here is "pods". It cannot change while the group exists.
+  subdomains: {}
   cacheGiB: 100
   javaOptions: -Xms10g -Xmx10g -XX:+AlwaysPreTouch -XX:MaxDirectMemorySize=2g
   resources:

@@ -1,7 +1,27 @@
-{{/* mergepool.labels, .pod and .statefulSet take a dict of root, role, name (of the workload) and settings (the role's values). */}}
+{{/* mergepool.labels, .pod and .statefulSet take a dict of root, role, name (of the workload), settings (the role's values)
+and, optionally, subdomain. */}}
+
+{{/* The label by which a subdomain's headless Service selects its Pods. Takes the subdomain. */}}
+{{- define "mergepool.subdomainLabel" -}}
+app.kubernetes.io/name: mergepool{{ if ne . "pods" }}-{{ . }}{{ end }}
+{{- end }}
+
+{{/* Takes a dict of root and group. */}}
+{{- define "mergepool.groupSubdomain" -}}
+{{ get .root.Values.storageNode.subdomains .group | default "pods" }}
+{{- end }}
+
+{{/* Takes a name. Kubernetes appends 11 characters to that of a StatefulSet, for a label of at most 63. */}}
+{{- define "mergepool.checkName" -}}
+{{- if not (regexMatch "^[a-z][-a-z0-9]{0,50}[a-z0-9]$" .) }}
+{{- fail (printf "The name %q must have at most 52 characters of a-z, 0-9 and '-', start with a letter and not end with '-'. Change the name of the release, the group or the subdomain" .) }}
+{{- end }}
+{{- end }}
 
 {{- define "mergepool.labels" -}}
-app.kubernetes.io/name: mergepool
+{{/* Executors have no DNS names, and no subdomain's label has a dot. */ -}}
+{{ if eq .role "executor" }}app.kubernetes.io/name: mergepool.executor
+{{- else }}{{ include "mergepool.subdomainLabel" (.subdomain | default "pods") }}{{ end }}
 app.kubernetes.io/instance: {{ .name | quote }}
 app.kubernetes.io/component: {{ .role }}
 {{- end }}
@@ -9,6 +29,12 @@ app.kubernetes.io/component: {{ .role }}
 {{- define "mergepool.storeArgs" -}}
 - {{ printf "--bucket=%s" .Values.store.bucket | quote }}
 - {{ printf "--store-region=%s" .Values.store.region | quote }}
+{{- with .Values.store.kmsKeyId }}
+{{- if $.Values.blobServer.replicas }}
+{{- fail "store.kmsKeyId needs blobServer.replicas=0" }}
+{{- end }}
+- {{ printf "--store-kms-key-id=%s" . | quote }}
+{{- end }}
 {{- if and .Values.store.endpoints .Values.blobServer.replicas }}
 {{- fail "store.endpoints needs blobServer.replicas=0" }}
 {{- end }}
@@ -26,7 +52,7 @@ app.kubernetes.io/component: {{ .role }}
 {{- end }}
 {{- end }}
 
-{{/* All Pods share one headless Service, so that one wildcard certificate covers them. Takes the root. */}}
+{{/* The domain of the blob servers and schedulers. Takes the root. */}}
 {{- define "mergepool.domain" -}}
 {{ .Release.Name }}-pods.{{ .Release.Namespace }}.svc
 {{- end }}
@@ -54,11 +80,23 @@ spec:
     fsGroupChangePolicy: OnRootMismatch
     seccompProfile: {type: RuntimeDefault}
   topologySpreadConstraints:
+    {{- $domainCounts := dict "kubernetes.io/hostname" .replicas }}
+    {{- if gt (int $values.zoneCount) 1 }}
+    {{- $_ := set $domainCounts "topology.kubernetes.io/zone" $values.zoneCount }}
+    {{- end }}
+    {{- range $topologyKey, $domainCount := $domainCounts }}
     - maxSkew: 1
-      topologyKey: kubernetes.io/hostname
-      whenUnsatisfiable: {{ if eq .role "blob-server" }}DoNotSchedule{{ else }}ScheduleAnyway{{ end }}
+      topologyKey: {{ $topologyKey }}
+      {{- if eq $.role "blob-server" }}
+      whenUnsatisfiable: DoNotSchedule
+      # Without this, the skew counts only the domains that exist, so one of them could hold every server.
+      minDomains: {{ $domainCount }}
+      {{- else }}
+      whenUnsatisfiable: ScheduleAnyway
+      {{- end }}
       labelSelector:
-        matchLabels: {{- include "mergepool.labels" . | nindent 10 }}
+        matchLabels: {{- include "mergepool.labels" $ | nindent 10 }}
+    {{- end }}
   containers:
     - name: {{ .role }}
       image: {{ required "Set image to an image built from deploy/Dockerfile" $values.image | quote }}
@@ -70,7 +108,7 @@ spec:
         - --secrets-file=/etc/mergepool/secrets/secrets.json
         {{- if ne .role "executor" }}
         - --port=7000
-        - --advertised-host=$(POD_NAME).{{ include "mergepool.domain" .root }}
+        - --advertised-host=$(POD_NAME).{{ .root.Release.Name }}-{{ .subdomain | default "pods" }}.{{ .root.Release.Namespace }}.svc
         {{- end }}
         {{- if $values.tlsSecretName }}
         - --tls-certificate=/etc/mergepool/tls/tls.crt
@@ -130,6 +168,7 @@ spec:
 
 {{/* A StatefulSet and its disruption budget. Takes the values of mergepool.pod, and replicas. */}}
 {{- define "mergepool.statefulSet" -}}
+{{- include "mergepool.checkName" .name -}}
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:
@@ -145,7 +184,7 @@ metadata:
   name: {{ .name | quote }}
   labels: {{- include "mergepool.labels" . | nindent 4 }}
 spec:
-  serviceName: {{ .root.Release.Name }}-pods
+  serviceName: {{ .root.Release.Name }}-{{ .subdomain | default "pods" }}
   replicas: {{ .replicas }}
   # A blob server is ready only once the others run. Updates still replace one Pod at a time.
   podManagementPolicy: Parallel

@@ -7,6 +7,7 @@
   (include "mergepool.storeArgs" $)
   (include "mergepool.schedulerArgs" $) }}
 {{- $nodes := dict "root" $ "role" "storage-node" "name" (printf "%s-node-%s" $.Release.Name $group)
+  "subdomain" (include "mergepool.groupSubdomain" (dict "root" $ "group" $group))
   "settings" $.Values.storageNode "replicas" $replicas "graceSeconds" 120 "args" (join "\n" $args) }}
 ---
 {{ include "mergepool.statefulSet" $nodes }}
