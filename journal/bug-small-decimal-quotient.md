@@ -7,7 +7,7 @@
 **Cause:** A DECIMAL has one scale for all rows, and a `DECIMAL(38, 18)` has no digit to spare.
 
 **Fix:** `CHECKED_DIVIDE` fails if a quotient is inexact and has fewer than 9 significant digits; the error names the remedies.
-`QuotientChecks` removes the check below a cast, a rounding function or a comparison with a constant that needs no more digits. Returning
+`RoundingChecks` removes the check below a cast, a rounding function or a comparison with a constant that needs no more digits. Returning
 DOUBLE instead would change exact quotients and stored values.
 
 **Cost:** A statement that returned or summed such a quotient now fails.

@@ -29,6 +29,9 @@ public record ColumnType(TypeKind kind, int precision, int scale) {
     public static final ColumnType DATE = new ColumnType(TypeKind.DATE, 0, 0);
     public static final ColumnType TIMESTAMP = new ColumnType(TypeKind.TIMESTAMP, 0, 0);
 
+    /** DECIMAL without a declared precision and scale. It holds every BIGINT. */
+    public static final ColumnType DEFAULT_DECIMAL = createDecimal(MAX_PRECISION, 18);
+
     public ColumnType {
         if (kind == TypeKind.DECIMAL
                 && (precision < 1 || precision > MAX_PRECISION || scale < 0 || scale > precision)) {

@@ -6,7 +6,6 @@ import com.google.common.collect.Lists;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.protocol.ColumnMessage;
 import io.mergepool.protocol.SchemaMessage;
 import io.mergepool.protocol.TypeKind;
 import io.mergepool.protocol.Versioning;
@@ -122,14 +121,7 @@ public record TableSchema(
 
     public SchemaMessage toMessage() {
         SchemaMessage.Builder message = SchemaMessage.newBuilder().addAllKeyColumnIndexes(keyColumnIndexes);
-        for (Column column : columns) {
-            message.addColumns(ColumnMessage.newBuilder()
-                    .setName(column.name())
-                    .setKind(column.type().kind())
-                    .setPrecision(column.type().precision())
-                    .setScale(column.type().scale())
-                    .setIsNullable(column.isNullable()));
-        }
+        columns.forEach(column -> message.addColumns(column.toMessage()));
         partitionColumnIndex.ifPresent(message::setPartitionColumnIndex);
         if (versioning != null) {
             message.setVersioning(versioning);

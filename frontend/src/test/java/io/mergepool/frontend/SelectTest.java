@@ -276,14 +276,6 @@ class SelectTest {
                 .hasMessageContaining("more than the 20 integer digits of DECIMAL(38, 18); cast it");
     }
 
-    @Test
-    @ExpectedFailure("Without a cast, the type of a quotient has only 20 integer digits")
-    void dividesSumOfMoreThan20IntegerDigits() {
-        assertThatCode(() -> server.queryRows(
-                        "SELECT sum(CAST(id * 1000000000000000000000.0 AS DECIMAL(38, 2))) / 7 FROM customers"))
-                .doesNotThrowAnyException();
-    }
-
     /** The upgrade steps of release 0.2.0 in CHANGELOG.md state these values. */
     @ParameterizedTest
     @CsvSource(delimiterString = "=>", quoteCharacter = '~', textBlock = """

@@ -3,7 +3,6 @@ package io.mergepool.frontend.statement;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import io.mergepool.common.Identifiers;
-import io.mergepool.protocol.ColumnMessage;
 import io.mergepool.protocol.StatementRecord;
 import io.mergepool.protocol.TableAlteration;
 import io.mergepool.query.Session;
@@ -40,13 +39,10 @@ final class AlterationEvaluator {
         switch (statement.alteration()) {
             case AlterationSyntax.AddColumn addition ->
                 alteration
-                        .setNewName(addition.name())
+                        .setNewName(addition.column().name())
                         .setIgnoresExisting(addition.ignoresExisting())
-                        .setAddedColumn(ColumnMessage.newBuilder()
-                                .setKind(addition.type().kind())
-                                .setPrecision(addition.type().precision())
-                                .setScale(addition.type().scale())
-                                .setIsNullable(true));
+                        .setAddedColumn(
+                                addition.column().toMessage().toBuilder().clearName());
             case AlterationSyntax.DropColumn drop -> {
                 if (ColumnNames.findColumn(table.schema().columns(), drop.name()) < 0) {
                     session.warehouse().awaitOutdatedChanges(table.tableId());

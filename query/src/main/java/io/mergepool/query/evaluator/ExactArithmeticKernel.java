@@ -83,7 +83,8 @@ final class ExactArithmeticKernel extends CallKernel {
                 && missingScale + rightScale >= 0) {
             Int128 minQuotient = new Int128()
                     .loadValue(
-                            new LongVector(new long[] {findPowerOfTen(NumericFunctions.MIN_QUOTIENT_DIGITS - 1)}, null),
+                            new LongVector(
+                                    new long[] {findPowerOfTen(NumericFunctions.MIN_SIGNIFICANT_DIGITS - 1)}, null),
                             0);
             return tryComputeDecimals(nulls, count, index -> {
                 boolean isDividendZero = result.loadValue(left, index).getLowWord() == 0 && result.getHighWord() == 0;

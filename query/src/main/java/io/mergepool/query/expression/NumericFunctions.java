@@ -5,14 +5,15 @@ import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 import io.mergepool.format.ColumnType;
 import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.value.Casts;
+import io.mergepool.query.value.SqlErrors;
 import io.mergepool.query.value.SqlValues;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 
 /** Arithmetic on values that are not NULL. A result outside its type, and exact division by zero, are errors. */
 public final class NumericFunctions {
-    /** The significant digits that a rounded CHECKED_DIVIDE must keep. */
-    public static final int MIN_QUOTIENT_DIGITS = 9;
+    /** The significant digits that a rounded CHECKED_DIVIDE or CHECKED_CAST must keep. */
+    public static final int MIN_SIGNIFICANT_DIGITS = 9;
 
     private static final int MAX_ROUNDING_DIGITS = 400;
 
@@ -55,7 +56,7 @@ public final class NumericFunctions {
                             Casts.countIntegerDigits(type),
                             type));
         }
-        if (quotient.precision() < MIN_QUOTIENT_DIGITS
+        if (quotient.precision() < MIN_SIGNIFICANT_DIGITS
                 && quotient.multiply(SqlValues.toDecimal(divisor)).compareTo(SqlValues.toDecimal(dividend)) != 0) {
             throw createInvalidArgument(
                     ("The quotient of %s and %s has fewer than %d significant digits as %s; round it,"
@@ -63,10 +64,31 @@ public final class NumericFunctions {
                             .formatted(
                                     Casts.formatValue(dividend),
                                     Casts.formatValue(divisor),
-                                    MIN_QUOTIENT_DIGITS,
+                                    MIN_SIGNIFICANT_DIGITS,
                                     type));
         }
         return quotient;
+    }
+
+    static BigDecimal castWithoutRounding(Object value, ColumnType type) {
+        BigDecimal number = Casts.parseExactNumber(value, type);
+        BigDecimal result = (BigDecimal) Casts.castValue(number, type);
+        if (result.compareTo(number) != 0) {
+            throw createInvalidArgument(
+                    "The value %s has more than the %d digits after the point that a DECIMAL without a scale holds; round it, or declare a scale"
+                            .formatted(SqlErrors.quoteValue(Casts.formatValue(value)), type.scale()));
+        }
+        return result;
+    }
+
+    static BigDecimal castWithSignificantDigits(double value, ColumnType type) {
+        BigDecimal result = (BigDecimal) Casts.castValue(value, type);
+        if (result.precision() < MIN_SIGNIFICANT_DIGITS && result.doubleValue() != value) {
+            throw createInvalidArgument(
+                    "The value %s has fewer than %d significant digits as %s; round it, or cast it to a DECIMAL with the scale that it needs"
+                            .formatted(Casts.formatValue(value), MIN_SIGNIFICANT_DIGITS, type));
+        }
+        return result;
     }
 
     private static double computeDouble(ScalarFunction operation, double left, double right) {

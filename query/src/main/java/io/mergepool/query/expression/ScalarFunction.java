@@ -34,6 +34,10 @@ public enum ScalarFunction {
     ROW_KEY,
     /** Converts its argument to the result type. */
     CAST,
+    /** CAST to a DECIMAL, but an error if that rounds the value. */
+    EXACT_CAST,
+    /** CAST of a DOUBLE to a DECIMAL, with the check of {@link #CHECKED_DIVIDE}. */
+    CHECKED_CAST,
 
     /**
      * Two arguments of the result type. For a DECIMAL result, they are DECIMALs of any precision and scale, and the
@@ -44,7 +48,7 @@ public enum ScalarFunction {
     MULTIPLY,
     DIVIDE,
     REMAINDER,
-    /** DIVIDE of DECIMALs, but an error if rounding leaves fewer than {@link NumericFunctions#MIN_QUOTIENT_DIGITS} digits. */
+    /** DIVIDE of DECIMALs, but an error if rounding leaves fewer than {@link NumericFunctions#MIN_SIGNIFICANT_DIGITS} digits. */
     CHECKED_DIVIDE,
     NEGATE,
     ABS,

@@ -89,6 +89,8 @@ public final class ScalarFunctions {
             case COMPARE -> (long) Integer.signum(SqlValues.compareValues(first, second));
             case ROW_KEY -> encodeRow(arguments);
             case CAST -> Casts.castValue(first, type);
+            case EXACT_CAST -> NumericFunctions.castWithoutRounding(first, type);
+            case CHECKED_CAST -> NumericFunctions.castWithSignificantDigits((Double) first, type);
             case ADD, SUBTRACT, MULTIPLY, DIVIDE, REMAINDER ->
                 NumericFunctions.computeArithmetic(function, first, second, type);
             case CHECKED_DIVIDE -> NumericFunctions.computeCheckedQuotient(first, second, type);

@@ -224,7 +224,8 @@ public final class Casts {
         return rounded;
     }
 
-    private static BigDecimal parseExactNumber(Object value, ColumnType type) {
+    /** Returns the number that a cast of {@code value} to {@code type} starts from. */
+    public static BigDecimal parseExactNumber(Object value, ColumnType type) {
         return switch (value) {
             case Boolean flag -> flag ? BigDecimal.ONE : BigDecimal.ZERO;
             case String text -> SqlValues.parseDecimal(text.strip());

@@ -4,6 +4,7 @@ import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import com.google.common.primitives.Longs;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.expression.Expression;
@@ -24,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts operands to typed expressions, and records the type to announce for each parameter that it meets. */
 final class Coercions {
-    private static final ColumnType UNCONSTRAINED_DECIMAL = ColumnType.createDecimal(38, 18);
     private static final int DOUBLE_DIGITS = 15;
 
     private final Map<Integer, ColumnType> parameterTypes = new HashMap<>();
@@ -34,6 +34,8 @@ final class Coercions {
     enum Usage {
         /** It must become that type. */
         ASSIGNMENT,
+        /** Like ASSIGNMENT, but a number of more than 38 digits is refused instead of rounded. */
+        EXACT_ASSIGNMENT,
         COMPARISON,
         /** A summand, or an alternative as in CASE. */
         TERM,
@@ -59,7 +61,7 @@ final class Coercions {
 
     private static ColumnType widenParameterType(ColumnType type, Usage usage) {
         boolean prefersDouble = switch (usage) {
-            case ASSIGNMENT, COMPARISON -> type.kind() == TypeKind.INT;
+            case ASSIGNMENT, EXACT_ASSIGNMENT, COMPARISON -> type.kind() == TypeKind.INT;
 
             case TERM -> type.precision() <= DOUBLE_DIGITS;
             case FACTOR -> true;
@@ -221,7 +223,7 @@ final class Coercions {
     static void checkRepresentable(Operand operand) {
         if (operand instanceof Operand.Untyped untyped
                 && (untyped.value() instanceof String || untyped.value() instanceof BigDecimal)) {
-            readValue(untyped.value(), UNCONSTRAINED_DECIMAL, Usage.TERM);
+            readValue(untyped.value(), ColumnType.DEFAULT_DECIMAL, Usage.TERM);
         }
     }
 
@@ -264,20 +266,40 @@ final class Coercions {
 
     /** Converts as CAST to DECIMAL without a precision does: an exact number or a constant keeps all its digits. */
     Expression castToDecimal(Operand operand) {
-        Expression expression = resolveOperand(operand, UNCONSTRAINED_DECIMAL, Usage.ASSIGNMENT);
+        Expression expression = resolveOperand(operand, ColumnType.DEFAULT_DECIMAL, Usage.EXACT_ASSIGNMENT);
         if (expression instanceof Constant constant
                 && (constant.value() instanceof String || constant.value() instanceof Double)) {
-            expression = readValue(constant.value(), UNCONSTRAINED_DECIMAL, Usage.ASSIGNMENT);
+            expression = readValue(constant.value(), ColumnType.DEFAULT_DECIMAL, Usage.EXACT_ASSIGNMENT);
         }
         ColumnType type = expression.type();
-        if (type.kind() == TypeKind.DECIMAL) {
-            return expression;
+        return switch (type.kind()) {
+            case DECIMAL -> expression;
+            case INT, BIGINT ->
+                Calls.createCast(expression, ColumnType.createDecimal(Casts.countIntegerDigits(type), 0));
+            case VARCHAR -> Calls.createCall(ScalarFunction.EXACT_CAST, ColumnType.DEFAULT_DECIMAL, expression);
+            case DOUBLE -> Calls.createCall(ScalarFunction.CHECKED_CAST, ColumnType.DEFAULT_DECIMAL, expression);
+            default -> castTo(Operand.of(expression), ColumnType.DEFAULT_DECIMAL);
+        };
+    }
+
+    /** Converts the value that a statement assigns to {@code column}. */
+    Expression castForColumn(Operand operand, Column column) {
+        ColumnType type = column.type();
+        if (!column.refusesRounding()) {
+            return castTo(operand, type);
         }
-        return castTo(
-                Operand.of(expression),
-                Casts.isExactNumeric(type)
-                        ? ColumnType.createDecimal(Casts.countIntegerDigits(type) + type.scale(), type.scale())
-                        : UNCONSTRAINED_DECIMAL);
+        Expression expression = resolveOperand(operand, type, Usage.EXACT_ASSIGNMENT);
+        // A quotient has no finite digits to keep, so it is computed at the column's scale.
+        List<Expression> quotient = Calls.findArguments(expression, ScalarFunction.CHECKED_DIVIDE);
+        if (!quotient.isEmpty()) {
+            return new Call(ScalarFunction.CHECKED_DIVIDE, quotient, type);
+        }
+        ColumnType source = expression.type();
+        boolean mayRound =
+                source.kind() == TypeKind.VARCHAR || source.kind() == TypeKind.DOUBLE || source.scale() > type.scale();
+        return mayRound
+                ? Calls.createCall(ScalarFunction.EXACT_CAST, type, expression)
+                : castTo(Operand.of(expression), type);
     }
 
     private static MergepoolException createTypeError(String description, String expected, Expression found) {

@@ -222,6 +222,15 @@ final class FunctionBinder {
         long scale = digitCount instanceof Constant constant && constant.value() instanceof Long value
                 ? value
                 : number.type().scale();
+        // A quotient that is rounded at once needs no further digits after the point, which leaves more before it.
+        if (function == ScalarFunction.ROUND
+                && !Calls.findArguments(number, ScalarFunction.CHECKED_DIVIDE).isEmpty()
+                && number.type().precision() == ColumnType.MAX_PRECISION
+                && scale >= 0
+                && scale < number.type().scale()) {
+            return coercions.castTo(
+                    Operand.of(number), ColumnType.createDecimal(ColumnType.MAX_PRECISION, (int) scale));
+        }
         return Calls.createCall(function, TypeRules.getRoundedType(number.type(), scale), number, digitCount);
     }
 

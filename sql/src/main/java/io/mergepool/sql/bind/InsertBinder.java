@@ -68,7 +68,7 @@ final class InsertBinder {
     /** Converts {@code value} for {@code column}. A constant that the column cannot hold is refused at once. */
     static Expression convertForColumn(Operand value, Column column, BindContext context) {
         try {
-            Expression converted = Simplifier.simplifyExpression(context.coercions.castTo(value, column.type()));
+            Expression converted = Simplifier.simplifyExpression(context.coercions.castForColumn(value, column));
             if (converted instanceof Call
                     && Expressions.collectColumns(converted).isEmpty()) {
                 Calls.evaluateConstant(converted);

@@ -163,7 +163,7 @@ final class MutationBinder {
                     columnIndex,
                     context.subqueries.isEmpty()
                             ? InsertBinder.convertForColumn(value, column, context)
-                            : context.coercions.castTo(value, column.type()));
+                            : context.coercions.castForColumn(value, column));
         }
         return new RowChange(condition, assignments);
     }

@@ -3,6 +3,7 @@ package io.mergepool.sql.bind;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.mergepool.format.ColumnType;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.ColumnReference;
@@ -52,7 +53,10 @@ final class Windows {
     private record Ordering(List<ColumnReference> partitionColumns, List<SortKey> sortKeys) {}
 
     ColumnReference addWindow(BoundWindow window, ColumnAllocator allocator) {
-        return resultsByWindow.computeIfAbsent(window, _ -> allocator.createColumn(window.type()));
+        Expression source = window.aggregate() != null
+                ? window.aggregate().argument()
+                : Iterables.getFirst(window.arguments(), null);
+        return resultsByWindow.computeIfAbsent(window, _ -> allocator.createColumn(window.type(), source));
     }
 
     boolean computesAny(BitSet columnIds) {

@@ -23,7 +23,7 @@ public final class Simplifier {
         if (!(expression instanceof Call original)) {
             return expression;
         }
-        Call call = QuotientChecks.removeChecks(original);
+        Call call = RoundingChecks.removeChecks(original);
         List<Expression> arguments = new ArrayList<>(call.arguments().size());
         for (Expression argument : call.arguments()) {
             arguments.add(simplifyExpression(argument));

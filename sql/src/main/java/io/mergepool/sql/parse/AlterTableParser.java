@@ -43,8 +43,7 @@ final class AlterTableParser {
 
     private AlterationSyntax parseAddition() {
         boolean ignoresExisting = tokens.acceptText("IF", "NOT", "EXISTS");
-        AlterationSyntax addition =
-                new AlterationSyntax.AddColumn(tokens.parseName(), TypeParser.parseColumnType(tokens), ignoresExisting);
+        AlterationSyntax addition = new AlterationSyntax.AddColumn(TypeParser.parseColumn(tokens), ignoresExisting);
         tokens.acceptText("NULL");
         tokens.acceptText("DEFAULT", "NULL");
         if (tokens.isAt("NOT") || tokens.isAt("DEFAULT") || tokens.isAt("PRIMARY")) {

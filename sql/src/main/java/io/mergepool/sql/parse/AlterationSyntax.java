@@ -1,10 +1,10 @@
 package io.mergepool.sql.parse;
 
-import io.mergepool.format.ColumnType;
+import io.mergepool.format.Column;
 
 /** The one change of an ALTER TABLE. */
 public sealed interface AlterationSyntax {
-    record AddColumn(String name, ColumnType type, boolean ignoresExisting) implements AlterationSyntax {}
+    record AddColumn(Column column, boolean ignoresExisting) implements AlterationSyntax {}
 
     record DropColumn(String name, boolean ignoresMissing) implements AlterationSyntax {}
 

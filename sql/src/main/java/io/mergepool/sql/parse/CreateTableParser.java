@@ -3,7 +3,6 @@ package io.mergepool.sql.parse;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import io.mergepool.format.Column;
-import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
 import io.mergepool.protocol.Versioning;
 import io.mergepool.query.value.ColumnNames;
@@ -44,7 +43,7 @@ final class CreateTableParser {
                 keyNames.stream().map(name -> findColumn("PRIMARY KEY", name)).toList();
         for (int columnIndex : keyColumnIndexes) {
             Column column = columns.get(columnIndex);
-            columns.set(columnIndex, new Column(column.name(), column.type(), false));
+            columns.set(columnIndex, column.toNonNullable());
         }
         OptionalInt partitionColumnIndex = OptionalInt.empty();
         List<Integer> distributionIndexes = List.of();
@@ -115,7 +114,7 @@ final class CreateTableParser {
         }
         if (versionIndex >= 0) {
             Column column = columns.get(versionIndex);
-            columns.set(versionIndex, new Column(column.name(), column.type(), false));
+            columns.set(versionIndex, column.toNonNullable());
             versioning = Versioning.newBuilder()
                     .setColumnIndex(versionIndex)
                     .setTombstoneRetentionSeconds(TimeUnit.DAYS.toSeconds(tombstoneRetentionDays))
@@ -131,19 +130,17 @@ final class CreateTableParser {
             setKeyNames(tokens.parseEnclosedList(tokens::parseName));
             return;
         }
-        String name = tokens.parseName();
-        ColumnType type = TypeParser.parseColumnType(tokens);
-        boolean isNullable = true;
+        Column column = TypeParser.parseColumn(tokens);
         while (!tokens.isAt(",") && !tokens.isAt(")")) {
             if (tokens.acceptText("NOT", "NULL")) {
-                isNullable = false;
+                column = column.toNonNullable();
             } else if (tokens.acceptText("PRIMARY", "KEY")) {
-                setKeyNames(List.of(name));
+                setKeyNames(List.of(column.name()));
             } else if (!tokens.acceptText("NULL")) {
                 throw tokens.createSyntaxError("NULL, NOT NULL, PRIMARY KEY, ',' or ')'");
             }
         }
-        columns.add(new Column(name, type, isNullable));
+        columns.add(column);
     }
 
     private void setKeyNames(List<String> names) {

@@ -1,17 +1,19 @@
 package io.mergepool.sql.parse;
 
+import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the name of a type, for columns and casts alike. */
 final class TypeParser {
-    private static final ColumnType DEFAULT_DECIMAL = ColumnType.createDecimal(18, 2);
-
     private TypeParser() {}
 
-    static ColumnType parseColumnType(TokenStream tokens) {
-        return Objects.requireNonNullElse(parseType(tokens), DEFAULT_DECIMAL);
+    /** Parses a name and a type, and returns them as a nullable column. */
+    static Column parseColumn(TokenStream tokens) {
+        String name = tokens.parseName();
+        ColumnType type = parseType(tokens);
+        return new Column(name, Objects.requireNonNullElse(type, ColumnType.DEFAULT_DECIMAL), true, type == null);
     }
 
     /** Returns null for DECIMAL without a precision. */

@@ -131,7 +131,7 @@ public final class Calls {
                 last.type().kind() == TypeKind.VARCHAR
                         || last.type().kind() == TypeKind.DOUBLE
                         || call.type().kind() == TypeKind.INT;
-            case SINGLE_VALUE, SQRT, LN, LOG10 -> true;
+            case SINGLE_VALUE, EXACT_CAST, CHECKED_CAST, SQRT, LN, LOG10 -> true;
             default -> false;
         };
         return isPartial || call.arguments().stream().anyMatch(Calls::isPartial);

@@ -13,9 +13,9 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** Removes the check of a {@link ScalarFunction#CHECKED_DIVIDE} whose user does not need the digits that it would lose. */
-final class QuotientChecks {
-    private QuotientChecks() {}
+/** Removes the check of a CHECKED_DIVIDE, CHECKED_CAST or EXACT_CAST whose user does not need the digits that it would lose. */
+final class RoundingChecks {
+    private RoundingChecks() {}
 
     /** Returns {@code call} without the checks that its own rounding or comparison makes unnecessary. */
     static Call removeChecks(Call call) {
@@ -27,7 +27,7 @@ final class QuotientChecks {
     private static OptionalLong findUsedScale(Call call) {
         BigDecimal constant = call.function().isComparison() ? findNonzeroConstant(call.arguments()) : null;
         if (constant != null) {
-            return OptionalLong.of((long) NumericFunctions.MIN_QUOTIENT_DIGITS - countIntegerDigits(constant));
+            return OptionalLong.of((long) NumericFunctions.MIN_SIGNIFICANT_DIGITS - countIntegerDigits(constant));
         }
         return switch (call.function()) {
             case ROUND, TRUNCATE, FLOOR, CEIL ->
@@ -44,7 +44,7 @@ final class QuotientChecks {
         };
     }
 
-    /** Returns {@code expression} without the checks of the quotients that have {@code usedScale} digits after the point. */
+    /** Returns {@code expression} without the checks of the results that have {@code usedScale} digits after the point. */
     private static Expression removeChecks(Expression expression, long usedScale) {
         if (!(expression instanceof Call call) || !Casts.isExactNumeric(call.type())) {
             return expression;
@@ -53,6 +53,10 @@ final class QuotientChecks {
             case CHECKED_DIVIDE ->
                 call.type().scale() >= usedScale
                         ? Calls.createCall(ScalarFunction.DIVIDE, call.type(), call.arguments())
+                        : call;
+            case CHECKED_CAST, EXACT_CAST ->
+                call.type().scale() >= usedScale
+                        ? Calls.createCast(call.arguments().getFirst(), call.type())
                         : call;
             case ADD, SUBTRACT, NEGATE, ABS, CAST, CASE, COALESCE, GREATEST, LEAST ->
                 removeFromArguments(call, usedScale);
