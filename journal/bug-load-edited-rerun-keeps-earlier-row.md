@@ -6,7 +6,7 @@
 
 **Cause:** A node recognizes each batch as a repeat by itself. It stored the edited batch and skipped the later one.
 
-**Fix:** A load of several batches sends a producer id that includes a hash of all its rows (`ProducerIds`).
+**Fix:** A load of several batches sends a producer id that includes a hash of all its rows (`BatchSender`).
 
 **Failed attempt:** [A marker id](bug-load-marker-applies-rerun-twice.md) was meant to recognize loads of 0.2.0 too.
 

@@ -6,11 +6,8 @@
 
 **Cause:** pandas stores a `RangeIndex` only in the footer's metadata.
 
-**Fix:** `ParquetSource` reads the range as a column if its length is the row count and its name matches a table column that no stored column matches. Any other range is skipped as before.
+**Failed attempt:** `load` read the range as a column, with a note. Another model tester showed that pyarrow keeps the range when it sorts a file, so the rows got wrong keys. The file does not show this.
 
-**Cost:** A file is now refused if that table column cannot hold the integers.
+**Fix:** A file is refused if a range has its row count and names a table column that it does not store. `--range-index use` or `ignore` settles it. Any other range is skipped.
 
-**Test:** `ParquetSourceTest.readsRangeIndexOnlyForAbsentTableColumn`.
-
-Another independent model tester showed that pyarrow keeps the range when it sorts a file or casts it to another file's schema. `load` then gives
-the rows the same wrong numbers as pandas does. The file does not show this, so `load` prints a note whenever it uses a range.
+**Test:** `ParquetSourceTest.refusesRangeIndexWithoutPolicy` and `readsRangeIndexOnlyForAbsentTableColumn`.

@@ -6,8 +6,10 @@
 
 **Cause:** The header was the one of the first 21 rows that matched the most columns, whatever stood above it.
 
-**Fix:** The file is refused as ambiguous if an earlier row names all required columns, has other rows between it and the header, and either consists of two or more column names only, or is as wide as a header that follows no blank row. Refusing every earlier match would refuse title blocks such as `Date,2026-11-25`.
+**Failed attempt:** The file was refused only if an earlier row looked like a header by its width, its names and the blank rows after it. A data row that directly followed the header or a blank row still replaced it. A file that was sorted together with its header lost the rows above it.
 
-**Cost:** A title block that meets the rule must be removed. A data row that matches more columns than the header still replaces it if it directly follows the header or a blank row. The note reports that.
+**Fix:** `TitleRows` lets a row be skipped only if it can be neither the header nor data: it does not name all required columns, and it lacks a field or a valid required value. Any other file is refused, and `--header-line` settles it.
 
-**Test:** `FileStagerTest.refusesAmbiguousHeader` and `skipsTitleRowsThatContainColumnName`.
+**Cost:** A spreadsheet pads a title with delimiters, so `Report,,` above a table whose key is its first, VARCHAR column now needs the flag. An exception for rows of one value would lose a row that has only its key.
+
+**Test:** `FileStagerTest.skipsPossibleHeaderOrDataRowOnlyWithHeaderLine` and `skipsOnlyTitleRowsThatCannotBeData`.

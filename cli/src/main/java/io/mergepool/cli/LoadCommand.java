@@ -2,13 +2,13 @@ package io.mergepool.cli;
 
 import io.mergepool.cli.load.FileStager;
 import io.mergepool.cli.load.InputOptions;
-import io.mergepool.cli.load.ProducerIds;
 import io.mergepool.cli.load.StagedRows;
 import io.mergepool.client.MergepoolClient;
+import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.ValueLimits;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -58,8 +58,12 @@ final class LoadCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (producerId != null) {
-            ProducerIds.checkProducerId(producerId);
+        // A node may receive only ids that are derived from this one.
+        if (producerId != null && (producerId.isEmpty() || producerId.length() > ValueLimits.MAX_PRODUCER_ID_LENGTH)) {
+            throw new MergepoolException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "--producer-id must have 1 to %d characters, but has %d"
+                            .formatted(ValueLimits.MAX_PRODUCER_ID_LENGTH, producerId.length()));
         }
         long startNanos = System.nanoTime();
         long rowCount;
@@ -77,7 +81,7 @@ final class LoadCommand implements Callable<Integer> {
                     fraction -> bar.showProgress(fraction, "checking the file"));
             try (StagedRows rows = stager.stageFile(file, client.getAllocator())) {
                 stager.listNotes().forEach(bar::printMessage);
-                sendRows(client, retries, rows, bar);
+                sendRows(new BatchSender(client, retries, tableName, rows, producerId), rows, bar);
                 rowCount = rows.getRowCount();
             }
         } finally {
@@ -92,19 +96,14 @@ final class LoadCommand implements Callable<Integer> {
     }
 
     /** Sends one batch at a time, so that the rows apply in the file's order and a failure leaves a known prefix. */
-    private void sendRows(MergepoolClient client, BackpressureRetries retries, StagedRows rows, ProgressBar bar)
-            throws IOException {
-        String batchProducerId = producerId == null ? UUID.randomUUID().toString() : producerId;
+    private void sendRows(BatchSender sender, StagedRows rows, ProgressBar bar) throws IOException {
         long sentRowCount = 0;
-        for (long batchNumber = 1; rows.loadNextBatch(); batchNumber++) {
+        while (sender.loadNextBatch()) {
             int batchRowCount = rows.getBatch().getRowCount();
-            if (producerId != null && batchNumber == 1 && batchRowCount < rows.getRowCount()) {
-                batchProducerId = ProducerIds.deriveProducerId(producerId, rows.computeContentHash());
-            }
             partialOutcome =
                     "The first %d of %d rows were loaded, and some of the next %d may have been. Loading the file again is safe."
                             .formatted(sentRowCount, rows.getRowCount(), batchRowCount);
-            sendBatch(client, retries, rows, batchProducerId, batchNumber);
+            sendBatch(sender);
             sentRowCount += batchRowCount;
             bar.showProgress(
                     (double) sentRowCount / rows.getRowCount(),
@@ -112,10 +111,9 @@ final class LoadCommand implements Callable<Integer> {
         }
     }
 
-    private void sendBatch(
-            MergepoolClient client, BackpressureRetries retries, StagedRows rows, String producerId, long batchNumber) {
+    private void sendBatch(BatchSender sender) {
         try {
-            retries.runRequest(() -> client.ingest(tableName, rows.getInputColumns(), producerId, batchNumber));
+            sender.sendBatch();
         } catch (MergepoolException error) {
             throw new MergepoolException(error.getCode(), error.getMessage() + ". " + partialOutcome, error);
         }

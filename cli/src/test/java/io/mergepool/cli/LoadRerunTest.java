@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.mergepool.testsupport.ExpectedFailure;
 import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,9 +40,53 @@ class LoadRerunTest {
     }
 
     @Test
-    @ExpectedFailure("A node's request limit makes the batch boundaries depend on the column count of a wide table")
     void recognizesRepeatOfNarrowFileAfterAddColumnToWideTable() throws IOException {
         assertRerunIsSkipped(45, 1, "ALTER TABLE events ADD COLUMN flag BOOLEAN", "events");
+    }
+
+    @Test
+    void recognizesRepeatOfNarrowFileAfterDropColumnOfWideTable() throws IOException {
+        assertRerunIsSkipped(45, 1, "ALTER TABLE events DROP COLUMN absent0", "events");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE events ADD COLUMN extra INT",
+                "ALTER TABLE events DROP COLUMN quantity",
+                "ALTER TABLE events DROP COLUMN quantity; ALTER TABLE events ADD COLUMN quantity BIGINT"
+            })
+    void refusesRerunAfterChangeOfFileColumn(String alterSql) throws IOException {
+        String tenantName = cluster.createTenantWithOrders();
+        Path file =
+                Files.writeString(directory.resolve("events.csv"), "id,quantity,extra\n" + "1,2,3\n".repeat(120_000));
+        String[] loadArguments = {
+            "load",
+            "--tenant",
+            tenantName,
+            "--table=events",
+            "--producer-id=job",
+            "--ignore-extra-columns",
+            file.toString()
+        };
+        runSql(tenantName, "CREATE TABLE events (id BIGINT PRIMARY KEY, quantity INT)");
+        cluster.runCommand(loadArguments).requireOutput();
+        runSql(tenantName, "DELETE FROM events WHERE id = 1; " + alterSql);
+
+        assertThatThrownBy(() -> cluster.runCommand(loadArguments).requireOutput())
+                .hasMessageContaining("pass another --producer-id");
+        assertThat(runSql(tenantName, "SELECT id FROM events")).isEqualTo("id\n");
+
+        runSql(tenantName, "DROP TABLE events; CREATE TABLE events (id INT PRIMARY KEY)");
+        cluster.runCommand(loadArguments).requireOutput();
+        assertThat(runSql(tenantName, "SELECT id FROM events"))
+                .as("a new table of that name")
+                .isEqualTo("id\n1\n");
+    }
+
+    private String runSql(String tenantName, String sql) {
+        return cluster.runCommand("sql", "--tenant", tenantName, "--format=csv", sql)
+                .requireOutput();
     }
 
     @Test
@@ -52,7 +95,6 @@ class LoadRerunTest {
     }
 
     @Test
-    @ExpectedFailure("A node counts dropped columns toward its request limit, but load cannot see them")
     void loadsLargeFileAfterManyDroppedColumns() throws IOException {
         String tenantName = cluster.createTenantWithOrders();
         StringBuilder createSql = new StringBuilder("CREATE TABLE events (id BIGINT PRIMARY KEY");

@@ -208,7 +208,7 @@ class UserCommandsTest {
                 VectorSchemaRoot batch = VectorSchemaRoot.create(rows.getBatch().getSchema(), client.getAllocator())) {
             // 0.2.0 sent up to 16 MiB as one batch.
             batch.allocateNew();
-            while (rows.loadNextBatch()) {
+            while (rows.loadNextBatch(rows.computeBatchRowLimit())) {
                 VectorSchemaRootAppender.append(false, batch, rows.getBatch());
             }
             client.ingest("orders", batch, "job", 1);
@@ -235,7 +235,7 @@ class UserCommandsTest {
     private void loadAsPreviousRelease(String tenantName, Path file) throws IOException {
         try (MergepoolClient client = connectClient(tenantName);
                 StagedRows rows = stageOrders(client, file)) {
-            for (long batchNumber = 1; rows.loadNextBatch(); batchNumber++) {
+            for (long batchNumber = 1; rows.loadNextBatch(rows.computeBatchRowLimit()); batchNumber++) {
                 client.ingest("orders", rows.getBatch(), "job", batchNumber);
             }
         }

@@ -43,6 +43,10 @@ final class ColumnMatcher {
         return columns.size();
     }
 
+    Field getColumn(int columnIndex) {
+        return columns.get(columnIndex);
+    }
+
     /** @param isText whether the field is empty or blank text rather than NULL. Only a VARCHAR column tells them apart */
     boolean acceptsBlankField(int columnIndex, boolean isText) {
         Field column = columns.get(columnIndex);

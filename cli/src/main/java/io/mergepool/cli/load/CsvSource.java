@@ -7,7 +7,9 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.FieldModifier;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.Reader;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -82,8 +84,21 @@ final class CsvSource implements RowSource {
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .build(
                         CsvRecordHandler.of(builder -> builder.fieldModifier(new QuoteRecorder())),
-                        new SequenceReader(file.reader(), new StringReader("\n" + END_MARKER)))
+                        new SequenceReader(
+                                clearLinesBefore(
+                                        file.reader(), Objects.requireNonNullElse(options.headerLineNumber, 1)),
+                                new StringReader("\n" + END_MARKER)))
                 .iterator();
+    }
+
+    /** Replaces the lines before {@code lineNumber} by empty ones, so that the others keep their numbers. */
+    private static Reader clearLinesBefore(Reader reader, int lineNumber) throws IOException {
+        BufferedReader lines = new BufferedReader(reader);
+        int clearedLineCount = 0;
+        while (clearedLineCount < lineNumber - 1 && lines.readLine() != null) {
+            clearedLineCount++;
+        }
+        return new SequenceReader(new StringReader("\n".repeat(clearedLineCount)), lines);
     }
 
     /** Selects the delimiter and the header row that match the most columns of the table. */
@@ -168,8 +183,9 @@ final class CsvSource implements RowSource {
 
     private Layout findHeader() {
         Layout bestLayout = layout;
+        int maxTitleRowCount = options.headerLineNumber == null ? MAX_TITLE_ROW_COUNT : 0;
         try {
-            for (int recordIndex = 0; recordIndex <= MAX_TITLE_ROW_COUNT; recordIndex++) {
+            for (int recordIndex = 0; recordIndex <= maxTitleRowCount; recordIndex++) {
                 CsvRecord record = readRecord();
                 if (record == null) {
                     break;
@@ -283,12 +299,12 @@ final class CsvSource implements RowSource {
         }
         if (layout.score() == 0) {
             throw new InvalidInputException(
-                    "expected a header with the columns %s but found %s; check --encoding and --delimiter, or pass --no-header"
+                    "expected a header with the columns %s but found %s; check --encoding, --delimiter and --header-line, or pass --no-header"
                             .formatted(
                                     matcher.describeColumns(), InvalidInputException.quoteValue(header.getField(0))));
         }
         if (layout.recordIndex() > 0) {
-            checkTitleRows(titleRows, header);
+            titleRows.forEach(row -> TitleRows.checkTitleRow(row, header, matcher));
             noteSink.accept("Skipped the lines above the header on line " + lineNumber + ".");
         }
         if (header.getField(0).isBlank()) {
@@ -296,30 +312,6 @@ final class CsvSource implements RowSource {
         }
         headerNames = header.getFields();
         return matcher.matchHeader(headerNames);
-    }
-
-    /** Refuses {@code titleRows} that may be a header and its data rows. The last one has no data row to lose. */
-    private void checkTitleRows(List<CsvRecord> titleRows, CsvRecord header) {
-        CsvRecord lastRow = titleRows.getLast();
-        int lastRowLineCount = String.join(",", lastRow.getFields()).split("\r\n|[\r\n]", -1).length;
-        boolean followsBlankRow = header.getStartingLineNumber() > lastRow.getStartingLineNumber() + lastRowLineCount;
-        for (CsvRecord row : titleRows.subList(0, titleRows.size() - 1)) {
-            BitSet columns = matcher.findColumns(row.getFields());
-            long nameCount = countNonBlankFields(row);
-            boolean hasOnlyColumnNames = nameCount > 1 && nameCount == columns.cardinality();
-            boolean mayHaveHeaderAsDataRow = !followsBlankRow
-                    && nameCount >= countNonBlankFields(header)
-                    && row.getFieldCount() == header.getFieldCount();
-            if (matcher.hasRequiredColumns(columns) && (hasOnlyColumnNames || mayHaveHeaderAsDataRow)) {
-                throw new InvalidInputException(
-                        "the header is ambiguous, because line %d also names columns of the table; remove the lines above the header, or give it the column names %s"
-                                .formatted(row.getStartingLineNumber(), matcher.describeColumns()));
-            }
-        }
-    }
-
-    private static long countNonBlankFields(CsvRecord record) {
-        return record.getFields().stream().filter(field -> !field.isBlank()).count();
     }
 
     private @Nullable CsvRecord readRecord() {

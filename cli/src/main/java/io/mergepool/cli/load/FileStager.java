@@ -1,10 +1,9 @@
 package io.mergepool.cli.load;
 
 import com.google.common.base.Throwables;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.mergepool.cli.load.InputOptions.DateOrder;
-import io.mergepool.cli.load.InputOptions.DecimalMark;
-import io.mergepool.cli.load.InputOptions.EpochUnit;
 import io.mergepool.cli.load.InputOptions.FileFormat;
 import io.mergepool.cli.load.StagedRows.EncodedChunk;
 import io.mergepool.common.ErrorCode;
@@ -43,9 +42,7 @@ public final class FileStager {
     private final List<String> keyColumnNames;
     private final DoubleConsumer progressListener;
     private final ColumnMatcher matcher;
-    private final Convention<DateOrder> dateOrder;
-    private final Convention<DecimalMark> decimalMark;
-    private final Convention<EpochUnit> epochUnit;
+    private final Conventions conventions;
     private final Set<String> notes = new LinkedHashSet<>();
 
     public FileStager(
@@ -55,13 +52,15 @@ public final class FileStager {
         this.keyColumnNames = keyColumnNames;
         this.progressListener = progressListener;
         this.matcher = new ColumnMatcher(schema.getFields(), options.ignoresExtraColumns, notes::add);
-        this.dateOrder = new Convention<>("--date-order", "dmy or mdy", options.dateOrder);
-        this.decimalMark = new Convention<>("--decimal-mark", "point or comma", options.decimalMark);
-        this.epochUnit = new Convention<>("--epoch-unit", "s, ms, us or ns", options.epochUnit);
+        this.conventions = new Conventions(options);
     }
 
     /** Throws INVALID_ARGUMENT with the position and cause of the first defect. "-" is standard input. */
     public StagedRows stageFile(Path file, BufferAllocator allocator) throws IOException {
+        if (options.headerLineNumber != null && (options.headerLineNumber < 1 || options.hasNoHeader)) {
+            throw createError(
+                    "--header-line is %d; expected at least 1, and no --no-header".formatted(options.headerLineNumber));
+        }
         boolean isStandardInput = file.toString().equals("-");
         if (!isStandardInput && (!Files.isReadable(file) || Files.isDirectory(file))) {
             throw createError(file + " is not a readable file");
@@ -90,20 +89,14 @@ public final class FileStager {
     }
 
     private StagedRows stageRegularFile(Path file, Path name, BufferAllocator allocator) throws IOException {
-        StagedRows rows = new StagedRows(schema, allocator, options.temporaryDirectory);
+        StagedRows rows = new StagedRows(
+                schema, MoreFiles.asByteSource(file).hash(Hashing.sha256()), allocator, options.temporaryDirectory);
         try {
             while (!tryReadRows(file, rows, allocator)) {
                 rows.discardRows();
-                dateOrder.discardAssumption();
-                epochUnit.discardAssumption();
-                decimalMark.discardAssumption();
+                conventions.discardAssumptions();
             }
-            for (Convention<?> convention : List.of(dateOrder, decimalMark, epochUnit)) {
-                String problem = convention.findUnresolvedProblem();
-                if (problem != null) {
-                    throw new InvalidInputException(problem);
-                }
-            }
+            conventions.checkResolved();
         } catch (InvalidInputException | IOException | UncheckedIOException error) {
             rows.close();
             throw createError(name + ": " + error.getMessage());
@@ -121,10 +114,10 @@ public final class FileStager {
         try {
             return readRows(file, rows, allocator);
         } catch (InvalidInputException error) {
-            if (needsEvidence()) {
+            if (conventions.needsEvidence()) {
                 scanForEvidence(file);
             }
-            if (isAssumptionRefuted()) {
+            if (conventions.isAssumptionRefuted()) {
                 return false;
             }
             throw error;
@@ -136,17 +129,10 @@ public final class FileStager {
             RowChunk chunk;
             do {
                 chunk = new RowChunk(source, matcher);
-                chunk.observeConventions(schema, dateOrder, decimalMark, epochUnit);
+                chunk.observeConventions(schema, conventions);
                 progressListener.accept(source.getProgress());
-            } while (!chunk.isLast() && needsEvidence());
+            } while (!chunk.isLast() && conventions.needsEvidence());
         }
-    }
-
-    private boolean needsEvidence() {
-        return !isAssumptionRefuted()
-                && (dateOrder.isAssumptionUnverified()
-                        || decimalMark.isAssumptionUnverified()
-                        || epochUnit.isAssumptionUnverified());
     }
 
     /** Returns false if a value shows that earlier ones were read under a wrong assumption. */
@@ -167,12 +153,12 @@ public final class FileStager {
                     rows.writeChunk(
                             Objects.requireNonNull(Uninterruptibles.getUninterruptibly(pendingChunks.remove())));
                 } catch (ExecutionException error) {
-                    if (!isAssumptionRefuted()) {
+                    if (!conventions.isAssumptionRefuted()) {
                         Throwables.throwIfUnchecked(Objects.requireNonNull(error.getCause()));
                         throw new IOException(error.getCause());
                     }
                 }
-                if (isAssumptionRefuted()) {
+                if (conventions.isAssumptionRefuted()) {
                     return false;
                 }
             }
@@ -180,13 +166,9 @@ public final class FileStager {
         }
     }
 
-    private boolean isAssumptionRefuted() {
-        return dateOrder.isAssumptionRefuted() || decimalMark.isAssumptionRefuted() || epochUnit.isAssumptionRefuted();
-    }
-
     private EncodedChunk convertChunk(RowChunk chunk, BufferAllocator allocator) throws IOException {
         try (VectorSchemaRoot batch = VectorSchemaRoot.create(schema, allocator)) {
-            chunk.convertRows(batch, keyColumnNames, dateOrder, decimalMark, epochUnit);
+            chunk.convertRows(batch, keyColumnNames, conventions);
             return EncodedChunk.encode(batch);
         }
     }
@@ -195,13 +177,14 @@ public final class FileStager {
         // Chunk boundaries must not depend on how far an earlier pass has read.
         matcher.clearMatchedColumns();
         FileFormat format = options.format == null ? detectFormat(file) : options.format;
-        if (format != FileFormat.PARQUET) {
-            TextFile.checkEncoding(file, options.encoding);
+        if (format != FileFormat.PARQUET && options.encoding == null) {
+            // Column names that match the table's prove the encoding of the rest.
+            TextFile.checkDefaultEncoding(file, options.hasNoHeader);
         }
         return switch (format) {
             case CSV -> CsvSource.open(file, options, matcher, notes::add);
             case JSONL -> new JsonSource(file, options, matcher);
-            case PARQUET -> new ParquetSource(file, matcher, notes::add);
+            case PARQUET -> new ParquetSource(file, matcher, options.rangeIndexPolicy);
         };
     }
 

@@ -1,7 +1,6 @@
 package io.mergepool.cli.load;
 
 import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -22,6 +21,11 @@ public final class InputOptions {
     enum DecimalMark {
         POINT,
         COMMA
+    }
+
+    enum RangeIndexPolicy {
+        USE,
+        IGNORE
     }
 
     enum EpochUnit {
@@ -55,10 +59,18 @@ public final class InputOptions {
     boolean hasNoHeader;
 
     @Option(
+            names = "--header-line",
+            paramLabel = "NUMBER",
+            description = "The line of the CSV header, from 1. Default: the one that names the table's columns.")
+    @Nullable
+    Integer headerLineNumber;
+
+    @Option(
             names = "--encoding",
             paramLabel = "CHARSET",
             description = "For a text file without a byte order mark. Default: UTF-8.")
-    Charset encoding = StandardCharsets.UTF_8;
+    @Nullable
+    Charset encoding;
 
     @Option(
             names = "--null-text",
@@ -87,6 +99,13 @@ public final class InputOptions {
                     "s, ms, us or ns, for times that are JSON numbers. Default: the unit that puts them in 1990 to 2099.")
     @Nullable
     EpochUnit epochUnit;
+
+    @Option(
+            names = "--range-index",
+            paramLabel = "POLICY",
+            description = "use or ignore, for a column that a Parquet file has only as a pandas RangeIndex.")
+    @Nullable
+    RangeIndexPolicy rangeIndexPolicy;
 
     @Option(names = "--ignore-extra-columns", description = "Skip the file's columns that the table lacks.")
     boolean ignoresExtraColumns;

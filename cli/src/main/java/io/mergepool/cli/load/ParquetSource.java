@@ -1,43 +1,45 @@
 package io.mergepool.cli.load;
 
 import com.google.common.base.Throwables;
+import io.mergepool.cli.load.InputOptions.RangeIndexPolicy;
 import io.mergepool.format.parquet.ForeignParquetReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a Parquet file from any writer. */
 final class ParquetSource implements RowSource {
     private final ForeignParquetReader file;
     private final ColumnMatcher matcher;
-    private final Consumer<String> noteSink;
+    private final @Nullable RangeIndexPolicy rangeIndexPolicy;
     private int[] columnIndexes = new int[0];
     /** If present, it follows the stored columns in {@code columnIndexes}. */
     private @Nullable PandasRangeIndex rangeIndex;
 
     private long rowNumber;
 
-    ParquetSource(Path path, ColumnMatcher matcher, Consumer<String> noteSink) throws IOException {
+    ParquetSource(Path path, ColumnMatcher matcher, @Nullable RangeIndexPolicy rangeIndexPolicy) throws IOException {
         this.file = new ForeignParquetReader(path);
         this.matcher = matcher;
-        this.noteSink = noteSink;
+        this.rangeIndexPolicy = rangeIndexPolicy;
     }
 
     @Override
     public boolean readRow(@Nullable Object[] values) {
         if (rowNumber == 0) {
             List<String> names = new ArrayList<>(file.getColumnNames());
-            rangeIndex = findRangeIndex();
+            rangeIndex = rangeIndexPolicy == RangeIndexPolicy.IGNORE ? null : findRangeIndex();
             if (rangeIndex != null) {
+                if (rangeIndexPolicy == null) {
+                    throw new InvalidInputException(
+                            ("column %s is stored only as a pandas RangeIndex, which is wrong if another tool has reordered the rows;"
+                                            + " write the file with index=True, or pass --range-index use or ignore")
+                                    .formatted(InvalidInputException.quoteValue(rangeIndex.name())));
+                }
                 names.add(rangeIndex.name());
-                noteSink.accept(
-                        "Column %s is not stored in the file. Its pandas RangeIndex numbers the rows in file order, from %s"
-                                .formatted(
-                                        InvalidInputException.quoteValue(rangeIndex.name()), rangeIndex.getValue(0)));
             }
             columnIndexes = matcher.matchHeader(names);
         }

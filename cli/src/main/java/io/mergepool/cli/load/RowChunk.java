@@ -1,8 +1,5 @@
 package io.mergepool.cli.load;
 
-import io.mergepool.cli.load.InputOptions.DateOrder;
-import io.mergepool.cli.load.InputOptions.DecimalMark;
-import io.mergepool.cli.load.InputOptions.EpochUnit;
 import io.mergepool.client.JavaValues;
 import io.mergepool.common.MergepoolException;
 import java.io.IOException;
@@ -62,13 +59,9 @@ final class RowChunk {
     }
 
     /** Fills the empty {@code batch}, or throws InvalidInputException with the position of the first defect. */
-    void convertRows(
-            VectorSchemaRoot batch,
-            List<String> keyColumnNames,
-            Convention<DateOrder> dateOrder,
-            Convention<DecimalMark> decimalMark,
-            Convention<EpochUnit> epochUnit) {
-        ValueConverter converter = createConverter(dateOrder, decimalMark, epochUnit);
+    void convertRows(VectorSchemaRoot batch, List<String> keyColumnNames, Conventions conventions) {
+        ValueConverter converter =
+                conventions.createConverter(source.suggestsDecimalComma(), this::describeValuePosition);
         FieldVector[] vectors = batch.getFieldVectors().toArray(FieldVector[]::new);
         MinorType[] types =
                 batch.getFieldVectors().stream().map(FieldVector::getMinorType).toArray(MinorType[]::new);
@@ -119,12 +112,9 @@ final class RowChunk {
     }
 
     /** Parses every value only to settle the conventions, and skips the invalid ones. */
-    void observeConventions(
-            Schema schema,
-            Convention<DateOrder> dateOrder,
-            Convention<DecimalMark> decimalMark,
-            Convention<EpochUnit> epochUnit) {
-        ValueConverter converter = createConverter(dateOrder, decimalMark, epochUnit);
+    void observeConventions(Schema schema, Conventions conventions) {
+        ValueConverter converter =
+                conventions.createConverter(source.suggestsDecimalComma(), this::describeValuePosition);
         for (rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
             @Nullable Object[] values = rows.get(rowIndex);
             for (int index = 0; index < values.length; index++) {
@@ -140,14 +130,6 @@ final class RowChunk {
                 }
             }
         }
-    }
-
-    private ValueConverter createConverter(
-            Convention<DateOrder> dateOrder, Convention<DecimalMark> decimalMark, Convention<EpochUnit> epochUnit) {
-        return new ValueConverter(
-                new NumberParser(decimalMark, source.suggestsDecimalComma(), this::describeValuePosition),
-                new DateTimeParser(dateOrder, this::describeValuePosition),
-                new EpochParser(epochUnit, this::describeValuePosition));
     }
 
     private String describeValuePosition() {

@@ -4,6 +4,7 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.mergepool.common.Identifiers;
+import io.mergepool.common.SchemaMetadataKeys;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -31,7 +32,7 @@ import org.apache.arrow.vector.util.VectorSchemaRootAppender;
 
 /**
  * Checked rows in a temporary file. Small chunks are all written first, and then read in order as large batches. The
- * content hash and the batch limits cover only the input file's columns, so that a rerun after ADD COLUMN is a repeat.
+ * content hash, and the batches for a given row limit, depend only on the input file's columns.
  */
 public final class StagedRows implements AutoCloseable {
     private static final int MAX_BATCH_ROW_COUNT = 100_000;
@@ -40,10 +41,7 @@ public final class StagedRows implements AutoCloseable {
     /** A node counts 8 bytes for a value, even if that takes one bit in Arrow. */
     private static final long MAX_BATCH_VALUE_COUNT = MAX_BATCH_BYTES / Long.BYTES;
 
-    /**
-     * The only limit that covers absent columns, which also take memory on a node. The margin over MAX_BATCH_VALUE_COUNT
-     * keeps a few of them from changing the batch boundaries.
-     */
+    /** Also covers absent and dropped columns, whose NULLs take memory on a node. */
     private static final long MAX_REQUEST_VALUE_COUNT = MAX_BATCH_VALUE_COUNT * 5 / 4;
 
     /** One record batch in Arrow's IPC format. */
@@ -58,18 +56,21 @@ public final class StagedRows implements AutoCloseable {
     }
 
     private final FileChannel file;
+    private final HashCode fileHash;
     private final BufferAllocator allocator;
     private final VectorSchemaRoot batch;
     private Set<String> absentColumnNames = Set.of();
     private long rowCount;
     private long readPosition;
 
-    StagedRows(Schema schema, BufferAllocator allocator, Path temporaryDirectory) throws IOException {
+    StagedRows(Schema schema, HashCode fileHash, BufferAllocator allocator, Path temporaryDirectory)
+            throws IOException {
         this.file = FileChannel.open(
                 Files.createTempFile(temporaryDirectory, "mergepool-load-", ".arrow"),
                 StandardOpenOption.READ,
                 StandardOpenOption.WRITE,
                 StandardOpenOption.DELETE_ON_CLOSE);
+        this.fileHash = fileHash;
         this.allocator = allocator;
         this.batch = VectorSchemaRoot.create(schema, allocator);
         batch.allocateNew();
@@ -87,6 +88,11 @@ public final class StagedRows implements AutoCloseable {
 
     public long getRowCount() {
         return rowCount;
+    }
+
+    /** Returns a hash of the input file's bytes. */
+    public HashCode getFileHash() {
+        return fileHash;
     }
 
     void writeChunk(EncodedChunk chunk) throws IOException {
@@ -130,22 +136,29 @@ public final class StagedRows implements AutoCloseable {
         return hasher.hash();
     }
 
-    public boolean loadNextBatch() throws IOException {
-        batch.getFieldVectors().forEach(FieldVector::reset);
-        batch.setRowCount(0);
-        long columnCount = batch.getFieldVectors().size();
-        long inputColumnCount = columnCount - absentColumnNames.size();
-        // A NULL decimal takes 16 bytes in Arrow, so it counts as two values.
+    /** Returns the row count at which a batch ends to fit in a node's memory with the table's current columns. */
+    public long computeBatchRowLimit() {
+        // A decimal takes up to 16 bytes, so it counts as two values.
         long absentDecimalCount = batch.getFieldVectors().stream()
                 .filter(vector -> vector instanceof DecimalVector && absentColumnNames.contains(vector.getName()))
                 .count();
+        int droppedColumnCount = Integer.parseInt(
+                batch.getSchema().getCustomMetadata().getOrDefault(SchemaMetadataKeys.DROPPED_COLUMN_COUNT, "0"));
+        long rowValueCount = batch.getFieldVectors().size() + absentDecimalCount + droppedColumnCount;
+        return Math.min(MAX_BATCH_ROW_COUNT, Math.ceilDiv(MAX_REQUEST_VALUE_COUNT, rowValueCount));
+    }
+
+    /** Appends chunks to an empty batch until it reaches {@code rowLimit} or a size limit. Returns false if none remain. */
+    public boolean loadNextBatch(long rowLimit) throws IOException {
+        batch.getFieldVectors().forEach(FieldVector::reset);
+        batch.setRowCount(0);
+        long inputColumnCount = (long) batch.getFieldVectors().size() - absentColumnNames.size();
         long sizeBytes = 0;
         file.position(readPosition);
         while (readPosition < file.size()
                 && sizeBytes < MAX_BATCH_BYTES
-                && batch.getRowCount() < MAX_BATCH_ROW_COUNT
-                && batch.getRowCount() * inputColumnCount < MAX_BATCH_VALUE_COUNT
-                && batch.getRowCount() * (columnCount + absentDecimalCount) < MAX_REQUEST_VALUE_COUNT) {
+                && batch.getRowCount() < rowLimit
+                && batch.getRowCount() * inputColumnCount < MAX_BATCH_VALUE_COUNT) {
             try (VectorSchemaRoot chunk = VectorSchemaRoot.create(batch.getSchema(), allocator)) {
                 readChunk(chunk);
                 sizeBytes += listInputVectors(chunk).stream()

@@ -1,5 +1,6 @@
 package io.mergepool.cli.load;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.io.CountingInputStream;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
@@ -7,16 +8,18 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
+import java.nio.CharBuffer;
 import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.regex.Pattern;
+import java.util.Objects;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
-import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.ProxyInputStream;
+import org.jspecify.annotations.Nullable;
 
 /** An open text file, decompressed if it is gzip. */
 record TextFile(Reader reader, CountingInputStream fileStream, long sizeBytes) {
@@ -26,34 +29,44 @@ record TextFile(Reader reader, CountingInputStream fileStream, long sizeBytes) {
     // No valid text has an unpaired surrogate, so ValueConverter can report invalid bytes by line and column.
     private static final String INVALID_BYTES_MARKER = "\uDC00";
 
-    private static final int SAMPLE_CHARACTER_COUNT = 4096;
-    private static final Pattern SEPARATOR = Pattern.compile("[,;|\t\r\n]");
-    private static final Pattern SEPARATOR_WITHOUT_LEADING_NUL = Pattern.compile("(?<!\\x00)" + SEPARATOR);
-    private static final Pattern SEPARATOR_WITHOUT_TRAILING_NUL = Pattern.compile(SEPARATOR + "(?!\\x00)");
-
-    /** Refuses UTF-16 that is decoded as another encoding, which puts a NUL on the same side of every separator. */
-    static void checkEncoding(Path file, Charset encoding) throws IOException {
-        try (Reader reader = open(file, encoding).reader()) {
-            char[] buffer = new char[SAMPLE_CHARACTER_COUNT];
-            String sample = new String(buffer, 0, IOUtils.read(reader, buffer));
-            if (SEPARATOR.matcher(sample).find()
-                    && (!SEPARATOR_WITHOUT_LEADING_NUL.matcher(sample).find()
-                            || !SEPARATOR_WITHOUT_TRAILING_NUL.matcher(sample).find())) {
+    /**
+     * Refuses text with a NUL character. UTF-16 without a byte order mark has one in every delimiter and line end, and is often
+     * valid UTF-8 too.
+     *
+     * @param checksAllLines false to check only up to the first line end
+     */
+    static void checkDefaultEncoding(Path file, boolean checksAllLines) throws IOException {
+        CharMatcher lastCharacter = CharMatcher.anyOf(checksAllLines ? "\0" : "\0\r\n");
+        try (Reader reader = open(file, null).reader()) {
+            CharBuffer buffer = CharBuffer.allocate(BUFFER_BYTES);
+            int index = -1;
+            while (index < 0 && reader.read(buffer.clear()) >= 0) {
+                index = lastCharacter.indexIn(buffer.flip());
+            }
+            if (index >= 0 && buffer.charAt(index) == 0) {
                 throw new InvalidInputException(
-                        "the text has NUL characters, like UTF-16 without a byte order mark; pass the file's --encoding, such as UTF-16LE or UTF-16BE");
+                        "the text has NUL characters, like UTF-16 without a byte order mark; pass the file's --encoding, such as UTF-16LE, UTF-16BE or UTF-8");
             }
         }
     }
 
-    static TextFile open(Path file, Charset encoding) throws IOException {
+    /** @param encoding that of a file without a byte order mark, or null for UTF-8 */
+    static TextFile open(Path file, @Nullable Charset encoding) throws IOException {
         CountingInputStream fileStream = new CountingInputStream(Files.newInputStream(file));
         try {
             InputStream content = decompressStream(new BufferedInputStream(fileStream, BUFFER_BYTES));
             BOMInputStream text = BOMInputStream.builder()
                     .setInputStream(new BufferedInputStream(content, BUFFER_BYTES))
-                    .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+                    .setByteOrderMarks(
+                            ByteOrderMark.UTF_8,
+                            ByteOrderMark.UTF_16LE,
+                            ByteOrderMark.UTF_16BE,
+                            ByteOrderMark.UTF_32LE,
+                            ByteOrderMark.UTF_32BE)
                     .get();
-            Charset charset = text.hasBOM() ? Charset.forName(text.getBOMCharsetName()) : encoding;
+            Charset charset = text.hasBOM()
+                    ? Charset.forName(text.getBOMCharsetName())
+                    : Objects.requireNonNullElse(encoding, StandardCharsets.UTF_8);
             Reader reader = new InputStreamReader(
                     text,
                     charset.newDecoder()

@@ -216,7 +216,7 @@ class FileStagerTest {
         try (BufferAllocator allocator = new RootAllocator();
                 StagedRows rows =
                         new FileStager(new InputOptions(), schema, List.of(), _ -> {}).stageFile(file, allocator)) {
-            assertThat(rows.loadNextBatch()).isTrue();
+            assertThat(rows.loadNextBatch(rows.computeBatchRowLimit())).isTrue();
             assertThat(rows.getBatch().getFieldVectors().stream()
                             .mapToLong(vector -> vector.getBufferSize())
                             .sum())
@@ -337,6 +337,9 @@ class FileStagerTest {
             UTF-32BE | k,v~A1,x~              | --format=csv
             UTF-16LE | Иван,x                 | --no-header
             UTF-16BE | A1,x~                  | --no-header
+            UTF-16LE | 上,x~                  | --no-header
+            UTF-16BE | A1,三                  | --no-header
+            UTF-16LE | A1,Алла                | --no-header
             UTF-16LE | {"k": "A1", "v": "x"}~ | --format=jsonl
             """)
     void requiresEncodingOfUtf16WithoutByteOrderMark(Charset encoding, String lines, String flag) throws IOException {
@@ -352,7 +355,10 @@ class FileStagerTest {
     @Test
     void keepsNulCharactersInUtf8Values() throws IOException {
         assertThat(stageText(TEXT_SCHEMA, "k,v\na\0,b\0\n")).containsExactly(List.of("a\0", "b\0"));
-        assertThat(stageText(TEXT_SCHEMA, "a,\0\n", "--no-header")).containsExactly(List.of("a", "\0"));
+        assertThat(stageText(TEXT_SCHEMA, "a,\0\n", "--no-header", "--encoding=UTF-8"))
+                .containsExactly(List.of("a", "\0"));
+        assertThatThrownBy(() -> stageText(TEXT_SCHEMA, "a,b\n".repeat(50_000) + "a,\0\n", "--no-header"))
+                .hasMessageContaining("--encoding");
     }
 
     @Test
@@ -365,16 +371,54 @@ class FileStagerTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            k~by region~
-            k,~by region,~
-            v,2~author,Lee~
-            k,all~author,Lee~~
-            k,all~author,Lee~,~
-            K,Label~
+            k~by region~         | also names
+            k,~by region,~       | also names
+            k,all~author,Lee~~   | also names
+            k,all~author,Lee~,~  | also names
+            K,Label~             | also names
+            v,2~author,Lee~      | could be a data row
+            b,~                  | could be a data row
             """)
-    void skipsTitleRowsThatContainColumnName(String titleLines) throws IOException {
-        assertThat(stageText(TEXT_SCHEMA, titleLines.replace('~', '\n') + "k,v\na,x\n"))
+    void skipsPossibleHeaderOrDataRowOnlyWithHeaderLine(String titleLines, String expectedCause) throws IOException {
+        String title = titleLines.replace('~', '\n');
+        String content = title + "k,v\na,x\n";
+
+        assertThatThrownBy(() -> stageText(TEXT_SCHEMA, content))
+                .hasMessageContainingAll("line 1 " + expectedCause, "--header-line");
+        assertThat(stageText(
+                        TEXT_SCHEMA, content, "--header-line=" + (title.lines().count() + 1)))
                 .containsExactly(List.of("a", "x"));
+    }
+
+    @Test
+    void keepsDataRowThatNamesMoreColumnsThanHeader() throws IOException {
+        assertThat(stageText(TEXT_SCHEMA, "k,label\nk,V\nb,y\n", "--header-line=1", "--ignore-extra-columns"))
+                .containsExactly(Arrays.asList("k", null), Arrays.asList("b", null));
+    }
+
+    @Test
+    void skipsOnlyTitleRowsThatCannotBeData() throws IOException {
+        assertThat(stageText("Orders,,,,,,,\nDay,11/25/2026,,,,,,\n" + CLEAN_CSV))
+                .isEqualTo(EXPECTED_ROWS);
+        assertThat(stageText(TEXT_SCHEMA, "by region\nk,v\na,x\n")).containsExactly(List.of("a", "x"));
+        assertThatThrownBy(() -> stageText("1,a\n2,b\norder_id,note\n"))
+                .as("a file that was sorted with its header")
+                .hasMessageContaining("line 1 could be a data row");
+    }
+
+    @Test
+    void headerLineSkipsAnyTextAndKeepsLineNumbers() throws IOException {
+        String title = "\"Orders\r\n" + "of the day\r\n".repeat(30);
+
+        assertThat(stageText(title + CLEAN_CSV, "--header-line=32")).isEqualTo(EXPECTED_ROWS);
+        assertThatThrownBy(() -> stageText(title + "order_id\nx\n", "--header-line=32"))
+                .hasMessageContaining("line 33, column order_id");
+        assertThatThrownBy(() -> stageText("Orders\n" + CLEAN_CSV, "--header-line=1"))
+                .hasMessageContaining("expected a header");
+        assertThatThrownBy(() -> stageText(CLEAN_CSV, "--header-line=9")).hasMessageContaining("expected a header");
+        assertThatThrownBy(() -> stageText(CLEAN_CSV, "--header-line=0")).hasMessageContaining("--header-line is 0");
+        assertThatThrownBy(() -> stageText(CLEAN_CSV, "--header-line=2", "--no-header"))
+                .hasMessageContaining("--no-header");
     }
 
     @ParameterizedTest
@@ -572,7 +616,7 @@ class FileStagerTest {
         try (BufferAllocator allocator = new RootAllocator();
                 StagedRows rows =
                         new FileStager(new InputOptions(), schema, List.of(), _ -> {}).stageFile(file, allocator)) {
-            while (rows.loadNextBatch()) {
+            while (rows.loadNextBatch(rows.computeBatchRowLimit())) {
                 assertThat((long) Long.BYTES * columnCount * rows.getBatch().getRowCount())
                         .isLessThan(12 << 20);
                 batchedRowCount += rows.getBatch().getRowCount();
@@ -678,7 +722,7 @@ class FileStagerTest {
                                 List.of(schema.getFields().getFirst().getName()),
                                 _ -> {})
                         .stageFile(file, allocator)) {
-            while (stagedRows.loadNextBatch()) {
+            while (stagedRows.loadNextBatch(stagedRows.computeBatchRowLimit())) {
                 IntStream.range(0, stagedRows.getBatch().getRowCount())
                         .forEach(rowIndex -> rows.add(stagedRows.getBatch().getFieldVectors().stream()
                                 .map(vector -> JavaValues.getValue(vector, rowIndex))

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.cli.TestPrograms;
+import io.mergepool.cli.load.InputOptions.RangeIndexPolicy;
 import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.arrow.vector.types.Types.MinorType;
 import org.apache.arrow.vector.types.pojo.Field;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -60,10 +62,23 @@ class ParquetSourceTest {
         assertThat(readRows("empty-row-groups")).containsExactly("null=a", "null=b", "null=c");
     }
 
+    @Test
+    void refusesRangeIndexWithoutPolicy() throws IOException {
+        assertThatThrownBy(() -> readRows("ascending", null))
+                .hasMessageContainingAll("column 'id'", "reordered", "--range-index");
+        assertThat(readRows("ascending", RangeIndexPolicy.IGNORE)).containsExactly("null=a", "null=b", "null=c");
+        assertThat(readRows("unnamed", null)).containsExactly("null=a", "null=b", "null=c");
+        assertThat(readRows("stored-column", null)).containsExactly("7=a", "8=b", "20=c");
+    }
+
     private static List<String> readRows(String fileName) throws IOException {
+        return readRows(fileName, RangeIndexPolicy.USE);
+    }
+
+    private static List<String> readRows(String fileName, @Nullable RangeIndexPolicy policy) throws IOException {
         List<String> rows = new ArrayList<>();
         try (ParquetSource source = new ParquetSource(
-                directory.resolve(fileName + ".parquet"), new ColumnMatcher(COLUMNS, false, _ -> {}), _ -> {})) {
+                directory.resolve(fileName + ".parquet"), new ColumnMatcher(COLUMNS, false, _ -> {}), policy)) {
             Object[] values = new Object[COLUMNS.size()];
             while (source.readRow(values)) {
                 rows.add(values[0] + "=" + values[1]);

@@ -2,8 +2,10 @@ package io.mergepool.frontend.arrow;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.mergepool.common.SchemaMetadataKeys;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
+import io.mergepool.format.TableSchema;
 import io.mergepool.protocol.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +30,18 @@ public final class ArrowSchemas {
         return new Schema(columns.stream()
                 .map(column -> createField(column, toArrowType(column.type(), TimeUnit.MICROSECOND)))
                 .toList());
+    }
+
+    /** Returns the visible columns of {@code table}, with the metadata of {@link SchemaMetadataKeys}. */
+    public static Schema createTableSchema(TableSchema table) {
+        List<Column> visibleColumns =
+                table.columns().stream().filter(Column::isVisible).toList();
+        int droppedColumnCount = table.columns().size() - visibleColumns.size();
+        return new Schema(
+                createSchema(visibleColumns).getFields(),
+                droppedColumnCount == 0
+                        ? Map.of()
+                        : Map.of(SchemaMetadataKeys.DROPPED_COLUMN_COUNT, Integer.toString(droppedColumnCount)));
     }
 
     /**

@@ -3,7 +3,6 @@ package io.mergepool.frontend.flight;
 import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.Identifiers;
-import io.mergepool.format.Column;
 import io.mergepool.frontend.arrow.ArrowSchemas;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
@@ -121,10 +120,7 @@ final class MetadataQueries {
     }
 
     private static byte[] serializeSchema(TableDefinition table, MemoryReservation memory) {
-        byte[] message = ArrowSchemas.createSchema(table.schema().columns().stream()
-                        .filter(Column::isVisible)
-                        .toList())
-                .serializeAsMessage();
+        byte[] message = ArrowSchemas.createTableSchema(table.schema()).serializeAsMessage();
         memory.reserveBytes((long) SCHEMA_COPY_COUNT * message.length);
         return message;
     }
