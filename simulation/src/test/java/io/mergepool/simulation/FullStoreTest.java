@@ -65,11 +65,6 @@ class FullStoreTest {
         assertThat(script.getManifest().getIsDropped()).isTrue();
     }
 
-    @DetectsRemoval(SafetyRule.SHARD_STAYS_CLOSED_WHILE_STORE_IS_FULL)
-    void keepsShardClosed() {
-        stopsLoggingForStatementsThatChangeNoRow(false);
-    }
-
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void stopsLoggingForStatementsThatChangeNoRow(boolean isInvalid) {
