@@ -123,7 +123,9 @@ class MissingCatalogTest {
     void startsIfGroupHasLeaseButNoLog() throws Exception {
         try (TestGroup group = new TestGroup(directory)) {
             group.startNode("a").close();
-            group.deleteKeys(key -> key.contains("/catalog/") || key.equals(VERSION_KEY));
+            group.deleteKeys(key -> key.contains("/catalog/")
+                    || key.equals(VERSION_KEY)
+                    || key.equals(BucketLayout.getDeploymentIdKey()));
             assertThat(group.listKeys()).isNotEmpty().allMatch(key -> key.contains("/leases/"));
 
             group.startNode("b");

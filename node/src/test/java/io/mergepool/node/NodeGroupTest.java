@@ -97,33 +97,43 @@ class NodeGroupTest {
         assertFails(ErrorCode.INVALID_ARGUMENT, () -> group.drainNode("c"));
     }
 
+    private static CompletableFuture<Void> startCheckedWriter(MergepoolClient tenant, AtomicBoolean isRunning) {
+        tenant.execute("CREATE TABLE wide (id BIGINT, PRIMARY KEY (id)) WITH (shard_count = 9)");
+        return CompletableFuture.runAsync(
+                () -> {
+                    for (long rowCount = 40; isRunning.get(); rowCount += 40) {
+                        tenant.execute(LongStream.range(rowCount - 40, rowCount)
+                                .mapToObj(id -> "(" + id + ")")
+                                .collect(Collectors.joining(", ", "INSERT INTO wide VALUES ", "")));
+                        assertThat(tenant.queryRows("SELECT count(*) FROM wide"))
+                                .containsExactly(List.of(rowCount));
+                    }
+                },
+                Thread.ofPlatform()::start);
+    }
+
     @Test
-    void insertsEveryRowOnceWhileNinthNodeStartsAndLeavesSecondLogStream() throws Exception {
-        client.execute("CREATE TABLE wide (id BIGINT, PRIMARY KEY (id)) WITH (shard_count = 9)");
+    void insertsEveryRowOnceInTwoLogStreamsWhileNinthNodeStartsAndLeaves() throws Exception {
         AtomicBoolean isRunning = new AtomicBoolean(true);
-        CompletableFuture<Void> writer = CompletableFuture.runAsync(() -> {
-            for (long rowCount = 40; isRunning.get(); rowCount += 40) {
-                client.execute(LongStream.range(rowCount - 40, rowCount)
-                        .mapToObj(id -> "(" + id + ")")
-                        .collect(Collectors.joining(", ", "INSERT INTO wide VALUES ", "")));
-                assertThat(client.queryRows("SELECT count(*) FROM wide")).containsExactly(List.of(rowCount));
-            }
-        });
+        CompletableFuture<Void> firstWriter = startCheckedWriter(client, isRunning);
 
         for (String name : List.of("c", "d", "e", "f", "g", "h", "i")) {
             group.startNode(name);
         }
+        CompletableFuture<Void> secondWriter =
+                startCheckedWriter(group.connect(secondNode, group.createTenant("second")), isRunning);
         while (group.listKeys().stream()
                                 .filter(key -> key.contains("/wal/1/slots/"))
                                 .count()
-                        < 10
-                && !writer.isDone()) {
+                        < 20
+                && !secondWriter.isDone()) {
             Thread.sleep(20);
         }
         group.drainNode("i");
         isRunning.set(false);
 
-        writer.get();
+        firstWriter.get();
+        secondWriter.get();
         assertThat(listOwners()).doesNotContain("i");
     }
 
