@@ -1,7 +1,11 @@
-# A graceful stop can close the connection before a client has read its scan
+# A graceful stop closed the connection before a client had read its scan
 
-Found by a model developer, in one failure of `GracefulStopTest.letsOpenScanFinishAndFailsAnotherRetriablyAfterGracePeriod`. It is open, and that test is unchanged.
+Found by a model developer, in one failure of `GracefulStopTest.letsOpenScanFinishAndFailsAnotherRetriablyAfterGracePeriod`. Fixed; that test is unchanged.
 
 **Symptom.** A call failed with "Connection closed after GOAWAY" within the grace period.
 
-**Cause.** Not confirmed. The node may close its socket after its last write, while the client still has unread data. No fix was tried.
+**Cause.** gRPC counts a call as ended once the kernel has its last frame, and a stopping server then closes the socket. Up to one flow control window of the response may still be in the two kernels' buffers. The client's next WINDOW_UPDATE reaches a closed socket, which answers with a TCP reset, and the unread bytes are discarded. Any client that reads more slowly than the node writes can lose the end of its result.
+
+**Reproduction.** `LingeringCloseTest` stops a gRPC client's network thread at the first message of a 60 kB response, and lets it continue after the server has ended the call. Without the fix it fails with the same message.
+
+**Fix.** `LingeringClose`: once the listener is closed, a connection only shuts down its output, and discards its input until the client closes it. The grace period still bounds the stop. The cost is that a client which never reads its socket holds the stop for that whole period. The node's shards have moved by then.

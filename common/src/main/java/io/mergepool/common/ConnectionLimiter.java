@@ -83,6 +83,7 @@ final class ConnectionLimiter extends ServerTransportFilter implements ServerInt
         if (waitingConnections.size() > MAX_WAITING_CONNECTION_COUNT) {
             closeConnection(waitingConnections.getFirst());
         }
+        connection.channel.pipeline().addFirst(new LingeringClose());
         return attributes.toBuilder()
                 .set(CONNECTION_KEY, connection)
                 .set(ClientPinger.KEY, ClientPinger.attachPinger(CONTEXT.get()))
