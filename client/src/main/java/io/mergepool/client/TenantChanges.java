@@ -22,9 +22,12 @@ public record TenantChanges(MergepoolClient admin) {
     /** Returns the new tenant's token. */
     public String createTenant(TenantUpdate update) {
         String token = Secrets.generateToken();
-        TenantToken response = admin.callAdmin(
+        TenantToken response = changeConditionally(catalogVersion -> admin.callAdmin(
                 AdminServiceGrpc.getCreateTenantMethod(),
-                update.toBuilder().setTokenHash(Secrets.hashToken(token)).build());
+                update.toBuilder()
+                        .setTokenHash(Secrets.hashToken(token))
+                        .setCatalogVersion(catalogVersion)
+                        .build()));
         return selectStoredToken(response, token);
     }
 

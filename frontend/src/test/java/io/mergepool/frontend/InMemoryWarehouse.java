@@ -219,6 +219,11 @@ final class InMemoryWarehouse implements Warehouse {
     }
 
     @Override
+    public CompletableFuture<Map<Integer, Long>> readLastSequences(TableDefinition table) {
+        return CompletableFuture.completedFuture(Map.of());
+    }
+
+    @Override
     public CompletableFuture<OptionalLong> findLastBatchNumber(TableDefinition table, String producerId) {
         throw new UnsupportedOperationException();
     }

@@ -8,6 +8,8 @@ import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogBarrier;
 import io.mergepool.node.catalog.RenameFence;
 import io.mergepool.node.membership.Membership;
+import io.mergepool.node.routing.FencedOperations;
+import io.mergepool.node.routing.ShardOwner;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.node.rpc.OperationStream;
 import io.mergepool.node.rpc.ResponseStream;
@@ -17,12 +19,14 @@ import io.mergepool.protocol.JobControl;
 import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.OperationScope;
 import io.mergepool.protocol.PeerServiceGrpc;
+import io.mergepool.protocol.SenderLease;
 import io.mergepool.protocol.ShardBacklogSizes;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.ShardOperations;
 import io.mergepool.protocol.ShardResults;
 import io.mergepool.protocol.VerificationResult;
 import io.mergepool.shard.ShardHost;
+import io.mergepool.shard.ownership.SenderFence;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +37,8 @@ import java.util.concurrent.Executor;
 final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
 
     private final RenameFence localOwner;
+    private final SenderFence senderFence;
+    private final ShardOwner fencedOwner;
     private final ShardHost host;
     private final ShardVerifier shardVerifier;
     private final Catalog catalog;
@@ -43,12 +49,15 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
 
     PeerGrpcService(
             RenameFence localOwner,
+            SenderFence senderFence,
             ShardHost host,
             Catalog catalog,
             CatalogBarrier barrier,
             Membership membership,
             Executor executor) {
         this.localOwner = localOwner;
+        this.senderFence = senderFence;
+        this.fencedOwner = FencedOperations.fenceSenders(localOwner, senderFence);
         this.host = host;
         this.shardVerifier = new ShardVerifier(host, executor);
         this.catalog = catalog;
@@ -115,17 +124,22 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
     public void controlJob(JobControl control, StreamObserver<Empty> observer) {
         Futures.respondLater(
                 observer,
-                () -> (control.getIsRetry() ? host.retryJob(control.getJobId()) : host.cancelJob(control.getJobId()))
+                () -> senderFence
+                        .admitSender(control.getSenderLease())
+                        .thenCompose(_ -> control.getIsRetry()
+                                ? host.retryJob(control.getJobId())
+                                : host.cancelJob(control.getJobId()))
                         .thenApply(_ -> Empty.getDefaultInstance()));
     }
 
     @Override
-    public void drain(Empty request, StreamObserver<Empty> observer) {
+    public void drain(SenderLease sender, StreamObserver<Empty> observer) {
         Futures.respondLater(
                 observer,
-                () -> CompletableFuture.completedFuture(request)
+                () -> senderFence
+                        .admitSender(sender)
                         .thenComposeAsync(_ -> membership.drainNode(), executor)
-                        .thenApply(_ -> request));
+                        .thenApply(_ -> Empty.getDefaultInstance()));
     }
 
     private final class OperationHandler implements StreamObserver<ShardOperations> {
@@ -154,7 +168,7 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
         }
 
         private CompletableFuture<Void> executeRequest(ShardOperations request) {
-            return localOwner.executeOperations(request).thenAccept(responses::sendResponse);
+            return fencedOwner.executeOperations(request).thenAccept(responses::sendResponse);
         }
 
         private void endCall(long callId) {

@@ -31,6 +31,7 @@ import io.mergepool.node.query.GroupQueryCluster;
 import io.mergepool.node.query.GroupQueryRunner;
 import io.mergepool.node.query.QueryGrpcService;
 import io.mergepool.node.routing.BatchRouter;
+import io.mergepool.node.routing.FencedOperations;
 import io.mergepool.node.routing.GroupWarehouse;
 import io.mergepool.node.routing.LocalShardOwner;
 import io.mergepool.node.routing.Peers;
@@ -177,6 +178,7 @@ final class StorageNode implements Incarnation {
                 new RetryingStore(store, controlLoop, new SplittableRandom()),
                 settings.storeLocation().getBucket());
         catalog = new Catalog(settings.groupName(), store, controlLoop);
+        catalog.setWriterCheck(host::confirmLease);
         // The bucket distinguishes a copy that was taken while the catalog had members, and so keeps its group_id.
         catalog.addChangeListener(snapshot -> jobQueue.setGroupId("%s/%x"
                 .formatted(
@@ -189,7 +191,8 @@ final class StorageNode implements Incarnation {
         peers = new Peers(
                 (peerId, peerAddress) -> new RemoteShardOwner(
                         channels.createBuilder(peerAddress).intercept(identity.createClientInterceptor(peerId)),
-                        networkThreads),
+                        networkThreads,
+                        owner -> FencedOperations.stampRequests(owner, peerId, host.getLeaseStamper())),
                 catalog,
                 host);
         GroupMember self = GroupMember.newBuilder()
@@ -250,7 +253,8 @@ final class StorageNode implements Incarnation {
                 peers,
                 host,
                 settings.listener().isFaultInjectionEnabled());
-        peerService = new PeerGrpcService(localOwner, host, catalog, barrier, membership, requestThreads);
+        peerService = new PeerGrpcService(
+                localOwner, host.getSenderFence(), host, catalog, barrier, membership, requestThreads);
         // The last interceptor of a service runs first.
         ServerInterceptor secretCheck = BearerTokens.createServerInterceptor(settings.secrets()::acceptsClusterSecret);
         CallerLookup callers = token -> catalog.getSnapshot()

@@ -184,6 +184,31 @@ class ConcurrentMutationsTest {
         assertThat(client.queryRows("SELECT k, n FROM t")).containsExactly(List.of(3L, 50));
     }
 
+    /** Rows 20 and 21 have no bonus. Row 20 gets one meanwhile, and is then written again with equal values. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            4 | INSERT INTO t VALUES (20, 70)   | DELETE FROM t WHERE n NOT IN (SELECT k FROM bonuses)
+            1 | INSERT INTO t VALUES (20, 70)   | DELETE FROM t WHERE n NOT IN (SELECT k FROM bonuses)
+            4 | UPDATE t SET n = n WHERE k = 20 | DELETE FROM t WHERE n NOT IN (SELECT k FROM bonuses)
+            4 | INSERT INTO t VALUES (20, 70)   | DELETE FROM t WHERE NOT EXISTS (SELECT 1 FROM bonuses b WHERE b.k = t.k)
+            4 | INSERT INTO t VALUES (20, 70)   | DELETE FROM t USING missing m WHERE m.k = t.k
+            4 | INSERT INTO t VALUES (20, 70)   | UPDATE t SET n = -1 WHERE n NOT IN (SELECT k FROM bonuses)
+            1 | INSERT INTO t VALUES (20, 70)   | UPDATE t SET n = -1 WHERE k IN (SELECT k FROM t JOIN missing USING (k))
+            4 | UPDATE t SET n = n WHERE k = 20 | UPDATE t SET n = -1 FROM missing m WHERE m.k = t.k
+            """)
+    void evaluatesAgainForRowRewrittenWithEqualValues(int shardCount, String rewrite, String sql) {
+        createTable(shardCount);
+        executeScript("INSERT INTO t VALUES (20, 70), (21, 71); CREATE TABLE missing (k BIGINT PRIMARY KEY)");
+        client.execute("INSERT INTO missing VALUES (20), (21)");
+        group.runBeforeNextStatementRecord(() -> executeScript(
+                "INSERT INTO bonuses VALUES (20, 1), (70, 1); DELETE FROM missing WHERE k = 20; " + rewrite));
+
+        long changedRowCount = client.executeWithId("p", 1, sql);
+
+        assertThat(client.queryRows("SELECT k, n FROM t WHERE n > 0")).containsExactly(List.of(20L, 70));
+        assertThat(changedRowCount).isOne();
+    }
+
     /** Only row 20 has no bonus. Row 3 is changed and row 99 is inserted meanwhile, each after its bonus. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """

@@ -25,6 +25,7 @@ import io.mergepool.protocol.DirectAppend;
 import io.mergepool.protocol.GroupCatalog;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.RequestId;
+import io.mergepool.protocol.SenderLease;
 import io.mergepool.query.value.Batches;
 import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.wal.GroupLog;
@@ -38,6 +39,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -443,15 +445,16 @@ class NameChangeTest {
                 new GrpcChannels(TlsSettings.DISABLED, group.secrets.clusterSecret())
                         .createBuilder(firstNode.getAddress())
                         .intercept(new PeerIdentity(nodeId, _ -> null).createClientInterceptor(nodeId)),
-                threads);
+                threads,
+                UnaryOperator.identity());
         long tableId = catalog.getTables(0).getTableId();
         try {
             // The shard has credit after its owner's first fetch.
-            while (!tryAppend(leader, tableId, "live", 1)) {
+            while (!tryAppend(leader, nodeId, tableId, "live", 1)) {
                 Thread.sleep(10);
             }
 
-            assertThat(tryAppend(leader, tableId, "staging", 2)).isFalse();
+            assertThat(tryAppend(leader, nodeId, tableId, "staging", 2)).isFalse();
         } finally {
             leader.close();
             threads.closeSockets(Duration.ofSeconds(10));
@@ -459,9 +462,11 @@ class NameChangeTest {
         assertThat(first.queryRows("SELECT k FROM live")).containsExactly(List.of(1));
     }
 
-    private static boolean tryAppend(RemoteShardOwner leader, long tableId, String tableName, long key) {
+    private static boolean tryAppend(
+            RemoteShardOwner leader, String senderId, long tableId, String tableName, long key) {
         RowBatch rows = new RowBatch(1, List.of(Batches.computeColumn(ColumnType.INT, 1, _ -> key)), null);
         return leader.callLeader(LogRequest.newBuilder()
+                        .setSenderLease(SenderLease.newBuilder().setNodeId(senderId))
                         .setDirectAppend(DirectAppend.newBuilder()
                                 .setTableId(tableId)
                                 .setTableName(tableName)

@@ -93,4 +93,7 @@ public interface TableChanges {
 
     /** Returns the highest batch number of {@code producerId} that any shard has applied. */
     CompletableFuture<OptionalLong> findLastBatchNumber(TableDefinition table, String producerId);
+
+    /** Returns by shard index a sequence that covers the acknowledged writes, and no write that a later query lacks. */
+    CompletableFuture<Map<Integer, Long>> readLastSequences(TableDefinition table);
 }

@@ -25,8 +25,10 @@ import io.mergepool.protocol.SyntheticJobs;
 import io.mergepool.shard.compaction.ShardCompaction;
 import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.ledger.RequestOutcome;
+import io.mergepool.shard.ownership.LeaseStamper;
 import io.mergepool.shard.ownership.NodeMember;
 import io.mergepool.shard.ownership.OwnedShard;
+import io.mergepool.shard.ownership.SenderFence;
 import io.mergepool.shard.ownership.ShardSet;
 import io.mergepool.shard.ownership.StoredManifest;
 import io.mergepool.shard.wal.ShardLog;
@@ -408,6 +410,21 @@ public final class StorageShardHost implements ShardHost {
             throw error;
         }
         return snapshot;
+    }
+
+    public SenderFence getSenderFence() {
+        return shards.senderFence;
+    }
+
+    public LeaseStamper getLeaseStamper() {
+        return shards.leaseStamper;
+    }
+
+    /** Completes if this node's lease was unrevoked at some time during this call, and otherwise fails with UNAVAILABLE. */
+    public CompletableFuture<Void> confirmLease() {
+        return isLeaseValid()
+                ? CompletableFuture.completedFuture(null)
+                : shards.senderFence.confirmStoredLease(context.nodeId);
     }
 
     /** Returns whether this node may answer reads now. */

@@ -18,6 +18,8 @@ final class InvariantViolation extends AssertionError {
         NO_FENCED_RESULT,
         REPEATED_REPORT_SAME_ANSWER,
         REVOCATION_IS_FINAL,
+        /** No leader accepts an append that arrives after its sender's lease was revoked. */
+        NO_APPEND_OF_REVOKED_NODE,
         /** A node stops trusting its lease before an observer with the fastest clock may revoke it. */
         NO_EXPIRED_LEASE_TRUSTED,
         NO_LIVE_FILE_DELETED,

@@ -115,7 +115,18 @@ final class SimulatedNode {
                 .findRefusal(senderId, recipientId)
                 .thenCompose(refusal -> refusal.isPresent()
                         ? CompletableFuture.failedFuture(new MergepoolException(ErrorCode.UNAVAILABLE, refusal.get()))
-                        : host.handleLogRequest(request));
+                        : handleLogRequest(senderId, request));
+    }
+
+    private CompletableFuture<LogResponse> handleLogRequest(String senderId, LogRequest request) {
+        boolean isFenced = request.hasSenderLease() && cluster.bucketChecker.isRevoked(senderId);
+        if (isFenced) {
+            simulator.recordEvent("append of revoked node", senderId);
+        }
+        return host.handleLogRequest(request).thenApply(response -> {
+            simulator.checkInvariant(!isFenced, Invariant.NO_APPEND_OF_REVOKED_NODE, () -> senderId);
+            return response;
+        });
     }
 
     /** A real node reads a new member's lease when the catalog changes, and then needs no request for its calls. */

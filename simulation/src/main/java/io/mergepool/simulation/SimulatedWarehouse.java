@@ -262,6 +262,11 @@ record SimulatedWarehouse(SimulatedCluster cluster, Coroutine coroutine, Supplie
     }
 
     @Override
+    public CompletableFuture<Map<Integer, Long>> readLastSequences(TableDefinition table) {
+        throw createUnsupportedError();
+    }
+
+    @Override
     public CompletableFuture<OptionalLong> findLastBatchNumber(TableDefinition table, String producerId) {
         throw createUnsupportedError();
     }

@@ -205,6 +205,7 @@ final class StatementClient implements Client {
                 (warehouse, table) -> new PlannedUpdate.Mutation(
                         table,
                         true,
+                        0,
                         SourceTables.NONE,
                         parts -> parts.accept(SimulatedWarehouse.encodeMutation(
                                 isDelete,

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -120,6 +121,14 @@ public final class Lease {
     public boolean isValid() {
         Renewal renewal = lastRenewal;
         return renewal != null && renewal.sendTime().isWithin(loop, renewal.timeout());
+    }
+
+    /** Returns a time on the monotonic clock until which the lease stays valid, unless the machine is suspended. Thread-safe. */
+    public OptionalLong findExpiryNanos() {
+        Renewal renewal = lastRenewal;
+        return renewal == null
+                ? OptionalLong.empty()
+                : OptionalLong.of(renewal.sendTime().computeExpiryNanos(loop, renewal.timeout()));
     }
 
     /** Returns whether the lease is held, but invalid because its renewal is late. */

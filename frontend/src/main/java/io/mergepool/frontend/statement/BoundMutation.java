@@ -1,5 +1,6 @@
 package io.mergepool.frontend.statement;
 
+import com.google.common.collect.MoreCollectors;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.mergepool.format.ColumnType;
@@ -76,6 +77,7 @@ public final class BoundMutation implements RowMutation {
     private final List<Integer> rangeChangeIndexes = new ArrayList<>();
 
     private final ScanRequest scanRequest;
+    private final long snapshotSequence;
 
     /** Null unless {@link #hasSingleCondition}. */
     private final @Nullable CompiledCondition singleCondition;
@@ -95,6 +97,9 @@ public final class BoundMutation implements RowMutation {
         this.types = schema.getColumnTypes();
         this.keyCodec = new KeyCodec(schema);
         this.entries = message.getEntriesList();
+        this.snapshotSequence = message.getSnapshotSequencesMap().values().stream()
+                .collect(MoreCollectors.toOptional())
+                .orElse(Long.MAX_VALUE);
         for (int changeIndex = 0; changeIndex < entries.size(); changeIndex++) {
             List<ByteString> keys = entries.get(changeIndex).getKeysList();
             for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
@@ -130,6 +135,11 @@ public final class BoundMutation implements RowMutation {
 
     private StatementTimer createTimer() {
         return new StatementTimer(session.limits().queryTimeout(), () -> cancellationCheck.getAsBoolean());
+    }
+
+    @Override
+    public long getSnapshotSequence() {
+        return snapshotSequence;
     }
 
     @Override

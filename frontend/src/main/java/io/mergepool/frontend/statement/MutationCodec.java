@@ -82,13 +82,20 @@ public final class MutationCodec {
                     .collect(Collectors.groupingBy(index ->
                             keyCodec.computeShardIndex(entry.getKeys(index).toByteArray(), table.shardCount())));
             keyIndexesByShard.forEach((shardIndex, keyIndexes) -> messagesByShard
-                    .computeIfAbsent(shardIndex, _ -> MutationMessage.newBuilder())
+                    .computeIfAbsent(shardIndex, _ -> createShardMessage(message, shardIndex))
                     .addEntries(keyIndexesByShard.size() == 1 ? entry : selectKeys(entry, arguments, keyIndexes)));
         }
         return messagesByShard.isEmpty()
                 ? Map.of(0, ByteString.EMPTY)
                 : new TreeMap<>(Maps.transformValues(
                         messagesByShard, shardMessage -> shardMessage.build().toByteString()));
+    }
+
+    private static MutationMessage.Builder createShardMessage(MutationMessage message, int shardIndex) {
+        MutationMessage.Builder result = MutationMessage.newBuilder();
+        return message.containsSnapshotSequences(shardIndex)
+                ? result.putSnapshotSequences(shardIndex, message.getSnapshotSequencesOrThrow(shardIndex))
+                : result;
     }
 
     static Map<Integer, ByteString> copyToShards(TableDefinition table, ByteString encodedMutation) {

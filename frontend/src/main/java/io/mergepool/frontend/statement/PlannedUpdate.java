@@ -25,12 +25,14 @@ public sealed interface PlannedUpdate {
      * UPDATE or DELETE.
      *
      * @param readsOwnTable whether a subquery or the FROM clause reads {@code table}, and could see the statement's changes
+     * @param strictEvaluationCount how many of the first evaluations skip a row that was rewritten after their query
      * @param evaluator evaluates the statement, and passes its parts, at least one and with disjoint keys, to its argument.
      *     Each call uses the same current time
      */
     record Mutation(
             TableDefinition table,
             boolean readsOwnTable,
+            int strictEvaluationCount,
             SourceTables sources,
             Consumer<Consumer<MutationMessage>> evaluator)
             implements PlannedUpdate {}

@@ -15,6 +15,7 @@ import io.mergepool.query.value.SqlErrors;
 import java.security.SecureRandom;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -26,8 +27,11 @@ record RecordEvaluator(
         Session session, StatementStore store, @Nullable RequestId requestId, StatementDecision decision) {
     private static final SecureRandom TABLE_IDS = new SecureRandom();
 
-    /** @param prefersAtomic see {@link MutationStager#finishMutation} */
-    StatementRecord.Builder evaluateUpdate(PlannedUpdate update, boolean prefersAtomic) {
+    /**
+     * @param prefersAtomic see {@link MutationStager#finishMutation}
+     * @param conflictCount how many earlier evaluations have skipped rows
+     */
+    StatementRecord.Builder evaluateUpdate(PlannedUpdate update, boolean prefersAtomic, int conflictCount) {
         return switch (update) {
             case PlannedUpdate.Insert insert ->
                 stageChanges(insert.table(), (record, parts) -> evaluateInsert(insert, record, parts));
@@ -36,7 +40,8 @@ record RecordEvaluator(
                 List<StatementRecord.SourceVersion> versions = mutation.readsOwnTable()
                         ? List.of()
                         : mutation.sources().listVersions();
-                StatementRecord.Builder record = evaluateMutation(mutation, prefersAtomic, UnaryOperator.identity());
+                StatementRecord.Builder record =
+                        evaluateMutation(mutation, prefersAtomic, conflictCount, UnaryOperator.identity());
                 record.getChangesBuilder().addAllSourceVersions(versions);
                 yield record;
             }
@@ -134,11 +139,12 @@ record RecordEvaluator(
      */
     StatementRecord.Builder evaluateSkippedRows(
             PlannedUpdate.Mutation mutation,
+            int conflictCount,
             long earlierRowCount,
             Set<ByteString> keys,
             List<StatementRecord.SourceVersion> sourceVersions) {
         StatementRecord.Builder record =
-                evaluateMutation(mutation, false, part -> MutationCodec.restrictToKeys(part, keys));
+                evaluateMutation(mutation, false, conflictCount, part -> MutationCodec.restrictToKeys(part, keys));
         try {
             mutation.sources().checkVersions(session, sourceVersions);
         } catch (RuntimeException error) {
@@ -151,10 +157,19 @@ record RecordEvaluator(
 
     /** @param restriction returns what is to be applied of a part */
     private StatementRecord.Builder evaluateMutation(
-            PlannedUpdate.Mutation mutation, boolean prefersAtomic, UnaryOperator<MutationMessage> restriction) {
+            PlannedUpdate.Mutation mutation,
+            boolean prefersAtomic,
+            int conflictCount,
+            UnaryOperator<MutationMessage> restriction) {
+        Map<Integer, Long> snapshotSequences = conflictCount < mutation.strictEvaluationCount()
+                ? session.warehouse().readLastSequences(mutation.table()).join()
+                : Map.of();
         return stageChanges(mutation.table(), (record, parts) -> {
             MutationStager stager = new MutationStager(session, mutation.table(), parts);
-            mutation.evaluator().accept(part -> stager.addPart(restriction.apply(part)));
+            mutation.evaluator()
+                    .accept(part -> stager.addPart(restriction.apply(part).toBuilder()
+                            .putAllSnapshotSequences(snapshotSequences)
+                            .build()));
             record.setChanges(stager.finishMutation(
                     requestId == null ? null : Fingerprints.identifyPart(requestId, decision.computeOffset(record)),
                     prefersAtomic));

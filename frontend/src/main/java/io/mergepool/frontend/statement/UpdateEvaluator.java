@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the queries that an INSERT, UPDATE or DELETE contains, when its {@link PlannedUpdate} asks for their result. */
 public record UpdateEvaluator(Session session, String sql) {
+    private static final int MAX_STRICT_UPDATE_COUNT = 10;
+
     public PlannedUpdate toPlannedUpdate(StatementPlan plan) {
         return switch (plan) {
             case StatementPlan.Insert insert ->
@@ -31,6 +33,7 @@ public record UpdateEvaluator(Session session, String sql) {
                 new PlannedUpdate.Mutation(
                         mutation.table(),
                         false,
+                        0,
                         SourceTables.NONE,
                         parts -> parts.accept(
                                 ChangeEncoder.encodeChanges(mutation.table().schema(), mutation.changes())));
@@ -38,12 +41,14 @@ public record UpdateEvaluator(Session session, String sql) {
                 new PlannedUpdate.Mutation(
                         mutation.table(),
                         mutation.readsOwnTable(),
+                        countStrictEvaluations(mutation.fallback()),
                         SourceTables.fromPlan(mutation.rowPlan(), mutation.table()),
                         parts -> evaluateSubqueries(mutation, parts));
             case StatementPlan.KeyedMutation mutation ->
                 new PlannedUpdate.Mutation(
                         mutation.table(),
                         mutation.readsOwnTable(),
+                        countStrictEvaluations(mutation),
                         SourceTables.fromPlan(mutation.rowPlan(), mutation.table()),
                         parts -> evaluateKeys(mutation, parts));
             case StatementPlan.Definition(StatementSyntax.CreateTable creation) ->
@@ -63,6 +68,17 @@ public record UpdateEvaluator(Session session, String sql) {
                 new PlannedUpdate.SetRetention(retention.table(), retention.dayCount());
             default -> throw createInvalidArgument("The statement returns rows; run it as a query, not as an update");
         };
+    }
+
+    /**
+     * A DELETE never removes a rewritten row. An UPDATE changes the row's current version if constant writes would starve it, or
+     * if it cannot be evaluated again because it would read the changes that it has made on other shards.
+     */
+    private static int countStrictEvaluations(StatementPlan.KeyedMutation mutation) {
+        if (mutation.change().assignments().isEmpty()) {
+            return Integer.MAX_VALUE;
+        }
+        return mutation.readsOwnTable() && mutation.table().shardCount() > 1 ? 0 : MAX_STRICT_UPDATE_COUNT;
     }
 
     private void evaluateSubqueries(StatementPlan.SubqueryMutation mutation, Consumer<MutationMessage> parts) {

@@ -114,7 +114,8 @@ public final class UpdateExecution {
                 proposal = evaluator.evaluateUpdate(
                         update,
                         conflictCount < MAX_ATOMIC_EVALUATION_COUNT
-                                || (update instanceof PlannedUpdate.Mutation mutation && mutation.readsOwnTable()));
+                                || (update instanceof PlannedUpdate.Mutation mutation && mutation.readsOwnTable()),
+                        conflictCount);
             } catch (RuntimeException cause) {
                 MergepoolException error = GrpcErrors.toMergepoolException(cause);
                 if (error.getCode() == ErrorCode.NOT_FOUND && planCount < MAX_PLAN_COUNT) {
@@ -287,6 +288,7 @@ public final class UpdateExecution {
                 try {
                     return evaluator.evaluateSkippedRows(
                             mutation,
+                            conflictCount,
                             rowCount,
                             skippedRows.getKeys(),
                             record.getChanges().getSourceVersionsList());

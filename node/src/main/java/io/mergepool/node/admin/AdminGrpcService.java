@@ -25,6 +25,7 @@ import io.mergepool.protocol.NodeReference;
 import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.QueryList;
 import io.mergepool.protocol.QuerySelection;
+import io.mergepool.protocol.SenderLease;
 import io.mergepool.protocol.SyntheticJobs;
 import io.mergepool.protocol.TableReference;
 import io.mergepool.protocol.TenantDeletion;
@@ -194,6 +195,7 @@ public final class AdminGrpcService extends AdminServiceGrpc.AdminServiceImplBas
         JobControl control = JobControl.newBuilder()
                 .setJobId(job.getJobId())
                 .setIsRetry(isRetry)
+                .setSenderLease(identifySender())
                 .build();
         List<CompletableFuture<Empty>> calls = peers.listConnections().stream()
                 .map(peer -> Futures.<Empty>startCall(
@@ -212,6 +214,11 @@ public final class AdminGrpcService extends AdminServiceGrpc.AdminServiceImplBas
         throw failure;
     }
 
+    /** These calls are rare, so their receiver reads the lease from the store. */
+    private SenderLease identifySender() {
+        return SenderLease.newBuilder().setNodeId(host.getNodeId()).build();
+    }
+
     @Override
     public void drainNode(NodeReference node, StreamObserver<Empty> observer) {
         Futures.respondLater(
@@ -222,7 +229,7 @@ public final class AdminGrpcService extends AdminServiceGrpc.AdminServiceImplBas
                             .filter(liveNode -> liveNode.nodeName().equals(node.getNodeName()))
                             .map(liveNode -> peers.getConnection(liveNode.nodeId(), liveNode.address()))
                             .map(peer -> Futures.<Empty>startCall(
-                                    response -> peer.createStub(DRAIN_TIMEOUT).drain(EMPTY, response)))
+                                    response -> peer.createStub(DRAIN_TIMEOUT).drain(identifySender(), response)))
                             .toList();
                     if (drains.isEmpty()) {
                         throw new MergepoolException(

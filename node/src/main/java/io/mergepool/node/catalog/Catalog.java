@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.EventLoop;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.node.membership.Placement;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.GroupCatalog;
@@ -28,6 +29,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +38,13 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("UndefinedEquals") // CompletableFuture compares by identity.
 public final class Catalog implements AutoCloseable {
     private static final int RETAINED_UPDATE_COUNT = 128;
+    private static final Supplier<CompletableFuture<Boolean>> NO_PRECONDITION =
+            () -> CompletableFuture.completedFuture(true);
 
     private record Update(
-            BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change, CompletableFuture<CatalogSnapshot> result) {}
+            Supplier<CompletableFuture<Boolean>> precondition,
+            BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change,
+            CompletableFuture<CatalogSnapshot> result) {}
 
     /** @param etag null if the object is absent */
     private record StoredCatalog(
@@ -50,6 +56,7 @@ public final class Catalog implements AutoCloseable {
     private final RetryingStore store;
     private final List<Consumer<CatalogSnapshot>> changeListeners = new CopyOnWriteArrayList<>();
     private volatile BooleanSupplier isLeaseValid = () -> false;
+    private volatile Supplier<CompletableFuture<Void>> writerCheck = () -> CompletableFuture.completedFuture(null);
     private volatile CatalogSnapshot snapshot = CatalogSnapshot.EMPTY;
     private final Set<CompletableFuture<Boolean>> changeWaiters = ConcurrentHashMap.newKeySet();
 
@@ -116,6 +123,14 @@ public final class Catalog implements AutoCloseable {
         return Futures.awaitResult(refreshSnapshot(), "read the catalog");
     }
 
+    /**
+     * Makes each attempt of an update await {@code check} between reading the catalog and swapping it. The swap fails if the
+     * catalog has changed since before the check, so a writer that is fenced after it overwrites no later change.
+     */
+    public void setWriterCheck(Supplier<CompletableFuture<Void>> check) {
+        writerCheck = check;
+    }
+
     /** Call once the node's lease exists. From then on, a change of names waits for this node while the lease is valid. */
     public void enableLookups(BooleanSupplier leaseCheck) {
         var _ = readSnapshot();
@@ -170,7 +185,14 @@ public final class Catalog implements AutoCloseable {
     /** @param tenantName the tenant whose statement the update is, which then waits for the updates without one */
     CompletableFuture<CatalogSnapshot> updateCatalog(
             @Nullable String tenantName, BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change) {
-        Update update = new Update(change, new CompletableFuture<>());
+        return updateCatalog(tenantName, NO_PRECONDITION, change);
+    }
+
+    private CompletableFuture<CatalogSnapshot> updateCatalog(
+            @Nullable String tenantName,
+            Supplier<CompletableFuture<Boolean>> precondition,
+            BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change) {
+        Update update = new Update(precondition, change, new CompletableFuture<>());
         loop.execute(() -> {
             waitingUpdates.addUpdate(tenantName, update);
             startNextUpdate();
@@ -181,7 +203,18 @@ public final class Catalog implements AutoCloseable {
     /** Blocks for {@link #updateCatalog}, and cancels it at the timeout. */
     public CatalogSnapshot applyUpdate(
             @Nullable String tenantName, BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change) {
-        CompletableFuture<CatalogSnapshot> update = updateCatalog(tenantName, change);
+        return applyUpdate(tenantName, NO_PRECONDITION, change);
+    }
+
+    /**
+     * @param precondition tests state outside the catalog, after each attempt has read the version that it replaces. If false,
+     *     the update changes nothing
+     */
+    CatalogSnapshot applyUpdate(
+            @Nullable String tenantName,
+            Supplier<CompletableFuture<Boolean>> precondition,
+            BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change) {
+        CompletableFuture<CatalogSnapshot> update = updateCatalog(tenantName, precondition, change);
         try {
             return Futures.awaitResult(update, "update the catalog");
         } finally {
@@ -199,24 +232,37 @@ public final class Catalog implements AutoCloseable {
                 isUpdating = true;
                 var _ = refreshSnapshot()
                         .thenCompose(_ -> attemptUpdate(update))
-                        .whenComplete((updated, error) -> {
-                            isUpdating = false;
-                            if (error == null) {
-                                update.result.complete(updated);
-                            } else {
-                                update.result.completeExceptionally(error);
-                            }
-                            startNextUpdate();
-                        });
+                        .whenCompleteAsync(
+                                (updated, error) -> {
+                                    isUpdating = false;
+                                    if (error == null) {
+                                        update.result.complete(updated);
+                                    } else {
+                                        update.result.completeExceptionally(error);
+                                    }
+                                    startNextUpdate();
+                                },
+                                loop);
             }
         }
     }
 
     private CompletableFuture<CatalogSnapshot> attemptUpdate(Update update) {
+        CatalogSnapshot base = snapshot;
+        return update.precondition
+                .get()
+                .thenCompose(isNeeded -> SafetyRule.CATALOG_SWAP_FOLLOWS_LEASE_CHECK.isEnforced()
+                        ? writerCheck.get().thenApply(_ -> isNeeded)
+                        : CompletableFuture.completedFuture(isNeeded))
+                .thenComposeAsync(
+                        isNeeded -> isNeeded ? swapCatalog(update, base) : CompletableFuture.completedFuture(base),
+                        loop);
+    }
+
+    private CompletableFuture<CatalogSnapshot> swapCatalog(Update update, CatalogSnapshot base) {
         if (update.result.isCancelled()) {
             return update.result;
         }
-        CatalogSnapshot base = snapshot;
         GroupCatalog.Builder builder = base.getMessage().toBuilder();
         update.change.accept(base, builder);
         Placement.assignOwnerlessShards(builder);

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -93,7 +94,7 @@ public final class Tables {
             int retentionDays) {
         String tenantName = request.getTenantName();
         CatalogSnapshot snapshot = catalog.readSnapshot();
-        if (snapshot.findTable(tableId).isPresent() || isDropped(tableId)) {
+        if (snapshot.findTable(tableId).isPresent() || Futures.awaitResult(readIsDropped(tableId), "read a manifest")) {
             return;
         }
         int shardCount = requestedCount.orElse(
@@ -117,7 +118,8 @@ public final class Tables {
                 .setRetentionDays(retentionDays)
                 .addAllNodeNames(Collections.nCopies(shardCount, ""))
                 .build();
-        boolean isAdded = manifestWindows.runCall(tenantName, shardCount, () -> {
+        Context callContext = Context.current();
+        var _ = manifestWindows.runCall(tenantName, shardCount, () -> {
             if (!isMissing.test(catalog.getSnapshot())) {
                 return false;
             }
@@ -125,23 +127,30 @@ public final class Tables {
                     CatalogSnapshot.listShardIds(tableId, shardCount),
                     shard -> host.createShard(shard, tenantName, tableName, schema),
                     "create the shards of table " + tableName);
-            peers.publishUpdate(tenantName, (current, builder) -> {
-                if (isMissing.test(current)) {
-                    builder.addTables(entry);
-                }
-            });
+            // A table leaves the catalog only after its manifests are marked dropped.
+            peers.publishSnapshot(catalog.applyUpdate(
+                    tenantName,
+                    () -> readIsDropped(tableId)
+                            .thenApply(isDropped ->
+                                    !isDropped || SafetyRule.TABLE_CREATION_CHECKS_DROP_AT_SWAP.isRemoved()),
+                    (current, builder) -> {
+                        if (isMissing.test(current)) {
+                            // Without a request id, the client's next attempt has another tableId.
+                            if (request.definitionId() == 0 && callContext.isCancelled()) {
+                                throw new MergepoolException(
+                                        ErrorCode.UNAVAILABLE,
+                                        "The client cancelled the creation of table " + tableName);
+                            }
+                            builder.addTables(entry);
+                        }
+                    }));
             return true;
         });
-        if (isAdded && isDropped(tableId)) {
-            // Another attempt created the table meanwhile, and it was dropped before this attempt added it again.
-            dropTable(tenantName, tableId, (_, _) -> {});
-        }
     }
 
-    private boolean isDropped(long tableId) {
-        return Futures.awaitResult(host.readManifest(CatalogSnapshot.createShardId(tableId, 0)), "read a manifest")
-                .filter(Manifest::getIsDropped)
-                .isPresent();
+    private CompletableFuture<Boolean> readIsDropped(long tableId) {
+        return host.readManifest(CatalogSnapshot.createShardId(tableId, 0))
+                .thenApply(manifest -> manifest.filter(Manifest::getIsDropped).isPresent());
     }
 
     /** Returns false if another attempt has created the table. */
@@ -383,19 +392,12 @@ public final class Tables {
 
     /** Returns once the owners have marked every manifest dropped; see {@link ShardReconciler}. */
     public void dropTable(DefinitionRequest request, long tableId, String tableName) {
-        dropTable(request.getTenantName(), tableId, (current, entry) -> {
-            request.caller().checkToken(current);
-            checkName(entry, tableName);
-            request.checkNotFenced(current);
-        });
-    }
-
-    private void dropTable(
-            String tenantName, long tableId, BiConsumer<CatalogSnapshot, CatalogTable.Builder> precondition) {
         peers.publishUpdate(
-                        tenantName,
+                        request.getTenantName(),
                         (current, builder) -> findEntry(builder, tableId).ifPresent(entry -> {
-                            precondition.accept(current, entry);
+                            request.caller().checkToken(current);
+                            checkName(entry, tableName);
+                            request.checkNotFenced(current);
                             entry.setIsDropping(true);
                         }))
                 .findTable(tableId)

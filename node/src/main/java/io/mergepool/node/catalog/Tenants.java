@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.Names;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.common.Secrets;
 import io.mergepool.node.routing.Peers;
 import io.mergepool.protocol.CatalogTenant;
@@ -69,6 +70,9 @@ public final class Tenants {
                                 ? describeDeletion(tenantName)
                                 : "Tenant " + tenantName + " already exists");
             });
+            if (update.hasCatalogVersion() && SafetyRule.TENANT_CREATION_CHECKS_REMOVALS.isEnforced()) {
+                TenantRemovals.checkNotRemovedSince(current.getMessage(), tenantName, update.getCatalogVersion());
+            }
             builder.addTenants(CatalogTenant.newBuilder()
                     .setPolicy(policy)
                     .setFirstPolicyVersion(policy.getVersion())
@@ -154,8 +158,10 @@ public final class Tenants {
     public void finishDeletion(String tenantName, long tenantId) {
         peers.publishUpdate((_, builder) -> findTenant(builder, tenantName)
                 .filter(tenant -> tenant.getTenantId() == tenantId)
-                .ifPresent(
-                        tenant -> builder.removeTenants(builder.getTenantsList().indexOf(tenant.build()))));
+                .ifPresent(tenant -> {
+                    builder.removeTenants(builder.getTenantsList().indexOf(tenant.build()));
+                    TenantRemovals.addRemoval(builder, tenantName);
+                }));
     }
 
     public TenantList listTenants() {

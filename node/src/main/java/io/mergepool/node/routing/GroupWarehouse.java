@@ -20,6 +20,7 @@ import io.mergepool.node.catalog.Tables;
 import io.mergepool.node.catalog.TenantCredential;
 import io.mergepool.node.catalog.Tenants;
 import io.mergepool.node.rpc.ShardErrors;
+import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardOperation;
@@ -327,6 +328,19 @@ public final class GroupWarehouse implements Warehouse {
                                 ShardOperation.newBuilder().setOutcomeRequestId(requestId), List.copyOf(shardIndexes)),
                         null)
                 .thenApply(results -> Maps.transformValues(results, ShardErrors::getOutcome));
+    }
+
+    @Override
+    public CompletableFuture<Map<Integer, Long>> readLastSequences(TableDefinition table) {
+        List<Integer> shardIndexes =
+                IntStream.range(0, table.shardCount()).boxed().toList();
+        return router.executeOperations(
+                        table,
+                        copyOperation(
+                                ShardOperation.newBuilder().setSequenceRequest(Empty.getDefaultInstance()),
+                                shardIndexes),
+                        null)
+                .thenApply(results -> Maps.transformValues(results, ShardResult::getLastSequence));
     }
 
     @Override

@@ -22,6 +22,7 @@ import io.mergepool.protocol.ShardResults;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.shard.ShardHost;
 import io.mergepool.shard.ledger.RequestOutcome;
+import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.scan.RowMutation;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,6 +107,14 @@ public final class LocalShardOwner implements ShardOwner {
                         .thenApply(batchNumber -> ShardResult.newBuilder()
                                 .setLastBatchNumber(batchNumber)
                                 .build());
+            case SEQUENCE_REQUEST ->
+                host.awaitAcknowledgedWrites(List.of(shard)).thenApply(_ -> {
+                    try (ShardSnapshot snapshot = host.acquireSnapshot(shard)) {
+                        return ShardResult.newBuilder()
+                                .setLastSequence(snapshot.getLastSequence())
+                                .build();
+                    }
+                });
             case EXTENDED_SCHEMA ->
                 host.extendSchema(shard, TableSchema.fromMessage(operation.getExtendedSchema()))
                         .thenApply(_ -> ShardResult.getDefaultInstance());

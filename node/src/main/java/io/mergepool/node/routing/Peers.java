@@ -79,7 +79,12 @@ public final class Peers implements AutoCloseable {
     /** @param tenantName the tenant whose statement the update is, or null */
     public CatalogSnapshot publishUpdate(
             @Nullable String tenantName, BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change) {
-        return Futures.awaitResult(notifyMembers(catalog.applyUpdate(tenantName, change)), "publish the catalog");
+        return publishSnapshot(catalog.applyUpdate(tenantName, change));
+    }
+
+    /** Waits briefly until the other nodes have read {@code updated}, and returns it. */
+    public CatalogSnapshot publishSnapshot(CatalogSnapshot updated) {
+        return Futures.awaitResult(notifyMembers(updated), "publish the catalog");
     }
 
     /** Like {@link #publishUpdate}, but does not block. */

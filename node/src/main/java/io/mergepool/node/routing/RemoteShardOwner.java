@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 
 /** The connections to another member. Closing it fails the calls in flight with UNAVAILABLE. Thread-safe. */
 public final class RemoteShardOwner implements ShardOwner {
@@ -35,6 +36,7 @@ public final class RemoteShardOwner implements ShardOwner {
     private final NettyChannelBuilder builder;
     private final NetworkThreads networkThreads;
     private final ManagedChannel channel;
+    private final ShardOwner operationSender;
 
     /**
      * A network thread that receives batches appends them over a connection that it runs itself. So neither the request
@@ -44,11 +46,15 @@ public final class RemoteShardOwner implements ShardOwner {
 
     private final Map<StreamId, OperationStream> streams = new ConcurrentHashMap<>();
 
-    public RemoteShardOwner(NettyChannelBuilder builder, NetworkThreads networkThreads) {
+    /** @param decorator wraps the sending of shard operations */
+    public RemoteShardOwner(
+            NettyChannelBuilder builder, NetworkThreads networkThreads, UnaryOperator<ShardOwner> decorator) {
         // A fetch returns a few MiB of other entries beside one of the largest size.
         this.builder = builder.maxInboundMessageSize(2 * GrpcServers.MAX_MESSAGE_BYTES);
         this.networkThreads = networkThreads;
         this.channel = createChannel(networkThreads.selectThread());
+        this.operationSender = decorator.apply(
+                operations -> getStream(new StreamId(channel, Optional.empty())).sendOperations(operations));
     }
 
     private ManagedChannel createChannel(EventLoop thread) {
@@ -61,7 +67,7 @@ public final class RemoteShardOwner implements ShardOwner {
 
     @Override
     public CompletableFuture<ShardResults> executeOperations(ShardOperations operations) {
-        return getStream(new StreamId(channel, Optional.empty())).sendOperations(operations);
+        return operationSender.executeOperations(operations);
     }
 
     public CompletableFuture<LogResponse> callLeader(LogRequest request) {

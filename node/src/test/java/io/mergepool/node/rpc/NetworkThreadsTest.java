@@ -15,11 +15,13 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.node.routing.RemoteShardOwner;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.PeerServiceGrpc;
+import io.mergepool.protocol.SenderLease;
 import io.mergepool.protocol.ShardOperations;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -33,7 +35,7 @@ class NetworkThreadsTest {
         Server server = threads.createServerBuilder(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                 .addService(new PeerServiceGrpc.PeerServiceImplBase() {
                     @Override
-                    public void drain(Empty request, StreamObserver<Empty> observer) {
+                    public void drain(SenderLease request, StreamObserver<Empty> observer) {
                         callArrival.complete(observer);
                     }
                 })
@@ -44,7 +46,7 @@ class NetworkThreadsTest {
                 .build();
         try {
             CompletableFuture<Status> status = CompletableFuture.supplyAsync(
-                            () -> PeerServiceGrpc.newBlockingStub(channel).drain(Empty.getDefaultInstance()))
+                            () -> PeerServiceGrpc.newBlockingStub(channel).drain(SenderLease.getDefaultInstance()))
                     .handle((_, error) -> error == null ? Status.OK : Status.fromThrowable(error));
             StreamObserver<Empty> observer = callArrival.get();
 
@@ -61,7 +63,8 @@ class NetworkThreadsTest {
     @Test
     void failsAWriteAsUnavailableAfterTheThreadsHaveEnded() {
         NetworkThreads threads = new NetworkThreads();
-        RemoteShardOwner owner = new RemoteShardOwner(NettyChannelBuilder.forAddress("127.0.0.1", 1), threads);
+        RemoteShardOwner owner =
+                new RemoteShardOwner(NettyChannelBuilder.forAddress("127.0.0.1", 1), threads, UnaryOperator.identity());
         threads.closeSockets(Duration.ofSeconds(30));
 
         assertThatThrownBy(owner.executeOperations(ShardOperations.getDefaultInstance())::join)

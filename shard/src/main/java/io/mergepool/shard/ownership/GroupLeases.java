@@ -22,8 +22,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -52,7 +52,7 @@ public final class GroupLeases {
     /** Least recently read first. */
     private final SequencedMap<String, Observation> unrevokedLeases = new LinkedHashMap<>();
 
-    private final Map<String, LeaseRecord> revokedLeases = new TreeMap<>();
+    private final Map<String, LeaseRecord> revokedLeases = new ConcurrentSkipListMap<>();
     private volatile List<NodeMember> liveNodes = List.of();
     private long pollCount;
 
@@ -69,6 +69,11 @@ public final class GroupLeases {
 
     public Collection<LeaseRecord> getRevokedLeases() {
         return revokedLeases.values();
+    }
+
+    /** Returns whether a read has found the lease of {@code nodeId} revoked. Thread-safe. */
+    boolean isRevoked(String nodeId) {
+        return revokedLeases.containsKey(nodeId);
     }
 
     public void pollPeriodically() {

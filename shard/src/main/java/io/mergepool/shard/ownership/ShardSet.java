@@ -53,6 +53,8 @@ public final class ShardSet {
 
     public final NodeLease lease;
     public final GroupLeases membership;
+    public final SenderFence senderFence;
+    public final LeaseStamper leaseStamper;
     public final GroupLog log;
     public final Backlog backlog;
     final FlushPolicy flushPolicy;
@@ -84,7 +86,9 @@ public final class ShardSet {
         this.context = context;
         lease = new NodeLease(context);
         membership = new GroupLeases(context, lease.getLease());
-        log = new GroupLog(context);
+        senderFence = new SenderFence(context, membership);
+        leaseStamper = new LeaseStamper(context, lease.getLease());
+        log = new GroupLog(context, senderFence, leaseStamper);
         backlog = new Backlog(
                 context.environment.random(),
                 context.configuration.backlogBound(),

@@ -13,6 +13,8 @@ import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
+import io.mergepool.shard.ownership.LeaseStamper;
+import io.mergepool.shard.ownership.SenderFence;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -61,9 +63,9 @@ public final class GroupLog {
     private final Map<Integer, StreamFollower> followersByStream = new ConcurrentSkipListMap<>();
     private volatile boolean isIsolated;
 
-    public GroupLog(HostContext context) {
+    public GroupLog(HostContext context, SenderFence senderFence, LeaseStamper leaseStamper) {
         this.context = context;
-        this.leaders = new StreamLeaders(context);
+        this.leaders = new StreamLeaders(context, senderFence, leaseStamper);
         var _ = context.termination.thenRun(
                 () -> followersByStream.values().forEach(follower -> follower.connection.failCalls()));
     }

@@ -9,6 +9,7 @@ import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,6 +38,9 @@ final class LeaderConnection {
     private static final double TIMEOUT_PER_SILENCE = 3;
     private static final double TIMEOUT_DECAY_PER_TICK = 0.996;
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
+
+    /** A deadline takes effect earlier by up to a fifth of the age of the leader's clock reading. */
+    private static final Duration MAX_CLOCK_AGE = Duration.ofMillis(150);
 
     private final HostContext context;
     private final StreamLeaders localLeaders;
@@ -68,11 +72,27 @@ final class LeaderConnection {
 
     /** Thread-safe. Fails with UNAVAILABLE, and an unknown outcome, as soon as this node learns of another leader. */
     CompletableFuture<LogResponse> callLeader(LogRequest.Builder operation) {
-        LogRequest request = operation.setStreamIndex(streamIndex).build();
+        return sendCall(operation, OptionalLong.empty());
+    }
+
+    /** Like {@link #callLeader(LogRequest.Builder)}, but the leader refuses an append that arrives after {@code deadlineNanos}. */
+    CompletableFuture<LogResponse> callLeader(LogRequest.Builder operation, OptionalLong deadlineNanos) {
+        return deadlineNanos.isEmpty()
+                        || localLeaders.leaseStamper.hasRecentClock(
+                                target.record().getLeaderId(), MAX_CLOCK_AGE)
+                ? sendCall(operation, deadlineNanos)
+                : callLeader(LogRequest.newBuilder()).thenCompose(_ -> sendCall(operation, deadlineNanos));
+    }
+
+    private CompletableFuture<LogResponse> sendCall(LogRequest.Builder operation, OptionalLong deadlineNanos) {
         Target current = target;
         Call call = new Call(lastCallNumber.incrementAndGet(), context.loop.getNanoTime(), new CompletableFuture<>());
         current.calls().add(call);
         String leaderId = current.record().getLeaderId();
+        if (StreamLeaders.isAppend(operation)) {
+            operation.setSenderLease(localLeaders.leaseStamper.createStamp(leaderId, deadlineNanos));
+        }
+        LogRequest request = operation.setStreamIndex(streamIndex).build();
         CompletableFuture<LogResponse> response;
         if (leaderId.isEmpty() || !current.record().equals(target.record()) || context.termination.isDone()) {
             response = CompletableFuture.failedFuture(createLeaderChangeError());
@@ -87,6 +107,7 @@ final class LeaderConnection {
             current.calls().remove(call);
             if (error == null) {
                 hasResponse = true;
+                localLeaders.leaseStamper.recordClock(leaderId, value.getClock());
                 call.result().complete(value);
             } else {
                 hasFailure = true;

@@ -6,6 +6,7 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.StreamRecord;
 import io.mergepool.shard.HostContext;
+import io.mergepool.shard.ownership.SenderFence;
 import io.mergepool.store.RetryingStore;
 import io.mergepool.store.TransferClass;
 import java.nio.ByteBuffer;
@@ -25,6 +26,7 @@ final class LeaderTerm {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeaderTerm.class);
 
     final HostContext host;
+    final SenderFence senderFence;
     final LogConfiguration configuration;
     final EventLoop loop;
     final RetryingStore store;
@@ -38,8 +40,10 @@ final class LeaderTerm {
     private CompletableFuture<Void> lastEdit = CompletableFuture.completedFuture(null);
 
     /** @param previous the record that this term is about to replace */
-    LeaderTerm(HostContext host, int streamIndex, StoredStream previous, RandomGenerator random) {
+    LeaderTerm(
+            HostContext host, SenderFence senderFence, int streamIndex, StoredStream previous, RandomGenerator random) {
         this.host = host;
+        this.senderFence = senderFence;
         this.configuration = host.configuration.log();
         this.loop = host.environment.leaderLoop();
         this.store = new RetryingStore(host.environment.store(), loop, random);

@@ -2,9 +2,12 @@ package io.mergepool.shard.wal;
 
 import io.mergepool.common.EventLoop;
 import io.mergepool.protocol.LogRequest;
+import io.mergepool.protocol.LogRequestOrBuilder;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.StreamRecord;
 import io.mergepool.shard.HostContext;
+import io.mergepool.shard.ownership.LeaseStamper;
+import io.mergepool.shard.ownership.SenderFence;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,14 +20,19 @@ import java.util.random.RandomGenerator;
 
 /** The streams that this node leads. Thread-safe: it moves each call to the leader loop. */
 final class StreamLeaders {
+    final LeaseStamper leaseStamper;
+
     private final HostContext host;
+    private final SenderFence senderFence;
     private final EventLoop loop;
     private final RandomGenerator random;
     private final Map<Integer, StreamLeader> leadersByStream = new ConcurrentSkipListMap<>();
     private boolean isStopping;
     private boolean isIsolated;
 
-    StreamLeaders(HostContext host) {
+    StreamLeaders(HostContext host, SenderFence senderFence, LeaseStamper leaseStamper) {
+        this.senderFence = senderFence;
+        this.leaseStamper = leaseStamper;
         this.host = host;
         this.loop = host.environment.leaderLoop();
         this.random = new SplittableRandom(host.environment.random().nextLong());
@@ -37,17 +45,41 @@ final class StreamLeaders {
                 loop);
     }
 
+    /** Returns whether {@code request} asks to log entries, and so needs a {@code sender_lease}. */
+    static boolean isAppend(LogRequestOrBuilder request) {
+        return request.hasDirectAppend() || request.hasOwnerAppend();
+    }
+
     CompletableFuture<LogResponse> handleRequest(LogRequest request) {
         // An owner's appends must stay in order, and the response to a periodic fetch takes long to encode.
         boolean isShort = request.hasDirectAppend() || request.getFetch().getIsForRead();
-        return callOnLoop(isShort ? loop::executeUnordered : loop, result -> {
-            StreamLeader leader = leadersByStream.get(request.getStreamIndex());
-            if (leader == null) {
-                result.completeExceptionally(LeaderTerm.createNotLeaderError(host, request.getStreamIndex()));
-            } else {
-                leader.handleRequest(request, result);
-            }
-        });
+        CompletableFuture<LogResponse> response =
+                callOnLoop(isShort ? loop::executeUnordered : loop, result -> admitRequest(request, result));
+        return response.thenApply(
+                value -> value.toBuilder().setClock(senderFence.readClocks()).build());
+    }
+
+    private void admitRequest(LogRequest request, CompletableFuture<LogResponse> result) {
+        CompletableFuture<Void> admission = isAppend(request) && leadersByStream.containsKey(request.getStreamIndex())
+                ? senderFence.admitSender(request.getSenderLease())
+                : CompletableFuture.completedFuture(null);
+        if (admission.isDone()) {
+            dispatchRequest(request, admission, result);
+        } else {
+            var _ = admission.whenComplete((_, _) -> loop.execute(() -> dispatchRequest(request, admission, result)));
+        }
+    }
+
+    private void dispatchRequest(
+            LogRequest request, CompletableFuture<Void> admission, CompletableFuture<LogResponse> result) {
+        StreamLeader leader = leadersByStream.get(request.getStreamIndex());
+        if (admission.isCompletedExceptionally()) {
+            result.completeExceptionally(admission.exceptionNow());
+        } else if (leader == null) {
+            result.completeExceptionally(LeaderTerm.createNotLeaderError(host, request.getStreamIndex()));
+        } else {
+            leader.handleRequest(request, result);
+        }
     }
 
     /** Tries to replace the leader of {@code observed}, and returns the record as it is afterwards. */
@@ -58,7 +90,7 @@ final class StreamLeaders {
                 return;
             }
             Optional.ofNullable(leadersByStream.get(streamIndex)).ifPresent(StreamLeader::endTerm);
-            LeaderTerm term = new LeaderTerm(host, streamIndex, observed, random);
+            LeaderTerm term = new LeaderTerm(host, senderFence, streamIndex, observed, random);
             StreamLeader leader = new StreamLeader(term);
             leadersByStream.put(streamIndex, leader);
             var _ = term.termination.thenRun(() -> leadersByStream.remove(streamIndex, leader));

@@ -21,6 +21,7 @@ import io.mergepool.protocol.ScanRequest;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.scan.RowMutation;
 import io.mergepool.storage.scan.Scans;
+import io.mergepool.storage.visibility.RewrittenRows;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -79,6 +80,9 @@ public final class MutationEvaluator {
     private final List<ByteString> skippedKeys = new ArrayList<>();
     private long skippedKeyBytes;
     private long skippedRowCount;
+
+    /** Null if the scanned snapshot has no write after {@link RowMutation#getSnapshotSequence}. */
+    private @Nullable RewrittenRows rewrittenRows;
 
     public MutationEvaluator(TableSchema schema, RowMutation mutation, MemoryManager memoryManager, String tenantName) {
         this.memoryManager = memoryManager;
@@ -202,6 +206,9 @@ public final class MutationEvaluator {
     private boolean scanChanges(
             ShardSnapshot snapshot, ScanRequest request, SkipHandler skipHandler, Predicate<RowBatch> consumer) {
 
+        long snapshotSequence = mutation.getSnapshotSequence();
+        rewrittenRows =
+                snapshot.getLastSequence() > snapshotSequence ? new RewrittenRows(snapshot, snapshotSequence) : null;
         try (MemoryReservation cacheMemory = memoryManager.createReservation(tenantName, MemoryUse.STATEMENT);
                 BatchIterator candidates =
                         Scans.scan(List.of(snapshot), request, mutation.createFilter(), cacheMemory);
@@ -214,6 +221,8 @@ public final class MutationEvaluator {
                     return false;
                 }
             }
+        } finally {
+            rewrittenRows = null;
         }
         return true;
     }
@@ -253,6 +262,7 @@ public final class MutationEvaluator {
         RowBatch changes;
         try {
             changes = mutation.computeChanges(rows);
+            checkNotRewritten(changes);
             if (changes.rowCount() == 1 && exceedsSlice(changes)) {
                 checkRowSize(changes);
             }
@@ -267,6 +277,15 @@ public final class MutationEvaluator {
         return changes.rowCount() > 1 && exceedsSlice(changes)
                 ? evaluateHalves(rows, skipHandler, consumer)
                 : changes.rowCount() == 0 || consumer.test(changes);
+    }
+
+    private void checkNotRewritten(RowBatch changes) {
+        if (rewrittenRows != null
+                && listKeys(changes)
+                        .map(key -> ByteString.copyFrom(key).toByteArray())
+                        .anyMatch(rewrittenRows::containsKey)) {
+            throw new RowMutation.StaleRowException();
+        }
     }
 
     private boolean evaluateHalves(RowBatch rows, SkipHandler skipHandler, Predicate<RowBatch> consumer) {

@@ -24,6 +24,11 @@ public interface RowMutation {
     /** Lets a long evaluation fail with UNAVAILABLE once {@code cancellationCheck} returns true. */
     default void setCancellationCheck(BooleanSupplier cancellationCheck) {}
 
+    /** Returns the sequence above which a row is newer than the snapshot in which a query selected it, and so is stale. */
+    default long getSnapshotSequence() {
+        return Long.MAX_VALUE;
+    }
+
     /** Returns the scan for candidate rows: no limit, and every column in schema order. */
     ScanRequest getScanRequest();
 

@@ -1,0 +1,117 @@
+package io.mergepool.simulation;
+
+import static io.mergepool.simulation.ScriptedCluster.SHARD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergepool.common.SafetyRule;
+import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.protocol.DirectAppend;
+import io.mergepool.protocol.LeaseRecord;
+import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.ledger.LedgerStates;
+import io.mergepool.shard.wal.GroupLog;
+import io.mergepool.store.StoredMessages;
+import io.mergepool.testsupport.DetectsRemoval;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A node without shards sends rows to the leader. It cannot reach the store, so it neither renews nor loses its lease. */
+class SenderFenceTest {
+    private static final Duration LEASE_EXPIRY = Duration.ofSeconds(3);
+
+    private final ScriptedCluster script = new ScriptedCluster();
+    private final Simulator simulator = script.simulator;
+    private final SimulatedNode leader = script.owner;
+    private final SimulatedNode sender = script.startNode("sender");
+    private final String leaseKey = BucketLayout.getLeasePrefix(SimulatedCluster.GROUP_NAME) + sender.host.getNodeId();
+
+    @BeforeEach
+    void writeFirstRow() {
+        do {
+            sendRow(1);
+        } while (readIds().isEmpty());
+        script.cluster.network.blockLink("sender", SimulatedNetwork.STORE_NAME);
+    }
+
+    private void sendRow(long id) {
+        var _ = sender.host.appendDirectly(
+                0,
+                DirectAppend.newBuilder()
+                        .setTableId(SHARD.getTableId())
+                        .setProducer(LedgerStates.createRequest(ScriptedCluster.createRequestId("p", id)))
+                        .addPieces(GroupLog.createPiece(0, BatchCodec.encode(script.createUpserts(0, id))))
+                        .build());
+    }
+
+    private Set<Long> readIds() {
+        simulator.advanceTime(Duration.ofMillis(500));
+        simulator.waitForResult(leader.host.awaitAcknowledgedWrites(List.of(SHARD)));
+        return script.queryRows().keySet();
+    }
+
+    /** Acts as a third node, which tells nobody. */
+    private void revokeSender() {
+        byte[] body = script.cluster
+                .bucket
+                .getContents()
+                .get(leaseKey)
+                .join()
+                .orElseThrow()
+                .body();
+        LeaseRecord lease = StoredMessages.decodeMessage(leaseKey, body, LeaseRecord.parser());
+        script.putObject(
+                leaseKey,
+                StoredMessages.encodeMessage(lease.toBuilder()
+                        .setVersion(lease.getVersion() + 1)
+                        .setIsRevoked(true)
+                        .build()));
+    }
+
+    @DetectsRemoval({SafetyRule.RECEIVER_REFUSES_REVOKED_SENDER, SafetyRule.EXPIRED_STAMP_REQUIRES_LEASE_READ})
+    void refusesSenderBeforeSeeingItsRevocation() {
+        simulator.advanceTime(LEASE_EXPIRY);
+        revokeSender();
+
+        sendRow(2);
+
+        assertThat(readIds()).containsExactly(1L);
+    }
+
+    @DetectsRemoval(SafetyRule.EXPIRED_STAMP_REQUIRES_LEASE_READ)
+    void refusesCallThatWasSentUnderValidLease() {
+        leader.process.pause(true);
+        assertThat(sender.host.isLeaseValid()).isTrue();
+        sendRow(2);
+        simulator.advanceTime(LEASE_EXPIRY);
+        revokeSender();
+
+        leader.process.resume();
+
+        assertThat(readIds()).containsExactly(1L);
+    }
+
+    @Test
+    void admitsSenderWhoseLeaseIsOverdueButNotRevoked() {
+        simulator.advanceTime(LEASE_EXPIRY);
+        assertThat(sender.host.isLeaseValid()).isFalse();
+
+        sendRow(2);
+        sendRow(3);
+        sendRow(4);
+
+        assertThat(readIds()).containsExactly(1L, 2L, 3L, 4L);
+    }
+
+    @Test
+    void admitsValidSenderWithoutReadingItsLease() {
+        script.cluster.bucket.setFaultScript(
+                request -> request.key().equals(leaseKey) ? SimulatedBucket.Fault.FAIL : SimulatedBucket.Fault.NONE);
+
+        sendRow(2);
+
+        assertThat(readIds()).containsExactly(1L, 2L);
+    }
+}
