@@ -21,6 +21,7 @@ import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.ShardTable;
 import io.mergepool.storage.cache.CachedFile;
 import io.mergepool.storage.cache.FileCache;
+import io.mergepool.storage.scan.ColumnPageCache;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.Collection;
 import java.util.HashMap;
@@ -56,7 +57,8 @@ final class InMemoryQueryRunner implements QueryRunner, QueryCluster {
     /** @param readRows returns all rows of a table, or throws NOT_FOUND */
     InMemoryQueryRunner(Function<TableDefinition, RowBatch> readRows, MemoryManager memory) {
         this.readRows = readRows;
-        this.engine = new QueryEngine(this, memory, _ -> Runnable::run, 2, new SimpleMeterRegistry());
+        this.engine = new QueryEngine(
+                this, memory, new ColumnPageCache(memory), _ -> Runnable::run, 2, new SimpleMeterRegistry());
     }
 
     int countRunningQueries() {

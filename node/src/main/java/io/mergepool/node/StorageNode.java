@@ -61,6 +61,7 @@ import io.mergepool.shard.StorageShardHost;
 import io.mergepool.shard.wal.LogConfiguration;
 import io.mergepool.storage.cache.FileCache;
 import io.mergepool.storage.memtable.RowClusterer;
+import io.mergepool.storage.scan.ColumnPageCache;
 import io.mergepool.storage.scan.RowMutation;
 import io.mergepool.store.ObjectStore;
 import io.mergepool.store.RetryingStore;
@@ -150,6 +151,7 @@ final class StorageNode implements Incarnation {
                 PoolJobQueue.createEndpoints(schedulerChannels),
                 address,
                 () -> createdHost.join().getStatus());
+        ColumnPageCache pageCache = new ColumnPageCache(memory);
         host = new StorageShardHost(
                 ShardHostConfiguration.createDefault(
                                 settings.groupName(),
@@ -166,6 +168,7 @@ final class StorageNode implements Incarnation {
                         new SplittableRandom(new SecureRandom().nextLong()),
                         store,
                         fileCache,
+                        pageCache,
                         workerThreads,
                         backgroundThreads,
                         jobQueue,
@@ -220,6 +223,7 @@ final class StorageNode implements Incarnation {
                         cluster -> new QueryEngine(
                                 cluster,
                                 memory,
+                                pageCache,
                                 tenantThreads::getExecutor,
                                 Runtime.getRuntime().availableProcessors(),
                                 registry))

@@ -24,6 +24,7 @@ import io.mergepool.query.execution.QueryEngine;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.value.SqlValues;
 import io.mergepool.storage.ShardSnapshot;
+import io.mergepool.storage.scan.ColumnPageCache;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
@@ -209,7 +210,7 @@ final class EngineGroup implements AutoCloseable {
         Member(int index, long memoryBytes) {
             node = QueryNode.newBuilder().setNodeId(Integer.toString(index)).build();
             memory = new MemoryManager(memoryBytes, memoryBytes, threads);
-            engine = new QueryEngine(this, memory, _ -> threads, 3, registry);
+            engine = new QueryEngine(this, memory, new ColumnPageCache(memory), _ -> threads, 3, registry);
         }
 
         int countQueries() {

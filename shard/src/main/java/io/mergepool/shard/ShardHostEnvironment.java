@@ -5,6 +5,7 @@ import io.mergepool.common.JobQueue;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.shard.wal.LogTransport;
 import io.mergepool.storage.cache.FileCache;
+import io.mergepool.storage.scan.ColumnPageCache;
 import io.mergepool.store.ObjectStore;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executor;
@@ -26,6 +27,7 @@ public record ShardHostEnvironment(
         RandomGenerator random,
         ObjectStore store,
         FileCache fileCache,
+        ColumnPageCache pageCache,
         Executor workers,
         Executor background,
         JobQueue jobQueue,

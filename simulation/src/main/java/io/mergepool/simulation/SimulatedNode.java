@@ -18,6 +18,7 @@ import io.mergepool.shard.ownership.NodeMember;
 import io.mergepool.shard.ownership.PeerAdmission;
 import io.mergepool.simulation.InvariantViolation.Invariant;
 import io.mergepool.storage.ShardSnapshot;
+import io.mergepool.storage.scan.ColumnPageCache;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.HashSet;
@@ -75,6 +76,7 @@ final class SimulatedNode {
                         simulator.random,
                         cluster.bucket.createClient(process),
                         fileCache,
+                        new ColumnPageCache(memory),
                         task -> runWorkerTask(task, simulator.drawMillis(0, simulator.drawBoolean(0.05) ? 200 : 2)),
                         task -> process.schedule(backgroundDelay.get(), () -> runWithReadFaults(task)),
                         jobQueue,

@@ -11,10 +11,12 @@ import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.protocol.ScanRequest;
+import io.mergepool.protocol.SchemaMessage;
 import io.mergepool.simulation.InvariantViolation.Invariant;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.scan.RowMutation;
 import io.mergepool.storage.scan.Scans;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +25,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +70,16 @@ record TestTable(TableSchema schema) {
                 });
     }
 
+    /** Returns the table with its value as the version column. */
+    TestTable addVersioning(Duration tombstoneRetention) {
+        SchemaMessage.Builder message = schema.toMessage().toBuilder();
+        message.getColumnsBuilder(VALUE_INDEX).setIsNullable(false);
+        message.getVersioningBuilder()
+                .setColumnIndex(VALUE_INDEX)
+                .setTombstoneRetentionSeconds(tombstoneRetention.toSeconds());
+        return new TestTable(TableSchema.fromMessage(message.build()));
+    }
+
     int countAddedColumns() {
         return schema.columns().size() - FIRST_ADDED_INDEX;
     }
@@ -96,10 +109,16 @@ record TestTable(TableSchema schema) {
 
     /** @param changes an empty value deletes its id */
     RowBatch createBatch(List<Map.Entry<Long, Optional<Row>>> changes) {
+        return createBatch(changes, _ -> 0);
+    }
+
+    /** @param getTombstoneValue by index in {@code changes} */
+    RowBatch createBatch(List<Map.Entry<Long, Optional<Row>>> changes, IntToLongFunction getTombstoneValue) {
         RowBatchBuilder batch = new RowBatchBuilder(schema.getColumnTypes());
-        for (Map.Entry<Long, Optional<Row>> change : changes) {
+        for (int index = 0; index < changes.size(); index++) {
+            Map.Entry<Long, Optional<Row>> change = changes.get(index);
             long id = change.getKey();
-            Row row = change.getValue().orElse(new Row(0, 0));
+            Row row = change.getValue().orElse(new Row(getTombstoneValue.applyAsLong(index), 0));
             List<@Nullable Object> values =
                     new ArrayList<>(List.of(id / IDS_PER_DAY, id, Long.reverse(id) + "#", row.value(), row.counter()));
             while (values.size() < schema.columns().size()) {
@@ -175,10 +194,15 @@ record TestTable(TableSchema schema) {
 
             @Override
             public RowBatch computeChanges(RowBatch candidates) {
-                return createBatch(listChanges(candidates).stream()
+                List<Map.Entry<Long, Optional<Row>>> rows = listChanges(candidates).stream()
                         .filter(row -> idFilter.test(row.getKey()))
-                        .map(row -> Map.entry(row.getKey(), row.getValue().flatMap(change)))
-                        .toList());
+                        .toList();
+                return createBatch(
+                        rows.stream()
+                                .map(row ->
+                                        Map.entry(row.getKey(), row.getValue().flatMap(change)))
+                                .toList(),
+                        index -> rows.get(index).getValue().orElseThrow().value());
             }
         };
     }

@@ -3,14 +3,12 @@ package io.mergepool.simulation;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.key.PartitionRanges;
 import io.mergepool.format.vector.Values;
 import io.mergepool.protocol.JobStatus;
 import io.mergepool.protocol.RequestId;
-import io.mergepool.protocol.SchemaMessage;
 import io.mergepool.shard.write.BacklogBound;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,11 +40,7 @@ class VersionColumnTest {
     private long lastCounter;
 
     private static TestTable createTable() {
-        SchemaMessage.Builder schema =
-                TestTable.createTable(TestTable.Layout.PARTITIONED_BY_SECOND_KEY).schema().toMessage().toBuilder();
-        schema.getColumnsBuilder(3).setIsNullable(false);
-        schema.getVersioningBuilder().setColumnIndex(3).setTombstoneRetentionSeconds(RETENTION.toSeconds());
-        return new TestTable(TableSchema.fromMessage(schema.build()));
+        return TestTable.createTable(TestTable.Layout.PARTITIONED_BY_SECOND_KEY).addVersioning(RETENTION);
     }
 
     @ParameterizedTest

@@ -5,9 +5,6 @@ import com.google.common.collect.Lists;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
-import io.mergepool.format.batch.BatchCodec;
-import io.mergepool.format.batch.DeltaFile;
-import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.key.DroppedPartitions;
@@ -30,7 +27,6 @@ import io.mergepool.storage.scan.PageLoader;
 import io.mergepool.storage.visibility.ChangeLogEntry;
 import io.mergepool.storage.visibility.ChangeLogPosition;
 import io.mergepool.storage.visibility.HiddenRowLog;
-import io.mergepool.storage.visibility.PartitionVisibility;
 import io.mergepool.storage.visibility.RowReference;
 import io.mergepool.storage.visibility.Segment;
 import io.mergepool.storage.visibility.SequenceRanges;
@@ -49,7 +45,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
-import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -110,8 +105,11 @@ public final class ShardTable implements AutoCloseable {
                 files,
                 checkpoint,
                 cache,
-                (table, recovery) -> table.readDeltaFiles(
-                        files, (rows, firstSequence) -> table.replayRows(rows, firstSequence, recovery)));
+                (table, recovery) -> DeltaReader.readDeltaFiles(
+                        schema,
+                        files,
+                        cache,
+                        (rows, firstSequence) -> table.replayRows(rows, firstSequence, recovery)));
     }
 
     /**
@@ -198,24 +196,8 @@ public final class ShardTable implements AutoCloseable {
 
     /** Reads and publishes the delta files among {@code files}, whose rows must follow all others. Blocks. */
     public void publishDeltaFiles(List<FileMetadata> files) {
-        readDeltaFiles(files, (rows, firstSequence) -> publish(prepare(rows), firstSequence));
-    }
-
-    /** Passes on batches of rows, each with its first sequence. */
-    private void readDeltaFiles(List<FileMetadata> files, ObjLongConsumer<RowBatch> consumer) {
-        DroppedPartitions dropped = DroppedPartitions.fromFiles(schema, files);
-        cache.readFiles(SequenceRanges.sortDeltaFiles(files), data -> {
-            List<EncodedBatch> fileBlocks = DeltaFile.readBlocks(data, data.length);
-            long sequence = DeltaFile.getFirstSequence(data);
-            // A block is often one small write, and larger batches cost less per row.
-            for (List<EncodedBatch> blocks : BatchCodec.groupBySize(fileBlocks)) {
-                RowBatch rows = EncodedBatch.decodeAll(blocks);
-                consumer.accept(
-                        dropped == null ? rows : PartitionVisibility.markDroppedRows(schema, dropped, rows, sequence),
-                        sequence);
-                sequence += rows.rowCount();
-            }
-        });
+        DeltaReader.readDeltaFiles(
+                schema, files, cache, (rows, firstSequence) -> publish(prepare(rows), firstSequence));
     }
 
     private List<BaseFile> openBaseFiles(List<FileMetadata> files) {
@@ -462,6 +444,11 @@ public final class ShardTable implements AutoCloseable {
                     .ifPresent(fraction -> fractions.put(file.metadata.getName(), fraction));
         }
         return fractions;
+    }
+
+    /** Returns whether no read of a live base file needs the object store. */
+    public boolean areFilesLocal() {
+        return state.fileSet().files.stream().allMatch(file -> file.prefetcher.isLocal());
     }
 
     /** Returns the live base files that have no usable key index. */

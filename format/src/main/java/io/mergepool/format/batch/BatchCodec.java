@@ -92,12 +92,17 @@ public final class BatchCodec {
      * same column count, and they decode to at most 8 MiB unless there is only one.
      */
     public static List<List<EncodedBatch>> groupBySize(List<EncodedBatch> batches) {
+        return groupBySize(batches, MAX_GROUP_BYTES);
+    }
+
+    /** Like {@link #groupBySize(List)}, with {@code maxGroupBytes} as the limit. */
+    public static List<List<EncodedBatch>> groupBySize(List<EncodedBatch> batches, long maxGroupBytes) {
         List<List<EncodedBatch>> groups = new ArrayList<>();
         long groupBytes = 0;
         for (EncodedBatch batch : batches) {
             long decodedBytes = batch.estimateLogicalBytes();
             if (groups.isEmpty()
-                    || groupBytes + decodedBytes > MAX_GROUP_BYTES
+                    || groupBytes + decodedBytes > maxGroupBytes
                     || groups.getLast().getFirst().getColumnCount() != batch.getColumnCount()) {
                 groups.add(new ArrayList<>());
                 groupBytes = 0;

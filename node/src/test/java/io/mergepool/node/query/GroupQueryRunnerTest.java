@@ -17,6 +17,7 @@ import io.mergepool.query.execution.QueryCluster;
 import io.mergepool.query.execution.QueryEngine;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.plan.PlanNode;
+import io.mergepool.storage.scan.ColumnPageCache;
 import io.mergepool.store.InMemoryObjectStore;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
@@ -47,7 +48,12 @@ class GroupQueryRunnerTest {
         PlanNode plan = new PlanNode.Scan(new TableDefinition("acme", "t", 1, schema, 1), List.of(0), Expression.TRUE);
 
         try (QueryEngine engine = new QueryEngine(
-                cluster, MemoryManager.createUnlimited(), _ -> Runnable::run, 1, new SimpleMeterRegistry())) {
+                cluster,
+                MemoryManager.createUnlimited(),
+                new ColumnPageCache(MemoryManager.createUnlimited()),
+                _ -> Runnable::run,
+                1,
+                new SimpleMeterRegistry())) {
             GroupQueryRunner runner =
                     new GroupQueryRunner(engine, new Catalog("group", new InMemoryObjectStore(), loop));
 

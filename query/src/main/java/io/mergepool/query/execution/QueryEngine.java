@@ -89,6 +89,7 @@ public final class QueryEngine implements AutoCloseable {
     public QueryEngine(
             QueryCluster cluster,
             MemoryManager memory,
+            ColumnPageCache pageCache,
             Function<String, Executor> planExecutors,
             int threadCount,
             MeterRegistry registry) {
@@ -98,7 +99,7 @@ public final class QueryEngine implements AutoCloseable {
         this.lookupPool = TaskScheduler.createPool("lookup", threadCount, MAX_BLOCKED_LOOKUP_COUNT, false);
         this.costlyLookupPermits = new TenantSemaphore(threadCount);
         this.scheduler = new TaskScheduler(threadCount, memory::isHeapNearlyFull);
-        this.caches = new QueryCaches(new ColumnPageCache(memory), new SummaryCache(memory));
+        this.caches = new QueryCaches(pageCache, new SummaryCache(memory));
         this.metrics = new QueryMetrics(registry, registrationsByQueryId::size);
     }
 

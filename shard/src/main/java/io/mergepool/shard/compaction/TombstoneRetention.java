@@ -1,11 +1,15 @@
 package io.mergepool.shard.compaction;
 
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.SequenceExpiry;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
-/** Keeps the tombstones of a table with a version column for their retention time, measured on the ledger's clock. */
+/**
+ * Keeps the tombstones of a table with a version column for their retention time, measured on the ledger's clock. An owner logs
+ * their expiry, from which entry on they reject no row. Merges drop them once that entry is flushed, so no replay needs them.
+ */
 public final class TombstoneRetention {
     private static final int EXPIRIES_PER_RETENTION = 16;
     private static final Duration MAX_FLUSH_INTERVAL = Duration.ofHours(1);
@@ -29,8 +33,17 @@ public final class TombstoneRetention {
                                 manifest.getLedger().getClockMillis() + MAX_FLUSH_INTERVAL.toMillis());
     }
 
-    /** Starts the retention of the rows that {@code manifest} has just flushed, and ends those that have passed. */
-    public static Manifest recordFlush(Manifest manifest) {
+    /** Returns the sequence up to which tombstones have passed their retention. */
+    public static long computeExpiredSequence(Manifest manifest, long nowMillis) {
+        return manifest.getSequenceExpiriesList().stream()
+                .filter(expiry -> expiry.getExpiryMillis() <= nowMillis)
+                .mapToLong(SequenceExpiry::getSequence)
+                .max()
+                .orElse(manifest.getExpiredSequence());
+    }
+
+    /** Starts the retention of the rows that {@code manifest} has just flushed, and stores the expiry that their log has. */
+    public static Manifest recordFlush(Manifest manifest, long loggedExpiredSequence) {
         if (!manifest.getSchema().hasVersioning()) {
             return manifest;
         }
@@ -39,11 +52,12 @@ public final class TombstoneRetention {
                 TimeUnit.SECONDS.toMillis(manifest.getSchema().getVersioning().getTombstoneRetentionSeconds());
         long stepMillis = Math.max(1, retentionMillis / EXPIRIES_PER_RETENTION);
         long expiryMillis = Math.ceilDiv(nowMillis + retentionMillis, stepMillis) * stepMillis;
-        Manifest.Builder result = manifest.toBuilder().clearSequenceExpiries();
+        long expiredSequence = SafetyRule.MERGE_DROPS_TOMBSTONES_ONLY_AFTER_LOGGED_EXPIRY.isEnforced()
+                ? loggedExpiredSequence
+                : computeExpiredSequence(manifest, nowMillis);
+        Manifest.Builder result = manifest.toBuilder().clearSequenceExpiries().setExpiredSequence(expiredSequence);
         for (SequenceExpiry expiry : manifest.getSequenceExpiriesList()) {
-            if (expiry.getExpiryMillis() <= nowMillis) {
-                result.setExpiredSequence(expiry.getSequence());
-            } else if (expiry.getExpiryMillis() < expiryMillis) {
+            if (expiry.getSequence() > expiredSequence && expiry.getExpiryMillis() < expiryMillis) {
                 result.addSequenceExpiries(expiry);
             }
         }

@@ -89,7 +89,8 @@ public final class OwnedShard {
         this.tenantName = claimed.manifest().getTenantName();
         this.schema = TableSchema.fromMessage(claimed.manifest().getSchema());
         this.table = table;
-        this.serialExecutor = MoreExecutors.newSequentialExecutor(context.environment.workers());
+        this.serialExecutor =
+                MoreExecutors.newSequentialExecutor(task -> selectExecutor().execute(task));
         this.manifestWriter = new ManifestWriter(context, claimed, this::handleManifestChange);
         this.ledger = new RequestLedger(
                 context,
@@ -105,6 +106,13 @@ public final class OwnedShard {
         this.keySearches = new KeySearchSchedule(context, this);
         this.checkpointer = new VisibilityCheckpointer(context, this);
         this.collector = shardSet.collectors.acquireCollector(claimed.manifest());
+    }
+
+    /** The version filter reads base files, and a worker must not wait for the object store. */
+    private Executor selectExecutor() {
+        return schema.versioning() == null || table.areFilesLocal()
+                ? context.environment.workers()
+                : context.environment.background();
     }
 
     public ShardId getId() {
@@ -296,6 +304,7 @@ public final class OwnedShard {
     }
 
     void handleManifestChange() {
+        applier.handleManifestChange();
         backlog.setFiles(getManifest().getFilesList(), jobs.getPlanner().countExtraRuns());
         jobs.getPlanner().planDueMerges();
     }

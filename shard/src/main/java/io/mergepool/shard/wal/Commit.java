@@ -7,6 +7,7 @@ import java.util.List;
  * One shard's batches of one delivery from the log, once they are applied.
  *
  * @param encodedBatches leaves out the batches that changed nothing
+ * @param expiredSequence the highest {@code expired_sequence} in the log so far
  */
 public record Commit(
         LogPosition position,
@@ -14,4 +15,5 @@ public record Commit(
         List<byte[]> encodedBatches,
         long rowCount,
         long expandedBytes,
-        List<ProducerState> producers) {}
+        List<ProducerState> producers,
+        long expiredSequence) {}

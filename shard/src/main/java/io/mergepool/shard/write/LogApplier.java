@@ -72,6 +72,10 @@ public final class LogApplier implements ShardLog.Subscriber {
         return publisher.getCommittedSequence();
     }
 
+    public void handleManifestChange() {
+        publisher.handleManifestChange();
+    }
+
     public long getLastWriteNanos() {
         return lastWriteNanos;
     }
@@ -87,10 +91,11 @@ public final class LogApplier implements ShardLog.Subscriber {
         Delivery oldest = uncollectedDeliveries.isEmpty() ? uncheckedDeliveries.peek() : uncollectedDeliveries.peek();
         long discardedSlot =
                 SafetyRule.DISCARDED_BATCHES_COUNT_AS_UNFLUSHED.isEnforced() ? firstDiscardedSlot : Long.MAX_VALUE;
-        return shard.getFlusher()
+        long slot = shard.getFlusher()
                 .findOldestPosition()
                 .map(LogPosition::firstSlot)
                 .orElse(oldest == null ? discardedSlot : oldest.position.firstSlot());
+        return Math.min(slot, publisher.getFirstUnappliedSlot());
     }
 
     @Override
@@ -106,9 +111,7 @@ public final class LogApplier implements ShardLog.Subscriber {
 
     @Override
     public boolean acceptsDirectAppends() {
-        return shard.isLoaded()
-                && !shard.getLedger().canRefuse()
-                && shard.getSchema().versioning() == null;
+        return shard.isLoaded() && !shard.getLedger().canRefuse();
     }
 
     @Override
@@ -178,7 +181,7 @@ public final class LogApplier implements ShardLog.Subscriber {
         }
     }
 
-    private Commit publishEntries(List<Delivery> deliveries) {
+    private @Nullable Commit publishEntries(List<Delivery> deliveries) {
         List<LogEntry> entries = deliveries.stream()
                 .flatMap(delivery -> delivery.newEntries.stream())
                 .toList();

@@ -108,16 +108,14 @@ public final class MutationSequencer {
     private final Map<Statement, ConcurrentWrites> activeStatements = new LinkedHashMap<>();
     private final Map<RequestLookup, CompletableFuture<RequestOutcome>> ledgerWaiters = new LinkedHashMap<>();
     private final Deque<DeferredRequest> deferredRequests = new ArrayDeque<>();
-    private final VersionedWrites versionedWrites;
-    /** The statement, or versionedWrites, for which all other requests wait. */
-    private @Nullable Object exclusiveRequest;
+    /** The statement for which all other requests wait. */
+    private @Nullable Statement exclusiveRequest;
 
     public MutationSequencer(
             HostContext context, OwnedShard shard, ShardWriter writer, LedgerCheckpointSchedule ledgerCheckpoints) {
         this.context = context;
         this.shard = shard;
         this.writer = writer;
-        this.versionedWrites = new VersionedWrites(context, shard);
         this.ledgerCheckpoints = ledgerCheckpoints;
     }
 
@@ -127,12 +125,7 @@ public final class MutationSequencer {
 
     private void submitWrite(ShardWriter.Write write, @Nullable RequestLookup lookup) {
         findProgress(lookup, write.completion(), _ -> {
-            if (shard.getSchema().versioning() != null) {
-                if (!writer.refuseWrite(write.completion()) && checkCapacity(write)) {
-                    versionedWrites.addWrite(write);
-                    filterVersionedWrites();
-                }
-            } else if (exclusiveRequest == null) {
+            if (exclusiveRequest == null) {
                 admitWrite(write);
             } else if (checkCapacity(write)) {
                 deferredRequests.add(new DeferredRequest(() -> submitWrite(write, lookup), write.completion()));
@@ -284,8 +277,7 @@ public final class MutationSequencer {
     }
 
     private boolean checkCapacity(CompletableFuture<RequestOutcome> completion) {
-        if (deferredRequests.size() + versionedWrites.getWaitingCount() + unansweredStatements.size()
-                < MAX_WAITING_REQUEST_COUNT) {
+        if (deferredRequests.size() + unansweredStatements.size() < MAX_WAITING_REQUEST_COUNT) {
             return true;
         }
         completion.completeExceptionally(new MergepoolException(
@@ -298,7 +290,7 @@ public final class MutationSequencer {
 
     /** A write may wait for a statement for longer than its sender does, so it holds a reservation meanwhile. */
     private boolean checkCapacity(ShardWriter.Write write) {
-        if (exclusiveRequest instanceof Statement) {
+        if (exclusiveRequest != null) {
             MemoryReservation memory =
                     context.environment.memory().createReservation(shard.getTenantName(), MemoryUse.INGEST);
             var _ = write.completion().whenComplete((_, _) -> memory.close());
@@ -591,23 +583,14 @@ public final class MutationSequencer {
         shard.getLog().reopenShard(statement);
     }
 
-    private void filterVersionedWrites() {
-        if (exclusiveRequest == null && versionedWrites.getWaitingCount() > 0) {
-            exclusiveRequest = versionedWrites;
-            writer.runAfterWrites(() -> versionedWrites.filterWrites(this::admitWrite, this::endExclusion));
-        }
-    }
-
     private void endExclusion() {
         exclusiveRequest = null;
         while (exclusiveRequest == null && !deferredRequests.isEmpty()) {
             deferredRequests.removeFirst().task().run();
         }
-        filterVersionedWrites();
     }
 
     public void failRequests(MergepoolException error) {
-        versionedWrites.failWrites(error);
         activeStatements.values().forEach(ConcurrentWrites::close);
         unansweredStatements.forEach(statement -> statement.completion.completeExceptionally(error));
         ledgerWaiters.values().forEach(completion -> completion.completeExceptionally(error));

@@ -2,33 +2,55 @@ package io.mergepool.shard.write;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableLongArray;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatches;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.ProducerState;
 import io.mergepool.shard.HostContext;
+import io.mergepool.shard.StoredFileErrors;
 import io.mergepool.shard.ownership.OwnedShard;
 import io.mergepool.shard.wal.Commit;
 import io.mergepool.shard.wal.LogPosition;
 import io.mergepool.storage.PreparedBatch;
+import io.mergepool.storage.ShardTable;
+import io.mergepool.storage.visibility.VersionFilter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a shard's log entries into published rows with sequences, and into blocks to flush. */
+/**
+ * Turns a shard's log entries into published rows with sequences, and into blocks to flush. The late rows of a table with a
+ * version column get no sequence.
+ */
 final class RowPublisher {
-    /** @param lastSequences for each entry, the shard's last sequence once that entry is applied */
-    record Publication(Commit commit, ImmutableLongArray lastSequences) {}
+    /**
+     * @param commit null if the entries are left to the next owner
+     * @param lastSequences for each entry, the shard's last sequence once that entry is applied
+     */
+    record Publication(@Nullable Commit commit, ImmutableLongArray lastSequences) {}
+
+    /** Without a table, the filter reads all delta files for each group of batches. */
+    private static final long UNLOADED_GROUP_BYTES = 64L << 20;
 
     /** Smaller pieces, as a table with many shards has, are encoded again as one block. Each block costs a merge time. */
     private static final int MIN_BLOCK_ROW_COUNT = 32;
 
     private final HostContext context;
     private final OwnedShard shard;
+    private final @Nullable LateRowFilter filter;
     private volatile long committedSequence;
+    private volatile long firstUnappliedSlot = Long.MAX_VALUE;
+    /** Serial executor only. The tombstones up to this sequence reject no row. */
+    private long expiredSequence;
     /** Serial executor only. Once set, committed rows still reach the flusher but are no longer published. */
     private @Nullable RuntimeException tableError;
 
@@ -36,9 +58,11 @@ final class RowPublisher {
         this.context = context;
         this.shard = shard;
         this.committedSequence = shard.getManifest().getFlushedSequence();
+        this.expiredSequence = shard.getManifest().getExpiredSequence();
+        this.filter = shard.getSchema().versioning() == null ? null : new LateRowFilter(context, shard.getManifest());
     }
 
-    /** Returns the sequence of the last published row. Thread-safe. */
+    /** Returns the sequence of the last accepted row. Thread-safe. */
     long getCommittedSequence() {
         return committedSequence;
     }
@@ -48,56 +72,171 @@ final class RowPublisher {
         return tableError != null;
     }
 
+    /** Returns the slot from which entries are left to the next owner, or Long.MAX_VALUE. Thread-safe. */
+    long getFirstUnappliedSlot() {
+        return SafetyRule.UNFILTERED_ENTRIES_STAY_IN_LOG.isEnforced() ? firstUnappliedSlot : Long.MAX_VALUE;
+    }
+
+    /** Event loop only. */
+    void handleManifestChange() {
+        if (filter != null) {
+            filter.setManifest(shard.getManifest());
+        }
+    }
+
     /** Serial executor only. */
     Publication publishEntries(LogPosition position, List<LogEntry> entries) {
         long firstSequence = committedSequence + 1;
+        List<byte[]> blocks = new ArrayList<>();
+        Deque<Integer> acceptedCounts = new ArrayDeque<>();
+        if (firstUnappliedSlot == Long.MAX_VALUE) {
+            try {
+                applyEntries(entries, blocks, acceptedCounts);
+            } catch (RuntimeException error) {
+                handleFilterError(position, error);
+            }
+        }
+        if (firstUnappliedSlot != Long.MAX_VALUE) {
+            return new Publication(
+                    null, ImmutableLongArray.copyOf(Collections.nCopies(entries.size(), committedSequence)));
+        }
+        long loggedRowCount = 0;
+        long loggedBytes = 0;
         long rowCount = 0;
-        long expandedBytes = 0;
-        List<byte[]> batches = new ArrayList<>();
         List<ProducerState> requests = new ArrayList<>();
         ImmutableLongArray.Builder lastSequences = ImmutableLongArray.builder(entries.size());
         for (LogEntry entry : entries) {
-            rowCount += entry.getRowCount();
-            expandedBytes += entry.getExpandedBytes();
+            loggedRowCount += entry.getRowCount();
+            loggedBytes += entry.getExpandedBytes();
+            rowCount += entry.getRowCount() == 0 ? 0 : acceptedCounts.removeFirst();
             lastSequences.add(firstSequence + rowCount - 1);
-            if (entry.getRowCount() > 0) {
-                batches.add(entry.getRows().toByteArray());
-            }
             if (entry.hasProducer()) {
                 requests.add(entry.getProducer());
             }
         }
-        List<byte[]> blocks = publishBatches(batches, firstSequence);
-        committedSequence = firstSequence + rowCount - 1;
+        long expandedBytes = loggedBytes;
+        if (rowCount < loggedRowCount) {
+            expandedBytes = parseBatches(blocks).stream()
+                    .mapToLong(EncodedBatch::getExpandedBytes)
+                    .sum();
+            removeLateRowsFromBacklog(loggedRowCount - rowCount, loggedBytes - expandedBytes);
+        }
         if (shard.isServing()) {
-            context.metrics.acknowledgedRows.increment((double) rowCount);
+            context.metrics.acknowledgedRows.increment((double) loggedRowCount);
         }
         return new Publication(
-                new Commit(position, firstSequence, blocks, rowCount, expandedBytes, requests), lastSequences.build());
+                new Commit(position, firstSequence, blocks, rowCount, expandedBytes, requests, expiredSequence),
+                lastSequences.build());
+    }
+
+    private void removeLateRowsFromBacklog(long rowCount, long expandedBytes) {
+        if (SafetyRule.LATE_ROWS_LEAVE_BACKLOG.isEnforced()) {
+            context.executeOnLoop(() -> shard.getBacklog().removeUnflushedRows(rowCount, expandedBytes));
+        }
+    }
+
+    /** Rows that may be late must not be flushed, so they and all later ones stay in the log. */
+    private void handleFilterError(LogPosition position, RuntimeException error) {
+        firstUnappliedSlot = position.firstSlot();
+        tableError = error;
+        shard.handleTableError(error);
+        if (StoredFileErrors.isMissingOrDamaged(error)) {
+            context.executeOnLoop(() -> shard.releaseUnreadableShard(error));
+        }
+    }
+
+    /** Adds the blocks to flush to {@code blocks}, and the accepted row count of each entry with rows to {@code acceptedCounts}. */
+    private void applyEntries(List<LogEntry> entries, List<byte[]> blocks, Deque<Integer> acceptedCounts) {
+        List<byte[]> batches = new ArrayList<>();
+        for (LogEntry entry : entries) {
+            if (entry.getExpiredSequence() > expiredSequence) {
+                applyBatches(batches, blocks, acceptedCounts);
+                batches.clear();
+                expiredSequence = entry.getExpiredSequence();
+            }
+            if (entry.getRowCount() > 0) {
+                batches.add(entry.getRows().toByteArray());
+            }
+        }
+        applyBatches(batches, blocks, acceptedCounts);
+    }
+
+    private void applyBatches(List<byte[]> batches, List<byte[]> blocks, Deque<Integer> acceptedCounts) {
+        int startIndex = 0;
+        for (List<EncodedBatch> group : shard.isLoaded()
+                ? BatchCodec.groupBySize(parseBatches(batches))
+                : BatchCodec.groupBySize(parseBatches(batches), UNLOADED_GROUP_BYTES)) {
+            try (MemoryReservation memory =
+                    context.environment.memory().createReservation(shard.getTenantName(), MemoryUse.LOG)) {
+                blocks.addAll(applyGroup(
+                        group, batches.subList(startIndex, startIndex + group.size()), acceptedCounts, memory));
+            }
+            startIndex += group.size();
+        }
+    }
+
+    private static List<EncodedBatch> parseBatches(List<byte[]> batches) {
+        return Lists.transform(batches, data -> new EncodedBatch(data, 0, data.length));
     }
 
     /** Returns the blocks to flush, also if the rows could not be published. */
-    private List<byte[]> publishBatches(List<byte[]> batches, long firstSequence) {
-        if (tableError == null && shard.isLoaded()) {
-            try (MemoryReservation memory =
-                    context.environment.memory().createReservation(shard.getTenantName(), MemoryUse.LOG)) {
-                List<byte[]> blocks = new ArrayList<>();
-                long sequence = firstSequence;
-                int startIndex = 0;
-                for (List<EncodedBatch> group : BatchCodec.groupBySize(
-                        Lists.transform(batches, data -> new EncodedBatch(data, 0, data.length)))) {
-                    List<byte[]> pieces = batches.subList(startIndex, startIndex + group.size());
-                    startIndex += group.size();
-                    memory.setBytes(group.stream()
-                            .mapToLong(PreparedBatch::estimatePublicationBytes)
-                            .sum());
-                    RowBatch rows = EncodedBatch.decodeAll(group);
-                    shard.getTable().publish(shard.getTable().prepare(rows), sequence);
-                    sequence += rows.rowCount();
-                    boolean hasSmallPieces = pieces.size() > 1 && rows.rowCount() / pieces.size() < MIN_BLOCK_ROW_COUNT;
-                    blocks.addAll(hasSmallPieces ? List.of(BatchCodec.encode(rows)) : pieces);
+    private List<byte[]> applyGroup(
+            List<EncodedBatch> group, List<byte[]> batches, Deque<Integer> acceptedCounts, MemoryReservation memory) {
+        ShardTable table = tableError == null && shard.isLoaded() ? shard.getTable() : null;
+        int rowCount = group.stream().mapToInt(EncodedBatch::getRowCount).sum();
+        long publicationBytes = group.stream()
+                .mapToLong(PreparedBatch::estimatePublicationBytes)
+                .sum();
+        if (filter == null) {
+            memory.setBytes(table == null ? 0 : publicationBytes);
+            group.forEach(batch -> acceptedCounts.add(batch.getRowCount()));
+            return publishRows(table, () -> EncodedBatch.decodeAll(group), rowCount, batches);
+        }
+        // The accepted rows are a second copy.
+        memory.setBytes(2 * publicationBytes + (long) VersionFilter.BYTES_PER_ROW * rowCount);
+        RowBatch rows = EncodedBatch.decodeAll(group);
+        int[] selection = filter.selectAcceptedRows(rows, expiredSequence, table);
+        countAcceptedRows(group, selection, acceptedCounts);
+        if (selection.length == 0) {
+            return List.of();
+        }
+        boolean hasLateRows = selection.length < rowCount;
+        RowBatch acceptedRows = hasLateRows ? RowBatches.selectRows(rows, selection, selection.length) : rows;
+        long firstSequence = committedSequence + 1;
+        List<byte[]> blocks = publishRows(
+                table,
+                () -> acceptedRows,
+                selection.length,
+                hasLateRows ? List.of(BatchCodec.encode(acceptedRows)) : batches);
+        filter.addBlocks(blocks, firstSequence);
+        return blocks;
+    }
+
+    private static void countAcceptedRows(List<EncodedBatch> group, int[] selection, Deque<Integer> acceptedCounts) {
+        int endRow = 0;
+        int endIndex = 0;
+        for (EncodedBatch batch : group) {
+            int startIndex = endIndex;
+            endRow += batch.getRowCount();
+            while (endIndex < selection.length && selection[endIndex] < endRow) {
+                endIndex++;
+            }
+            acceptedCounts.add(endIndex - startIndex);
+        }
+    }
+
+    /** Assigns the next sequences to the rows of {@code batches}, and returns their blocks. */
+    private List<byte[]> publishRows(
+            @Nullable ShardTable table, Supplier<RowBatch> decodedRows, int rowCount, List<byte[]> batches) {
+        long firstSequence = committedSequence + 1;
+        committedSequence = firstSequence + rowCount - 1;
+        if (table != null) {
+            try {
+                RowBatch rows = decodedRows.get();
+                table.publish(table.prepare(rows), firstSequence);
+                if (batches.size() > 1 && rowCount / batches.size() < MIN_BLOCK_ROW_COUNT) {
+                    return List.of(BatchCodec.encode(rows));
                 }
-                return blocks;
             } catch (RuntimeException error) {
                 tableError = error;
                 shard.handleTableError(error);

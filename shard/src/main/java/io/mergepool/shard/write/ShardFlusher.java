@@ -274,7 +274,8 @@ public final class ShardFlusher {
                                 TombstoneRetention.recordFlush(
                                         SafetyRule.FLUSH_STORES_REQUEST_IDS.isEnforced()
                                                 ? LedgerStates.setLedger(addFile.apply(manifest), ledger)
-                                                : addFile.apply(manifest)),
+                                                : addFile.apply(manifest),
+                                        flushingCommits.getLast().expiredSequence()),
                                 flushingCommits.getLast().position().endSlot()),
                         () -> {
                             shard.getCollector()

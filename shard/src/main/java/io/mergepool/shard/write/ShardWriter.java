@@ -9,6 +9,7 @@ import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.ProducerState;
 import io.mergepool.shard.HostContext;
+import io.mergepool.shard.compaction.TombstoneRetention;
 import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.shard.ownership.OwnedShard;
 import java.util.ArrayDeque;
@@ -131,6 +132,9 @@ public final class ShardWriter {
         // An empty batch grows with the column count, and a full store accepts only small slots.
         if (write.rowCount() > 0) {
             entry.setRows(UnsafeByteOperations.unsafeWrap(write.encodedRows()));
+        } else if (!write.isStatement()) {
+            entry.setExpiredSequence(TombstoneRetention.computeExpiredSequence(
+                    shard.getManifest(), shard.getLedger().getClockMillis()));
         }
         if (write.producer() != null) {
             entry.setProducer(write.producer());

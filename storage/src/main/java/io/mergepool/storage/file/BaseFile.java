@@ -155,6 +155,11 @@ public final class BaseFile extends Segment {
                 + reader.getRowCount() / Byte.SIZE;
     }
 
+    /** Counts the table's columns, the sequences and the tombstone flags. */
+    public int getStoredColumnCount() {
+        return reader.getDeletedColumnIndex() + 1;
+    }
+
     public int getPageRowCount(int pageIndex) {
         return reader.getPageStartRow(pageIndex + 1) - reader.getPageStartRow(pageIndex);
     }

@@ -1,8 +1,10 @@
 package io.mergepool.storage.file;
 
+import com.google.common.base.Suppliers;
 import io.mergepool.format.index.KeyIndexPage;
 import io.mergepool.format.key.Keys;
 import io.mergepool.format.vector.BytesVector;
+import io.mergepool.protocol.ScalarValue;
 import io.mergepool.storage.index.KeyDirectory;
 import io.mergepool.storage.scan.KeyBounds;
 import java.util.ArrayList;
@@ -10,14 +12,19 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Base files with disjoint key ranges, in key order. Immutable. */
 public final class SortedRun {
     public final List<BaseFile> files;
     public final long rowCount;
+    public final long maxSequence;
+
+    private final Supplier<Long> maxVersion = Suppliers.memoize(this::readMaxVersion);
     /** The first key of every page of every file, and then a key above the last file. */
     private final KeyDirectory pageDirectory;
     /** By page of the run: its file, its index in that file, and its key index. */
@@ -30,6 +37,10 @@ public final class SortedRun {
         this.files = List.copyOf(files);
         this.rowCount =
                 files.stream().mapToLong(file -> file.reader.getRowCount()).sum();
+        this.maxSequence = files.stream()
+                .mapToLong(file -> file.metadata.getMaxSequence())
+                .max()
+                .orElseThrow();
         int pageCount =
                 files.stream().mapToInt(file -> file.reader.getPageCount()).sum();
         this.pageFiles = new BaseFile[pageCount];
@@ -70,6 +81,25 @@ public final class SortedRun {
         return runs.stream()
                 .map(run -> new SortedRun(List.copyOf(run.values())))
                 .toList();
+    }
+
+    /** Returns an upper bound of the version column, which the table must have. The first call may block. */
+    public long getMaxVersion() {
+        return maxVersion.get();
+    }
+
+    private long readMaxVersion() {
+        long result = Long.MIN_VALUE;
+        for (BaseFile file : files) {
+            int columnIndex = Objects.requireNonNull(file.schema.versioning()).getColumnIndex();
+            for (int index = 0; index < file.reader.getRowGroupCount(); index++) {
+                int groupIndex = index;
+                ScalarValue max = file.readWithRetry(() -> file.reader.getRowGroupStatistics(columnIndex, groupIndex))
+                        .max();
+                result = Math.max(result, max == null ? Long.MAX_VALUE : max.getLongValue());
+            }
+        }
+        return result;
     }
 
     /** Returns the files whose key range overlaps {@code bounds}. */

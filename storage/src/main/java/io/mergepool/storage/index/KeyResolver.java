@@ -35,6 +35,7 @@ public final class KeyResolver {
 
     private final BytesVector keys;
     private final boolean mayBlock;
+    private final boolean findsHiddenRows;
     private final boolean isAscending;
     private final Result result;
     private final KeyIndexCursor cursor = new KeyIndexCursor();
@@ -51,7 +52,9 @@ public final class KeyResolver {
     private final int[] runPages = new int[GROUP_SIZE];
     private final int[] rowIndexes = new int[GROUP_SIZE];
 
-    private KeyResolver(BytesVector keys, int keyCount, IntPredicate isSelected, boolean mayBlock) {
+    private KeyResolver(
+            BytesVector keys, int keyCount, IntPredicate isSelected, boolean mayBlock, boolean findsHiddenRows) {
+        this.findsHiddenRows = findsHiddenRows;
         this.keys = keys;
         this.mayBlock = mayBlock;
         this.result = new Result(new RowReference[keyCount], new ArrayList<>());
@@ -85,13 +88,24 @@ public final class KeyResolver {
      * not on the local disk or whose bitmap is not up to date, and so does not wait for the object store.
      */
     public static Result findLocalRows(List<SortedRun> runs, BytesVector keys, int keyCount) {
-        return new KeyResolver(keys, keyCount, _ -> true, /* mayBlock= */ false).searchRuns(runs);
+        return new KeyResolver(keys, keyCount, _ -> true, /* mayBlock= */ false, /* findsHiddenRows= */ false)
+                .searchRuns(runs);
     }
 
     /** Like {@link #findLocalRows}, for the selected keys and runs whose bitmaps are up to date, but skips no page. */
     public static @Nullable RowReference[] findVisibleRows(
             List<SortedRun> runs, BytesVector keys, int keyCount, IntPredicate isSelected) {
-        return new KeyResolver(keys, keyCount, isSelected, /* mayBlock= */ true).searchRuns(runs).rows;
+        return new KeyResolver(keys, keyCount, isSelected, /* mayBlock= */ true, /* findsHiddenRows= */ false)
+                .searchRuns(runs)
+                .rows;
+    }
+
+    /** Returns the rows of {@code run} that have the selected keys, visible or not. May block. */
+    public static @Nullable RowReference[] findStoredRows(
+            SortedRun run, BytesVector keys, int keyCount, IntPredicate isSelected) {
+        return new KeyResolver(keys, keyCount, isSelected, /* mayBlock= */ true, /* findsHiddenRows= */ true)
+                .searchRuns(List.of(run))
+                .rows;
     }
 
     private Result searchRuns(List<SortedRun> runs) {
@@ -218,7 +232,7 @@ public final class KeyResolver {
         }
         for (int position = 0; position < count; position++) {
             BaseFile file = run.getFile(runPages[position]);
-            if (rowIndexes[position] >= 0 && file.isVisible(rowIndexes[position])) {
+            if (rowIndexes[position] >= 0 && (findsHiddenRows || file.isVisible(rowIndexes[position]))) {
                 result.rows[keyIndexes[position]] = new RowReference(file, rowIndexes[position]);
             }
         }

@@ -83,9 +83,8 @@ public final class ColumnPageCache {
     }
 
     void addPage(BaseFile file, int columnIndex, int pageIndex, ColumnPage page, int memoryBytes) {
-        FilePages filePages = requireNonNull(file.cachedPages.updateAndGet(existing -> existing != null
-                ? existing
-                : new FilePages(file.schema.columns().size())));
+        FilePages filePages = requireNonNull(file.cachedPages.updateAndGet(
+                existing -> existing != null ? existing : new FilePages(file.getStoredColumnCount())));
         var column = requireNonNull(filePages.columns.updateAndGet(
                 columnIndex,
                 existing -> existing != null ? existing : new AtomicReferenceArray<>(file.reader.getPageCount())));

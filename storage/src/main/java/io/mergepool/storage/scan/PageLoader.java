@@ -23,7 +23,7 @@ public final class PageLoader {
     PageLoader(BaseFile file, IntFunction<ScanBuffers> decodeBuffers) {
         this.file = file;
         this.decodeBuffers = decodeBuffers;
-        this.cursors = new ColumnCursor[file.schema.columns().size()];
+        this.cursors = new ColumnCursor[file.getStoredColumnCount()];
         this.prefetchedEndPages = new int[cursors.length];
     }
 
@@ -101,7 +101,8 @@ public final class PageLoader {
         int rowCount = file.getPageRowCount(pageIndex);
         ColumnCursor cursor = getCursor(columnIndex);
         cursor.seek(file.reader.getPageStartRow(pageIndex));
-        boolean isBytes = file.schema.columns().get(columnIndex).type().isBytes();
+        boolean isBytes = columnIndex < file.schema.columns().size()
+                && file.schema.columns().get(columnIndex).type().isBytes();
         if (isBytes && !cursor.isAtDictionaryPage()) {
             return new VectorColumn(cursor.readVector(rowCount));
         }

@@ -1,189 +1,250 @@
 package io.mergepool.storage.visibility;
 
-import com.google.common.primitives.Ints;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.RowBatch;
-import io.mergepool.format.batch.RowBatches;
-import io.mergepool.format.index.KeyBloomFilter;
 import io.mergepool.format.key.DroppedPartitions;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.key.Keys;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.LongVector;
-import io.mergepool.protocol.ScalarValue;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.file.BaseFile;
 import io.mergepool.storage.file.SortedRun;
-import io.mergepool.storage.index.KeyIndexCursor;
+import io.mergepool.storage.index.BatchKeyIndex;
+import io.mergepool.storage.index.KeyResolver;
 import io.mergepool.storage.memtable.KeyHashIndex;
 import io.mergepool.storage.memtable.MemoryChunk;
 import io.mergepool.storage.memtable.Memtable;
-import io.mergepool.storage.scan.ScanBuffers;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.BitSet;
+import io.mergepool.storage.scan.ColumnPageCache;
+import io.mergepool.storage.scan.ValueReader;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Removes the late rows from the batches of a table with a version column: those whose key has a higher version, or a
- * tombstone of the same version. Versions therefore never fall, and any stored copy of a key may reject a row, visible or not.
+ * Finds the late rows of one batch of a table with a version column. A row is late if the latest row of its key, the one with
+ * the highest sequence, has a higher version or is a tombstone of the same version. An expired tombstone and a row of a dropped
+ * partition have no version. A merge removes no other latest row, so the result does not depend on merges.
+ *
+ * <p>Search all earlier rows of the shard, and then call {@link #selectAcceptedRows} once. For one thread; methods may block.
  */
 public final class VersionFilter {
-    private record Version(long value, boolean isTombstone) {
-        boolean supersedes(Version other) {
-            return value > other.value || (value == other.value && isTombstone && !other.isTombstone);
-        }
-    }
+    /** The heap size of a row's elements in the arrays of the filter, its key index and a {@link KeyResolver}. */
+    public static final int BYTES_PER_ROW = 96;
 
-    private final Supplier<ShardSnapshot> snapshots;
+    /** Keys whose cache misses overlap. */
+    private static final int GROUP_SIZE = 64;
+
     private final TableSchema schema;
-    private final KeyCodec keyCodec;
     private final int columnIndex;
-    private final ScanBuffers buffers = new ScanBuffers();
-    private final Map<ByteBuffer, Version> acceptedVersions = new HashMap<>();
+    private final RowBatch rows;
+    private final long[] rowVersions;
+    private final BatchKeyIndex index;
+    private final long expiredSequence;
+    private final ValueReader values;
 
-    /** No write may be published while the filter is in use. */
-    public VersionFilter(TableSchema schema, Supplier<ShardSnapshot> snapshots) {
-        this.snapshots = snapshots;
+    // The latest row found so far, by the first row of its key in the batch. Sequences are 0 if there is none.
+    private final long[] versions;
+    private final boolean[] tombstones;
+    private final boolean[] hasVersion;
+    /** A lower bound while fileRows has the row. */
+    private final long[] sequences;
+    /** The rows of base files whose values have not been read yet. */
+    private final @Nullable RowReference[] fileRows;
+
+    /** @param expiredSequence the tombstones up to this sequence have passed their retention */
+    public VersionFilter(TableSchema schema, RowBatch rows, long expiredSequence, ColumnPageCache pageCache) {
         this.schema = schema;
-        this.keyCodec = new KeyCodec(schema);
-        this.columnIndex = Objects.requireNonNull(schema.versioning()).getColumnIndex();
+        this.columnIndex = requireNonNull(schema.versioning()).getColumnIndex();
+        this.rows = rows;
+        this.rowVersions = ((LongVector) rows.columns().get(columnIndex)).values();
+        this.index = new BatchKeyIndex(new KeyCodec(schema).encodeKeys(rows), rows.rowCount());
+        this.expiredSequence = expiredSequence;
+        this.values = new ValueReader(pageCache);
+        this.versions = new long[rows.rowCount()];
+        this.tombstones = new boolean[rows.rowCount()];
+        this.hasVersion = new boolean[rows.rowCount()];
+        this.sequences = new long[rows.rowCount()];
+        this.fileRows = new RowReference[rows.rowCount()];
     }
 
-    /** Returns the rows that neither the shard nor an earlier row of this filter supersedes. Blocks. */
-    public RowBatch removeLateRows(RowBatch rows) {
-        BytesVector keys = keyCodec.encodeKeys(rows);
-        BitSet lateRows = new BitSet();
-        while (true) {
-            try (ShardSnapshot snapshot = snapshots.get()) {
-                if (searchMemtable(snapshot.memoryRows, rows, keys, lateRows)) {
-                    snapshot.fileSet.runs.forEach(run -> searchRun(run, rows, keys, lateRows));
-                    break;
-                }
-            }
+    /** Searches all rows of a shard. Nothing may be published or installed meanwhile. */
+    public void searchSnapshot(ShardSnapshot snapshot) {
+        for (int start = 0; start < rows.rowCount(); start += GROUP_SIZE) {
+            searchMemtable(snapshot.memoryRows, start, Math.min(rows.rowCount(), start + GROUP_SIZE));
         }
-        int[] selection = new int[rows.rowCount()];
-        int count = 0;
-        for (int rowIndex = lateRows.nextClearBit(0);
-                rowIndex < rows.rowCount();
-                rowIndex = lateRows.nextClearBit(rowIndex + 1)) {
-            Version version = getVersion(rows, rowIndex);
-            ByteBuffer key = ByteBuffer.wrap(
-                    keys.data(), keys.getStart(rowIndex), keys.getEnd(rowIndex) - keys.getStart(rowIndex));
-            if (version.equals(acceptedVersions.merge(
-                    key, version, (earlier, later) -> earlier.supersedes(later) ? earlier : later))) {
-                selection[count++] = rowIndex;
-            }
+        List<SortedRun> runs = snapshot.fileSet.runs;
+        for (int runIndex = 0; runIndex < runs.size(); runIndex++) {
+            long maxVersion = runs.subList(runIndex, runs.size()).stream()
+                    .mapToLong(SortedRun::getMaxVersion)
+                    .max()
+                    .orElseThrow();
+            searchRun(runs.get(runIndex), maxVersion);
         }
-        return count == rows.rowCount() ? rows : RowBatches.selectRows(rows, selection, count);
+        readFileRows(/* needsSequences= */ false);
     }
 
-    private Version getVersion(RowBatch rows, int rowIndex) {
-        return new Version(
-                ((LongVector) rows.columns().get(columnIndex)).values()[rowIndex], rows.isTombstone(rowIndex));
+    /** Searches one base file of a shard whose rows are not in memory. The file may be closed afterwards. */
+    public void searchFile(BaseFile file) {
+        searchRun(SortedRun.groupFiles(List.of(file)).getFirst(), Long.MAX_VALUE);
+        readFileRows(/* needsSequences= */ true);
     }
 
-    /** Returns false if an install has removed rows from the hash index meanwhile. */
-    private boolean searchMemtable(Memtable memtable, RowBatch rows, BytesVector keys, BitSet lateRows) {
-        long[] hashes = Keys.computeHashes(keys, rows.rowCount());
-        for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
-            long sequence = memtable.hashIndex.findSequence(
-                    memtable, hashes[rowIndex], keys.data(), keys.getStart(rowIndex), keys.getEnd(rowIndex));
-            if (sequence == KeyHashIndex.UNKNOWN) {
-                return false;
-            }
-            if (sequence != Segment.NO_LOCATION) {
-                MemoryChunk chunk = memtable.getChunk(sequence);
-                int chunkRow = MemoryChunk.getRowIndex(sequence);
-                LongVector stored = (LongVector) chunk.apply(columnIndex).gatherRows(new int[] {chunkRow}, 1, buffers);
-                // A row of a dropped partition has no version.
-                if (!stored.isNull(0)
-                        && !isDropped(memtable.droppedPartitions, rows, rowIndex, sequence)
-                        && new Version(stored.values()[0], chunk.isTombstone(chunkRow))
-                                .supersedes(getVersion(rows, rowIndex))) {
-                    lateRows.set(rowIndex);
-                }
+    /** Searches un-compacted rows that are not in memory. Those of dropped partitions must have a NULL version. */
+    public void searchRows(RowBatch storedRows, long firstSequence) {
+        BytesVector keys = new KeyCodec(schema).encodeKeys(storedRows);
+        long[] hashes = Keys.computeHashes(keys, storedRows.rowCount());
+        LongVector storedVersions = (LongVector) storedRows.columns().get(columnIndex);
+        for (int storedRow = 0; storedRow < hashes.length; storedRow++) {
+            int rowIndex = index.findFirstRow(keys, storedRow, hashes[storedRow]);
+            if (rowIndex >= 0 && firstSequence + storedRow > sequences[rowIndex]) {
+                setLatestRow(
+                        rowIndex,
+                        firstSequence + storedRow,
+                        storedVersions.values()[storedRow],
+                        storedRows.isTombstone(storedRow),
+                        storedVersions.isNull(storedRow));
             }
         }
+    }
+
+    /** Returns the ascending indexes of the rows that are not late. */
+    public int[] selectAcceptedRows() {
+        return IntStream.range(0, rows.rowCount()).filter(this::acceptRow).toArray();
+    }
+
+    private boolean acceptRow(int rowIndex) {
+        if (isLate(rowIndex)) {
+            return false;
+        }
+        setLatestRow(
+                index.getFirstRow(rowIndex), Long.MAX_VALUE, rowVersions[rowIndex], rows.isTombstone(rowIndex), false);
         return true;
     }
 
-    /** Returns whether the stored row with {@code sequence} and the key of a row of {@code rows} is dropped. */
-    private boolean isDropped(@Nullable DroppedPartitions dropped, RowBatch rows, int rowIndex, long sequence) {
+    private boolean isLate(int rowIndex) {
+        int firstRow = index.getFirstRow(rowIndex);
+        return hasVersion[firstRow]
+                && (versions[firstRow] > rowVersions[rowIndex]
+                        || (versions[firstRow] == rowVersions[rowIndex]
+                                && tombstones[firstRow]
+                                && !rows.isTombstone(rowIndex)));
+    }
+
+    private void setLatestRow(int rowIndex, long sequence, long version, boolean isTombstone, boolean isDropped) {
+        sequences[rowIndex] = sequence;
+        versions[rowIndex] = version;
+        tombstones[rowIndex] = isTombstone;
+        hasVersion[rowIndex] = !isDropped
+                && !(isTombstone
+                        && sequence <= expiredSequence
+                        && SafetyRule.EXPIRED_TOMBSTONE_REJECTS_NO_ROW.isEnforced());
+    }
+
+    private void searchMemtable(Memtable memtable, int startRow, int endRow) {
+        memtable.hashIndex.prefetchSlots(index.hashes, startRow, endRow);
+        BytesVector keys = index.keys;
+        for (int rowIndex = startRow; rowIndex < endRow; rowIndex++) {
+            if (index.getFirstRow(rowIndex) != rowIndex) {
+                continue;
+            }
+            long sequence = memtable.hashIndex.findSequence(
+                    memtable, index.hashes[rowIndex], keys.data(), keys.getStart(rowIndex), keys.getEnd(rowIndex));
+            checkState(sequence != KeyHashIndex.UNKNOWN, "The table changed during a search for versions");
+            if (sequence != Segment.NO_LOCATION) {
+                MemoryChunk chunk = memtable.getChunk(sequence);
+                int chunkRow = MemoryChunk.getRowIndex(sequence);
+                LongVector stored = values.readValue(chunk.apply(columnIndex), chunkRow);
+                setLatestRow(
+                        rowIndex,
+                        sequence,
+                        stored.values()[0],
+                        chunk.isTombstone(chunkRow),
+                        stored.isNull(0) || isDropped(memtable.droppedPartitions, rowIndex, sequence));
+            }
+        }
+    }
+
+    /** Returns whether the stored row with {@code sequence} and the key of the batch's row is dropped. */
+    private boolean isDropped(@Nullable DroppedPartitions dropped, int rowIndex, long sequence) {
         return dropped != null
                 && dropped.containsRow(
                         rows.columns().get(schema.partitionColumnIndex().orElseThrow()), rowIndex, sequence);
     }
 
-    /** A feed that is mostly in order has versions above each page's maximum, and needs no search. */
-    private void searchRun(SortedRun run, RowBatch rows, BytesVector keys, BitSet lateRows) {
-        Map<Integer, Long> maxVersionsByPage = new HashMap<>();
-        Map<BaseFile, SortedMap<Integer, List<Integer>>> matches = new LinkedHashMap<>();
-        KeyIndexCursor cursor = new KeyIndexCursor();
-        for (int rowIndex = lateRows.nextClearBit(0);
-                rowIndex < rows.rowCount();
-                rowIndex = lateRows.nextClearBit(rowIndex + 1)) {
-            int start = keys.getStart(rowIndex);
-            int end = keys.getEnd(rowIndex);
-            int runPage = run.findPage(keys.data(), start, end);
-            if (runPage < 0
-                    || maxVersionsByPage.computeIfAbsent(
-                                    runPage, _ -> readMaxVersion(run.getFile(runPage), run.getPageIndex(runPage)))
-                            < getVersion(rows, rowIndex).value) {
-                continue;
-            }
-            BaseFile file = run.getFile(runPage);
-            int pageIndex = run.getPageIndex(runPage);
-            int fileRow = cursor.mightContain(file, pageIndex, KeyBloomFilter.hashKey(keys.data(), start, end))
-                    ? cursor.findRow(file, pageIndex, keys.data(), start, end)
-                    : -1;
-            if (fileRow >= 0) {
-                file.prefetcher.prefetchPage(List.of(columnIndex, file.reader.getDeletedColumnIndex()), pageIndex);
-                matches.computeIfAbsent(file, _ -> new TreeMap<>())
-                        .computeIfAbsent(fileRow, _ -> new ArrayList<>())
-                        .add(rowIndex);
+    /** @param maxVersion of all rows that remain to be searched. A feed that is in order exceeds it, and reads no file */
+    private void searchRun(SortedRun run, long maxVersion) {
+        @Nullable
+        RowReference[] matches = KeyResolver.findStoredRows(
+                run,
+                index.keys,
+                rows.rowCount(),
+                rowIndex -> index.getFirstRow(rowIndex) == rowIndex
+                        && sequences[rowIndex] < run.maxSequence
+                        && (rowVersions[rowIndex] <= maxVersion || fileRows[rowIndex] != null || isLate(rowIndex)));
+        for (int rowIndex = 0; rowIndex < matches.length; rowIndex++) {
+            RowReference match = matches[rowIndex];
+            if (match != null && isLatestRow(match, rowIndex)) {
+                fileRows[rowIndex] = match;
+                sequences[rowIndex] = getFile(match).metadata.getMinSequence();
             }
         }
-        matches.forEach((file, fileMatches) -> compareVersions(file, fileMatches, rows, lateRows));
     }
 
-    private long readMaxVersion(BaseFile file, int pageIndex) {
-        ScalarValue max = file.readWithRetry(() -> file.reader.getPageStatistics(columnIndex, pageIndex))
-                .max();
-        return max == null ? Long.MAX_VALUE : max.getLongValue();
+    /** Reads sequences only if the ranges of the files do not decide. */
+    private boolean isLatestRow(RowReference match, int rowIndex) {
+        RowReference previous = fileRows[rowIndex];
+        long maxSequence = previous == null
+                ? sequences[rowIndex]
+                : getFile(previous).metadata.getMaxSequence();
+        return getFile(match).metadata.getMinSequence() > maxSequence
+                || readSequence(match) > (previous == null ? maxSequence : readSequence(previous));
     }
 
-    private static long[] readLongs(BaseFile file, int fileColumnIndex, int[] fileRows) {
-        return ((LongVector) file.readWithRetry(() -> file.reader.readRows(fileColumnIndex, fileRows, fileRows.length)))
-                .values();
+    private static BaseFile getFile(RowReference row) {
+        return (BaseFile) row.segment();
     }
 
-    /** @param matches the indexes in {@code rows} that have the key of each row of {@code file} */
-    private void compareVersions(
-            BaseFile file, SortedMap<Integer, List<Integer>> matches, RowBatch rows, BitSet lateRows) {
-        int[] fileRows = Ints.toArray(matches.keySet());
-        long[] versions = readLongs(file, columnIndex, fileRows);
-        long[] deletedFlags = file.metadata.getTombstoneCount() == 0
-                ? new long[fileRows.length]
-                : readLongs(file, file.reader.getDeletedColumnIndex(), fileRows);
-        DroppedPartitions dropped = DroppedPartitions.fromFiles(file.schema, List.of(file.metadata));
-        int index = 0;
-        for (List<Integer> rowIndexes : matches.values()) {
-            Version stored = new Version(versions[index], deletedFlags[index] != 0);
-            index++;
-            if (!isDropped(dropped, rows, rowIndexes.getFirst(), file.metadata.getMaxSequence())) {
-                rowIndexes.stream()
-                        .filter(rowIndex -> stored.supersedes(getVersion(rows, rowIndex)))
-                        .forEach(lateRows::set);
+    private long readSequence(RowReference row) {
+        return values.readLong(getFile(row), getFile(row).reader.getSequenceColumnIndex(), row.rowIndex());
+    }
+
+    private void readFileRows(boolean needsSequences) {
+        for (RowReference row : fileRows) {
+            if (row != null) {
+                values.prefetchValue(getFile(row), columnIndex, row.rowIndex());
+                if (getFile(row).metadata.getTombstoneCount() > 0) {
+                    values.prefetchValue(getFile(row), getFile(row).reader.getDeletedColumnIndex(), row.rowIndex());
+                }
             }
+        }
+        Map<BaseFile, DroppedPartitions> droppedByFile = new HashMap<>();
+        for (int rowIndex = 0; rowIndex < fileRows.length; rowIndex++) {
+            RowReference row = fileRows[rowIndex];
+            if (row == null) {
+                continue;
+            }
+            BaseFile file = getFile(row);
+            boolean isTombstone = file.metadata.getTombstoneCount() > 0
+                    && values.readLong(file, file.reader.getDeletedColumnIndex(), row.rowIndex()) != 0;
+            boolean mayBeExpired = isTombstone && sequences[rowIndex] <= expiredSequence;
+            DroppedPartitions dropped = file.metadata.getDroppedPartitionsCount() == 0
+                    ? null
+                    : droppedByFile.computeIfAbsent(
+                            file, _ -> requireNonNull(DroppedPartitions.fromFiles(schema, List.of(file.metadata))));
+            setLatestRow(
+                    rowIndex,
+                    needsSequences || mayBeExpired ? readSequence(row) : sequences[rowIndex],
+                    values.readLong(file, columnIndex, row.rowIndex()),
+                    isTombstone,
+                    isDropped(dropped, rowIndex, file.metadata.getMaxSequence()));
+            fileRows[rowIndex] = null;
         }
     }
 }
