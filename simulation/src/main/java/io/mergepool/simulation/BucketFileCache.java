@@ -94,6 +94,11 @@ final class BucketFileCache implements FileCache {
     }
 
     @Override
+    public boolean isLocal(FileMetadata file) {
+        return getFault.apply(file.getName()) != DerivedDataFault.MISSING;
+    }
+
+    @Override
     public void removeFile(FileMetadata file) {
         openNames.remove(file.getName());
     }

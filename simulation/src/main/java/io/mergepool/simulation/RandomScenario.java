@@ -43,11 +43,16 @@ final class RandomScenario {
     private final List<ReferenceShard> references = new ArrayList<>();
     private final List<Client> clients = new ArrayList<>();
     private final Placement placement;
+    private final boolean hasStatementClient;
     private boolean isRecovering;
 
     RandomScenario(long seed) {
         simulator = new Simulator(seed);
         TestTable table = TestTable.createTable(simulator.drawElement(List.of(TestTable.Layout.values())));
+        hasStatementClient = simulator.drawBoolean(0.25);
+        if (!hasStatementClient && simulator.drawBoolean(0.25)) {
+            table = table.addVersioning(Duration.ofSeconds(simulator.drawElement(List.of(1, 5))));
+        }
         cluster = new SimulatedCluster(simulator, table, drawConfiguration(simulator));
         cluster.bucket.addListener(new LogChecker(simulator));
         placement = new Placement(cluster, references);
@@ -106,7 +111,6 @@ final class RandomScenario {
 
     /** Returns the finished simulator, or throws the first violation. */
     Simulator runScenario() {
-        boolean hasStatementClient = simulator.drawBoolean(0.25);
         SimulatedNode firstNode = cluster.startNode("node0");
         simulator.waitUntil(firstNode::isRunning, RECOVERY_TIMEOUT, () -> "the first node starts");
         if (hasStatementClient) {
@@ -274,11 +278,16 @@ final class RandomScenario {
         if (shard.isDropRequested() || owners.size() != 1) {
             return shard.isDropped();
         }
+        if (cluster.bucketChecker.getManifest(shard.id).getSequenceExpiriesCount() > 0) {
+            // A full merge keeps the tombstones that have not expired.
+            return false;
+        }
         CompletableFuture<ShardCompaction> progress =
                 owners.getFirst().host.requestCompaction(shard.id, true, OptionalLong.empty());
         return simulator.runUntil(progress::isDone, POLL_INTERVAL)
                 && !progress.isCompletedExceptionally()
-                && progress.resultNow().isComplete();
+                && progress.resultNow().isComplete()
+                && cluster.bucketChecker.getManifest(shard.id).getSequenceExpiriesCount() == 0;
     }
 
     private void checkMergedShard(ReferenceShard reference) {

@@ -29,6 +29,7 @@ final class ReferenceShard {
     }
 
     final ShardId id;
+    final ExpiryChecker expiryChecker;
 
     private final Simulator simulator;
     private final List<WriterState> writers;
@@ -42,6 +43,7 @@ final class ReferenceShard {
     ReferenceShard(Simulator simulator, ShardId id, int writerCount) {
         this.simulator = simulator;
         this.id = id;
+        this.expiryChecker = new ExpiryChecker(simulator);
         this.writers = Stream.generate(WriterState::new).limit(writerCount).toList();
     }
 
@@ -50,7 +52,12 @@ final class ReferenceShard {
     }
 
     List<Long> listIds(int writerIndex) {
-        return List.copyOf(writers.get(writerIndex).versions.getLast().keySet());
+        return List.copyOf(getValues(writerIndex).keySet());
+    }
+
+    /** Returns the writer's values by id after its last request. */
+    Map<Long, Long> getValues(int writerIndex) {
+        return writers.get(writerIndex).versions.getLast();
     }
 
     void beginWrite(int writerIndex, List<Map.Entry<Long, Optional<TestTable.Row>>> changes) {
@@ -128,11 +135,12 @@ final class ReferenceShard {
                 minCounter <= counter && counter <= maxCounter,
                 () -> "%s has counter %d, expected %d to %d".formatted(nodeName, counter, minCounter, maxCounter));
         minCounter = counter;
+        expiryChecker.checkAnswer(nodeName, rows);
         List<Map<Long, Long>> valuesByWriter = Stream.<Map<Long, Long>>generate(TreeMap::new)
                 .limit(writers.size())
                 .toList();
         rows.forEach((rowId, row) -> {
-            if (rowId != COUNTER_ID) {
+            if (rowId != COUNTER_ID && !expiryChecker.hasId(rowId)) {
                 valuesByWriter.get((int) (rowId % writers.size())).put(rowId, row.value());
             }
         });

@@ -48,6 +48,7 @@ final class SimulatedClient implements Client {
     private final boolean isBulkLoader;
 
     private final SimulatedProcess process;
+    private final VersionedFeed versionedFeed;
     private final List<Function<ShardHost, CompletableFuture<Void>>> answeredRequests = new ArrayList<>();
     /** Has the columns that this client has added itself, so that batches of all widths mix. */
     private TestTable batchTable;
@@ -68,6 +69,7 @@ final class SimulatedClient implements Client {
         this.batchTable = cluster.table;
         this.mutationTable = cluster.table;
         this.writerIndex = writerIndex;
+        this.versionedFeed = new VersionedFeed(simulator, reference, writerIndex);
         this.isBulkLoader = simulator.drawBoolean(0.25);
         this.maxIdleMillis = isBulkLoader ? MAX_BULK_IDLE_MILLIS : maxIdleMillis;
         this.process = new SimulatedProcess(simulator, "client");
@@ -151,6 +153,10 @@ final class SimulatedClient implements Client {
                                 .filter(_ -> simulator.drawBoolean(0.7))))
                 .limit(simulator.random.nextInt(1, 6))
                 .toList();
+        if (batchTable.schema().versioning() != null) {
+            sendRows(BatchCodec.encode(versionedFeed.beginWrite(batchTable, changes)), requestId);
+            return;
+        }
         RowBatch rows = batchTable.createBatch(changes);
         reference.beginWrite(writerIndex, changes);
         sendRows(BatchCodec.encode(rows), requestId);
@@ -222,6 +228,7 @@ final class SimulatedClient implements Client {
                 ids.stream()
                         .map(id -> Map.entry(id, Optional.<TestTable.Row>empty()))
                         .toList());
+        versionedFeed.forgetIds(ids);
         cluster.bucketChecker.expectPartitionDrop(reference.id, requestId, ids::contains);
         sendRequest(host -> host.dropPartitions(reference.id, range, requestId), _ -> {
             simulator.recordEvent("partition dropped", "");

@@ -78,7 +78,7 @@ final class SimulatedNode {
                         fileCache,
                         new ColumnPageCache(memory),
                         task -> runWorkerTask(task, simulator.drawMillis(0, simulator.drawBoolean(0.05) ? 200 : 2)),
-                        task -> process.schedule(backgroundDelay.get(), () -> runWithReadFaults(task)),
+                        this::runBackgroundTask,
                         jobQueue,
                         memory,
                         new SimpleMeterRegistry()));
@@ -147,6 +147,14 @@ final class SimulatedNode {
         process.schedule(delay, () -> {
             runWithReadFaults(task);
             hasChangedTable = true;
+        });
+    }
+
+    private void runBackgroundTask(Runnable task) {
+        process.schedule(backgroundDelay.get(), () -> {
+            runWithReadFaults(task);
+            // Such a table applies its log here while one of its files is not cached.
+            hasChangedTable |= cluster.table.schema().versioning() != null;
         });
     }
 

@@ -91,7 +91,12 @@ record TestTable(TableSchema schema) {
             columns.add(new Column(
                     "added" + columns.size(), columns.size() % 2 == 0 ? ColumnType.BIGINT : ColumnType.VARCHAR, true));
         }
-        return new TestTable(new TableSchema(columns, schema.keyColumnIndexes(), schema.partitionColumnIndex()));
+        return new TestTable(new TableSchema(
+                columns,
+                schema.keyColumnIndexes(),
+                schema.partitionColumnIndex(),
+                schema.versioning(),
+                schema.distributionColumnCount()));
     }
 
     private @Nullable Object getAddedValue(long value, int columnIndex) {

@@ -8,14 +8,12 @@ import com.google.common.base.Preconditions;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ProducerState;
 import io.mergepool.protocol.ScanRequest;
-import io.mergepool.protocol.SchemaMessage;
 import io.mergepool.shard.ledger.RequestConfiguration;
 import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.shard.ledger.SkippedKeyCache;
@@ -82,10 +80,7 @@ class MutationConflictTest {
 
     @Test
     void finishesStatementWhileLargeVersionedBatchesArrive() {
-        SchemaMessage.Builder schema = TABLE.schema().toMessage().toBuilder();
-        schema.getColumnsBuilder(3).setIsNullable(false);
-        schema.getVersioningBuilder().setColumnIndex(3).setTombstoneRetentionSeconds(600);
-        TestTable table = new TestTable(TableSchema.fromMessage(schema.build()));
+        TestTable table = TABLE.addVersioning(Duration.ofMinutes(10));
         ScriptedCluster script = new ScriptedCluster(BOUND, table);
         script.upsertRows(1, 0);
         byte[] rows = BatchCodec.encode(
@@ -94,7 +89,7 @@ class MutationConflictTest {
         CompletableFuture<RequestOutcome> statement =
                 script.owner.host.mutate(SHARD, table.createMutation(id -> id == 0, Optional::of), false, null);
 
-        // A write is waiting at the end of every round of the version filter.
+        // More rows arrive during every comparison.
         while (!statement.isDone() && writes.size() < 100) {
             if (writes.stream().filter(write -> !write.isDone()).count() < 4) {
                 writes.add(script.owner.host.write(SHARD, rows, null));

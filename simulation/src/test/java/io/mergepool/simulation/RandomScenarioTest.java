@@ -40,6 +40,9 @@ class RandomScenarioTest {
                         "statement acknowledged",
                         "retention enforced",
                         "table replaced",
+                        "late row sent",
+                        "row rejected by tombstone",
+                        "row accepted after expiry",
                         "long query");
     }
 

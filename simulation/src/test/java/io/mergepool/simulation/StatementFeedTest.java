@@ -10,6 +10,7 @@ import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.shard.ledger.RequestOutcome;
+import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.TestTable.Row;
 import io.mergepool.storage.scan.RowMutation;
 import io.mergepool.testsupport.DetectsRemoval;
@@ -50,7 +51,7 @@ class StatementFeedTest {
         }
     }
 
-    private final ScriptedCluster script = new ScriptedCluster();
+    private ScriptedCluster script = new ScriptedCluster();
     private boolean isStopping;
 
     private RequestLoop startFeed(long... ids) {
@@ -165,6 +166,24 @@ class StatementFeedTest {
         assertThat(feed.answeredCount).isBetween(10L, 1999L);
         assertThat(rows.values().stream().mapToLong(Row::value).sum()).isEqualTo(feed.answeredCount);
         assertThat(rows).containsEntry(2000L, new Row(0, statements.answeredCount));
+    }
+
+    @Test
+    void feedOfLateOrEqualVersionsOverwritesNoStatement() {
+        TestTable table = script.cluster.table.addVersioning(Duration.ofHours(1));
+        script = new ScriptedCluster(new BacklogBound(1_000_000, 1L << 30, 10_000), table);
+        script.upsertRows(5, 1, 2);
+        script.owner.backgroundDelay = () -> Duration.ofMillis(200);
+        List<RequestLoop> feeds = List.of(
+                new RequestLoop(_ -> script.commitRows(script.createUpserts(4, 1))),
+                new RequestLoop(_ -> script.commitRows(script.createUpserts(5, 2))));
+
+        script.simulator.waitForResult(incrementRows(_ -> true));
+        script.simulator.waitForResult(script.owner.host.mutate(
+                SHARD, table.createMutation(id -> id == 2, _ -> Optional.empty()), false, null));
+        stopLoops(feeds);
+
+        assertThat(script.queryRows()).isEqualTo(Map.of(1L, new Row(5, 1)));
     }
 
     @Test

@@ -10,9 +10,9 @@ import io.mergepool.format.vector.Values;
 import io.mergepool.protocol.JobStatus;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.shard.write.BacklogBound;
+import io.mergepool.simulation.VersionedFeed.Change;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,11 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The test table with its value as the version. */
 class VersionColumnTest {
-    private record Change(long id, long version, boolean isTombstone) {}
-
     private static final Duration RETENTION = Duration.ofMinutes(10);
-    private static final Comparator<Change> VERSION_ORDER =
-            Comparator.comparingLong(Change::version).thenComparing(Change::isTombstone);
 
     private final ScriptedCluster script =
             new ScriptedCluster(new BacklogBound(1_000_000, 1L << 30, 10_000), createTable());
@@ -121,12 +117,12 @@ class VersionColumnTest {
         List<Map.Entry<Long, Optional<TestTable.Row>>> rows = new ArrayList<>();
         boolean[] tombstones = new boolean[changes.size()];
         for (Change change : changes) {
-            TestTable.Row row = new TestTable.Row(change.version, ++lastCounter);
-            tombstones[rows.size()] = change.isTombstone;
-            rows.add(Map.entry(change.id, Optional.of(row)));
-            if (VERSION_ORDER.compare(change, latestChanges.getOrDefault(change.id, change)) >= 0) {
-                latestChanges.put(change.id, change);
-                script.expectedRows.compute(change.id, (_, _) -> change.isTombstone ? null : row);
+            TestTable.Row row = new TestTable.Row(change.version(), ++lastCounter);
+            tombstones[rows.size()] = change.isTombstone();
+            rows.add(Map.entry(change.id(), Optional.of(row)));
+            if (VersionedFeed.VERSION_ORDER.compare(change, latestChanges.getOrDefault(change.id(), change)) >= 0) {
+                latestChanges.put(change.id(), change);
+                script.expectedRows.compute(change.id(), (_, _) -> change.isTombstone() ? null : row);
             }
         }
         return script.owner.host.write(
