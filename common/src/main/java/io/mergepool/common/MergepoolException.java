@@ -8,6 +8,7 @@ public final class MergepoolException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final ErrorCode code;
+    private final ErrorReason reason;
     private final Duration retryAfter;
 
     public MergepoolException(ErrorCode code, String message) {
@@ -19,7 +20,17 @@ public final class MergepoolException extends RuntimeException {
     }
 
     public MergepoolException(ErrorCode code, String message, @Nullable Throwable cause, Duration retryAfter) {
+        this(code, ErrorReason.UNSPECIFIED, message, cause, retryAfter);
+    }
+
+    public MergepoolException(ErrorCode code, ErrorReason reason, String message) {
+        this(code, reason, message, null, Duration.ZERO);
+    }
+
+    public MergepoolException(
+            ErrorCode code, ErrorReason reason, String message, @Nullable Throwable cause, Duration retryAfter) {
         super(message, cause);
+        this.reason = reason;
         this.code = code;
         this.retryAfter = retryAfter;
     }
@@ -36,6 +47,10 @@ public final class MergepoolException extends RuntimeException {
 
     public ErrorCode getCode() {
         return code;
+    }
+
+    public ErrorReason getReason() {
+        return reason;
     }
 
     /** Returns the minimum delay before a retry, or zero if there is none. */

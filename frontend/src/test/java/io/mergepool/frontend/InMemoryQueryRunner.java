@@ -17,6 +17,7 @@ import io.mergepool.query.execution.QueryCluster;
 import io.mergepool.query.execution.QueryEngine;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.plan.TableStatistics;
+import io.mergepool.storage.ShardRead;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.ShardTable;
 import io.mergepool.storage.cache.CachedFile;
@@ -106,12 +107,34 @@ final class InMemoryQueryRunner implements QueryRunner, QueryCluster {
     }
 
     @Override
-    public CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardId> shards) {
-        return CompletableFuture.completedFuture(null);
+    public CompletableFuture<Long> readCommitPosition(TableDefinition table) {
+        throw new UnsupportedOperationException();
     }
 
     @Override
-    public List<ShardSnapshot> acquireSnapshots(List<ShardId> shards) {
+    public ShardRead beginRead(List<ShardId> shards) {
+        return new ShardRead() {
+            @Override
+            public CompletableFuture<Long> holdPosition() {
+                return CompletableFuture.completedFuture(0L);
+            }
+
+            @Override
+            public CompletableFuture<List<ShardSnapshot>> acquireSnapshots(long position) {
+                return CompletableFuture.completedFuture(loadSnapshots(shards));
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    @Override
+    public long countLiveRows(ShardId shard) {
+        throw new UnsupportedOperationException();
+    }
+
+    private List<ShardSnapshot> loadSnapshots(List<ShardId> shards) {
         Map<Long, SortedMap<Integer, byte[]>> shardRowsByTableId = new HashMap<>();
         return shards.stream()
                 .map(shard -> {

@@ -4,14 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.query.TableDefinition;
-import io.mergepool.testsupport.ExpectedFailure;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -69,16 +67,16 @@ class QuerySnapshotTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            u t u | DELETE FROM u WHERE v NOT IN (SELECT k FROM t)
-            u t u | DELETE FROM u WHERE NOT EXISTS (SELECT 1 FROM t WHERE t.k = u.v)
-            u t u | DELETE FROM u USING t WHERE t.k = u.k
-            u t u | UPDATE u SET v = v + 1 WHERE v NOT IN (SELECT k FROM t)
-            u t u | UPDATE u SET v = (SELECT max(v) FROM t WHERE t.k <> u.k)
-            u t u | UPDATE u SET v = t.v FROM t WHERE t.k = u.k AND u.k = 1
-            u u   | DELETE FROM u WHERE v NOT IN (SELECT k FROM u)
-            u     | DELETE FROM u WHERE k = 1 AND v IN (SELECT v FROM u WHERE k = 1)
+            t u | DELETE FROM u WHERE v NOT IN (SELECT k FROM t)
+            t u | DELETE FROM u WHERE NOT EXISTS (SELECT 1 FROM t WHERE t.k = u.v)
+            t u | DELETE FROM u USING t WHERE t.k = u.k
+            t u | UPDATE u SET v = v + 1 WHERE v NOT IN (SELECT k FROM t)
+            t u | UPDATE u SET v = (SELECT max(v) FROM t WHERE t.k <> u.k)
+            t u | UPDATE u SET v = t.v FROM t WHERE t.k = u.k AND u.k = 1
+            u   | DELETE FROM u WHERE v NOT IN (SELECT k FROM u)
+            u   | DELETE FROM u WHERE k = 1 AND v IN (SELECT v FROM u WHERE k = 1)
             """)
-    void takesTargetSnapshotsBeforeSourceSnapshots(String expectedTableNames, String sql) throws Exception {
+    void selectingQueryTakesOneSnapshotOfEachTable(String expectedTableNames, String sql) throws Exception {
         server.executeUpdate("DROP TABLE u");
         server.executeUpdate("CREATE TABLE u (k BIGINT PRIMARY KEY, v BIGINT) WITH (shard_count = 4)");
         List<String> tableNames = new ArrayList<>();
@@ -86,29 +84,6 @@ class QuerySnapshotTest {
 
         server.executeUpdate(sql);
 
-        assertThat(String.join(" ", tableNames)).isEqualTo(expectedTableNames);
-    }
-
-    @Test
-    @ExpectedFailure("The snapshots of the sources are not simultaneous")
-    void valueThatMovesBetweenSourcesIsFound() throws Exception {
-        server.executeUpdate("CREATE TABLE archive (k BIGINT PRIMARY KEY, v BIGINT)");
-        TableDefinition source = server.warehouse.findTable("acme", "t").orElseThrow();
-        server.warehouse.afterScan = scannedTable -> {
-            if (scannedTable.name().equals("archive")) {
-                writeFirstRow(scannedTable, false);
-                writeFirstRow(source, true);
-            }
-        };
-
-        server.executeUpdate("DELETE FROM u WHERE k NOT IN (SELECT k FROM archive UNION ALL SELECT k FROM t)");
-
-        assertThat(server.queryText("SELECT count(*) FROM u")).isEqualTo("2");
-    }
-
-    private void writeFirstRow(TableDefinition table, boolean isTombstone) {
-        RowBatchBuilder rows = new RowBatchBuilder(table.schema().getColumnTypes());
-        rows.appendValues(List.of(1L, 0L), isTombstone);
-        server.warehouse.write(table, rows.build(), null).join();
+        assertThat(String.join(" ", tableNames.stream().sorted().toList())).isEqualTo(expectedTableNames);
     }
 }

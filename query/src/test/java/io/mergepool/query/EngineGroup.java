@@ -23,7 +23,10 @@ import io.mergepool.query.execution.QueryCluster;
 import io.mergepool.query.execution.QueryEngine;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.value.SqlValues;
+import io.mergepool.storage.ShardRead;
 import io.mergepool.storage.ShardSnapshot;
+import io.mergepool.storage.ShardTable;
+import io.mergepool.storage.StateHistory;
 import io.mergepool.storage.scan.ColumnPageCache;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -56,11 +59,17 @@ final class EngineGroup implements AutoCloseable {
     /** Moves each shard of a table by this many nodes. */
     final Map<Long, Integer> rotationsByTableId = new ConcurrentHashMap<>();
 
+    final AtomicInteger positionCallCount = new AtomicInteger();
+    volatile boolean isLeaderReachable = true;
+
     final AtomicInteger messageCount = new AtomicInteger();
     final AtomicLong messageBytes = new AtomicLong();
 
     /** Runs on a node after it has taken its snapshots. */
     volatile Runnable snapshotListener = () -> {};
+
+    /** Runs after the leader has chosen a position. */
+    volatile Runnable positionListener = () -> {};
 
     /** Runs before a query's first message to a node. */
     volatile Runnable linkListener = () -> {};
@@ -72,6 +81,7 @@ final class EngineGroup implements AutoCloseable {
     private final List<TableDefinition> tables = new CopyOnWriteArrayList<>();
     private final List<List<TestShard>> shardsByTable = new CopyOnWriteArrayList<>();
     private final List<TreeMap<byte[], Object[]>> rowsByTable = new ArrayList<>();
+    private long commitPosition;
 
     EngineGroup(int nodeCount, long memoryBytes) {
         for (int index = 0; index < nodeCount; index++) {
@@ -79,11 +89,12 @@ final class EngineGroup implements AutoCloseable {
         }
     }
 
-    TableDefinition createTable(TableSchema schema, int shardCount) {
+    synchronized TableDefinition createTable(TableSchema schema, int shardCount) {
         tables.add(new TableDefinition("tenant", "table" + tables.size(), tables.size(), schema, shardCount));
         shardsByTable.add(
                 Stream.generate(() -> new TestShard(schema)).limit(shardCount).toList());
         rowsByTable.add(new TreeMap<>(Arrays::compareUnsigned));
+        shardsByTable.getLast().forEach(shard -> shard.table.startHistory(commitPosition));
         return tables.getLast();
     }
 
@@ -96,7 +107,31 @@ final class EngineGroup implements AutoCloseable {
         return List.copyOf(rowsByTable.get((int) table.tableId()).values());
     }
 
-    void writeRows(TableDefinition table, List<Object[]> rows, boolean isDelete) {
+    private ShardTable getShardTable(ShardId shard) {
+        return shardsByTable.get((int) shard.getTableId()).get(shard.getShardIndex()).table;
+    }
+
+    /** Ends a slot with all rows written so far, and returns the position after it. */
+    synchronized long commitSlot() {
+        commitPosition++;
+        shardsByTable.stream()
+                .flatMap(List::stream)
+                .forEach(shard -> shard.table
+                        .getHistory()
+                        .addBoundaries(
+                                List.of(new StateHistory.Boundary(commitPosition, shard.table.getNextSequence() - 1)),
+                                0));
+        return commitPosition;
+    }
+
+    /** Discards all superseded states that no read holds. */
+    void expireStates() {
+        shardsByTable.stream()
+                .flatMap(List::stream)
+                .forEach(shard -> shard.table.getHistory().discardStates(0));
+    }
+
+    synchronized void writeRows(TableDefinition table, List<Object[]> rows, boolean isDelete) {
         Map<Integer, List<Object[]>> rowsByShard = new TreeMap<>();
         for (Object[] row : rows) {
             byte[] key = TestShard.encodeKey(table.schema(), row);
@@ -196,6 +231,43 @@ final class EngineGroup implements AutoCloseable {
         }
     }
 
+    private final class Read implements ShardRead {
+        private final Member owner;
+        private final List<ShardTable> shards;
+        private final CompletableFuture<Void> closing = new CompletableFuture<>();
+
+        Read(Member owner, List<ShardTable> shards) {
+            this.owner = owner;
+            this.shards = shards;
+        }
+
+        @Override
+        public CompletableFuture<Long> holdPosition() {
+            for (ShardTable shard : shards) {
+                var _ = closing.thenRun(shard.getHistory().holdLatestState()::close);
+            }
+            return owner.writeCompletion.thenApply(_ -> commitSlot());
+        }
+
+        @Override
+        public CompletableFuture<List<ShardSnapshot>> acquireSnapshots(long position) {
+            return owner.writeCompletion.thenCombine(owner.snapshotDelay, (_, _) -> {
+                List<ShardSnapshot> snapshots = new ArrayList<>();
+                for (ShardTable shard : shards) {
+                    snapshots.add(shard.acquireSnapshot(position));
+                    var _ = closing.thenRun(snapshots.getLast()::close);
+                }
+                snapshotListener.run();
+                return snapshots;
+            });
+        }
+
+        @Override
+        public void close() {
+            closing.complete(null);
+        }
+    }
+
     final class Member implements QueryCluster {
         final MemoryManager memory;
         final MeterRegistry registry = new SimpleMeterRegistry();
@@ -204,6 +276,9 @@ final class EngineGroup implements AutoCloseable {
 
         /** This node takes no snapshot before it completes. */
         volatile CompletableFuture<Void> writeCompletion = CompletableFuture.completedFuture(null);
+
+        /** Like writeCompletion, but the node may propose a position before it completes. */
+        volatile CompletableFuture<Void> snapshotDelay = CompletableFuture.completedFuture(null);
 
         private final QueryNode node;
 
@@ -235,20 +310,23 @@ final class EngineGroup implements AutoCloseable {
         }
 
         @Override
-        public CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardId> shards) {
-            return writeCompletion.copy();
+        public CompletableFuture<Long> readCommitPosition(TableDefinition table) {
+            positionCallCount.incrementAndGet();
+            return isLeaderReachable
+                    ? CompletableFuture.completedFuture(commitSlot()).whenComplete((_, _) -> positionListener.run())
+                    : CompletableFuture.failedFuture(
+                            new MergepoolException(ErrorCode.UNAVAILABLE, "The leader is unreachable"));
         }
 
         @Override
-        public List<ShardSnapshot> acquireSnapshots(List<ShardId> shards) {
-            List<ShardSnapshot> snapshots = shards.stream()
-                    .map(shard -> getShards(getTable(shard.getTableId()))
-                            .get(shard.getShardIndex())
-                            .table
-                            .acquireSnapshot())
-                    .toList();
-            snapshotListener.run();
-            return snapshots;
+        public ShardRead beginRead(List<ShardId> shards) {
+            return new Read(
+                    this, shards.stream().map(EngineGroup.this::getShardTable).toList());
+        }
+
+        @Override
+        public long countLiveRows(ShardId shard) {
+            return getShardTable(shard).getLiveRowCount();
         }
 
         @Override

@@ -4,16 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Context;
-import io.mergepool.common.ErrorCode;
-import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
+import io.mergepool.format.key.KeyCodec;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.plan.JoinKey;
 import io.mergepool.query.plan.JoinKind;
 import io.mergepool.query.plan.PlanNode;
-import io.mergepool.testsupport.ExpectedFailure;
+import io.mergepool.testsupport.DetectsRemoval;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
@@ -26,10 +26,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** No scan of a plan reads an older state than its target scans. */
+/** All scans of a plan read at one commit position, whenever their owners take their snapshots. */
 @Timeout(120)
 class SnapshotOrderTest {
     private static final TableSchema SCHEMA =
@@ -68,17 +67,20 @@ class SnapshotOrderTest {
                 .toList();
     }
 
-    private synchronized void writeCustomersThenOrders() {
-        List<Object[]> rows = LongStream.range(nextId, nextId + ROWS_PER_WRITE)
-                .mapToObj(id -> new Object[] {id})
-                .toList();
-        nextId += ROWS_PER_WRITE;
-        group.writeRows(customers, rows, false);
-        group.writeRows(orders, rows, false);
+    private void writeCustomersThenOrders() {
+        synchronized (group) {
+            List<Object[]> rows = LongStream.range(nextId, nextId + ROWS_PER_WRITE)
+                    .mapToObj(id -> new Object[] {id})
+                    .toList();
+            nextId += ROWS_PER_WRITE;
+            group.writeRows(customers, rows, false);
+            group.writeRows(orders, rows, false);
+            group.commitSlot();
+        }
     }
 
-    private static PlanNode createScan(TableDefinition table, boolean isTarget) {
-        return new PlanNode.Scan(table, List.of(0), Expression.TRUE, isTarget);
+    private static PlanNode createScan(TableDefinition table) {
+        return new PlanNode.Scan(table, List.of(0), Expression.TRUE);
     }
 
     private static PlanNode createAntiJoin(PlanNode left, PlanNode right) {
@@ -86,24 +88,24 @@ class SnapshotOrderTest {
     }
 
     private PlanNode createOrphanPlan() {
-        return createAntiJoin(createScan(orders, true), createScan(customers, false));
+        return createAntiJoin(createScan(orders), createScan(customers));
     }
 
     /** Returns when all nodes but {@code delayedNodeIndex}, which waits for {@code readBarrier}, have taken snapshots. */
     private CompletableFuture<List<Object[]>> startDelayedPlan(
-            int delayedNodeIndex, CompletableFuture<Void> readBarrier) {
+            PlanNode plan, int delayedNodeIndex, CompletableFuture<Void> readBarrier) {
         group.members.get(delayedNodeIndex).writeCompletion = readBarrier;
         CompletableFuture<List<Object[]>> result = CompletableFuture.supplyAsync(
-                () -> group.runPlan(createOrphanPlan()), Context.currentContextExecutor(Thread::startVirtualThread));
+                () -> group.runPlan(plan), Context.currentContextExecutor(Thread::startVirtualThread));
         EngineGroup.waitUntil(() -> acquisitionCount.get() >= 2);
         return result;
     }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
-    void sourceIncludesWritesThatPrecedeDelayedTargetSnapshot(int delayedNodeIndex) {
+    void delayedOwnerExcludesLaterWrites(int delayedNodeIndex) {
         CompletableFuture<Void> readBarrier = new CompletableFuture<>();
-        CompletableFuture<List<Object[]>> orphans = startDelayedPlan(delayedNodeIndex, readBarrier);
+        CompletableFuture<List<Object[]>> orphans = startDelayedPlan(createOrphanPlan(), delayedNodeIndex, readBarrier);
 
         writeCustomersThenOrders();
         readBarrier.complete(null);
@@ -111,89 +113,101 @@ class SnapshotOrderTest {
         assertThat(orphans.join()).isEmpty();
     }
 
-    @Test
-    void orderHoldsIfEveryRoundHasWrites() {
-        group.snapshotListener = this::writeCustomersThenOrders;
+    /** The other owners have no state with the new match, and the delayed one no longer has the old match in its latest state. */
+    @DetectsRemoval(SafetyRule.SNAPSHOT_EXCLUDES_LATER_SLOTS)
+    void subqueryFindsMatchThatMovesAwayFromDelayedOwner() {
+        TableDefinition matches = group.createTable(SCHEMA, 3);
+        List<Object[]> oldMatch = createRowOfShard(1);
+        group.writeRows(matches, oldMatch, false);
+        PlanNode ordersWithoutMatch = new PlanNode.Join(
+                JoinKind.ANTI, createScan(orders), createScan(matches), List.of(), Expression.TRUE, 1, 1);
+        CompletableFuture<Void> readBarrier = new CompletableFuture<>();
+        CompletableFuture<List<Object[]>> result = startDelayedPlan(ordersWithoutMatch, 1, readBarrier);
 
-        assertThat(group.runPlan(createOrphanPlan())).isEmpty();
+        group.writeRows(matches, createRowOfShard(2), false);
+        group.commitSlot();
+        group.writeRows(matches, oldMatch, true);
+        group.commitSlot();
+        readBarrier.complete(null);
+
+        assertThat(result.join()).isEmpty();
+    }
+
+    private static List<Object[]> createRowOfShard(int shardIndex) {
+        return LongStream.range(0, 100)
+                .mapToObj(id -> new Object[] {id})
+                .filter(row ->
+                        new KeyCodec(SCHEMA).computeShardIndex(TestShard.encodeKey(SCHEMA, row), 3) == shardIndex)
+                .limit(1)
+                .toList();
     }
 
     @Test
-    void sourceScanOfTargetTableReadsTargetSnapshots() {
-        group.snapshotListener = this::writeCustomersThenOrders;
-
-        assertThat(group.runPlan(createAntiJoin(createScan(orders, true), createScan(orders, false))))
-                .isEmpty();
-        assertThat(group.runPlan(createAntiJoin(createScan(orders, false), createScan(orders, true))))
-                .isEmpty();
-    }
-
-    @Test
-    @ExpectedFailure(
-            value = "The snapshots of a table that is written during every round are not simultaneous",
-            isIntermittent = true)
-    void sourceScanOfTargetTableHasEveryEarlierWrite() {
+    void selfJoinHasEveryEarlierWriteAndNoLaterOne() {
         group.snapshotListener = this::writeCustomersThenOrders;
         PlanNode plan = new PlanNode.Join(
                 JoinKind.SEMI,
-                createScan(orders, false),
-                createScan(orders, true),
+                createScan(orders),
+                createScan(orders),
                 List.of(new JoinKey(0, 0, false)),
                 Expression.TRUE,
                 1,
                 1);
 
         for (int runIndex = 0; runIndex < 5; runIndex++) {
-            List<Long> ids = group.runPlan(plan).stream()
-                    .map(row -> (Long) row[0])
-                    .sorted()
-                    .toList();
+            List<Object[]> expectedRows = group.getRows(orders);
 
-            long earlierRowCount = ids.getLast() / ROWS_PER_WRITE * ROWS_PER_WRITE;
-            assertThat(ids.stream().filter(id -> id < earlierRowCount).count()).isEqualTo(earlierRowCount);
+            assertThat(group.runPlan(plan)).containsExactlyInAnyOrderElementsOf(expectedRows);
         }
     }
 
     @Test
-    void roundIsRepeatedAfterWriteToTarget() {
+    void negotiatesPositionIfStatesAlwaysExpireFirst() {
         group.snapshotListener = () -> {
-            if (acquisitionCount.incrementAndGet() == 3) {
-                writeCustomersThenOrders();
-            }
+            writeCustomersThenOrders();
+            group.expireStates();
         };
+        group.positionListener = group.snapshotListener;
 
-        assertThat(group.runPlan(createAntiJoin(createScan(customers, false), createScan(orders, true))))
-                .isEmpty();
-        assertThat(acquisitionCount).hasValue(9);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"false, 3", "true, 6"})
-    void onlyPlanWithTargetTakesSnapshotsTwice(boolean hasTarget, int expectedCount) {
-        assertThat(group.runPlan(createAntiJoin(createScan(orders, hasTarget), createScan(customers, false))))
-                .isEmpty();
-        assertThat(acquisitionCount).hasValue(expectedCount);
-    }
-
-    /** The read barrier of the sources is a new one, and so finds that a shard has moved since the target snapshots. */
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1})
-    void failedReadBarrierOfSourcesEndsAttempt(int nodeIndex) {
-        group.snapshotListener = () -> {
-            if (acquisitionCount.incrementAndGet() == 3) {
-                group.members.get(nodeIndex).writeCompletion = CompletableFuture.failedFuture(
-                        new MergepoolException(ErrorCode.NOT_OWNER, "The shard has moved"));
-            }
-        };
-
-        assertThatThrownBy(() -> group.runPlan(createOrphanPlan()))
-                .matches(error -> MergepoolException.hasCode(error, ErrorCode.NOT_OWNER));
+        assertThat(group.runPlan(createOrphanPlan())).isEmpty();
+        assertThat(group.positionCallCount).hasValue(1);
     }
 
     @Test
-    void cancellationReleasesTargetSnapshots() throws Exception {
+    void negotiatesPositionIfCoordinatorCannotReachLeader() {
+        group.isLeaderReachable = false;
+        group.snapshotListener = this::writeCustomersThenOrders;
+
+        assertThat(group.runPlan(createOrphanPlan())).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void queryOfOneOwnerNeedsNoPositionCall(int coordinatorIndex) {
+        TableDefinition table = group.createTable(SCHEMA, 1);
+        group.writeRows(table, createRowOfShard(0), false);
+
+        assertThat(group.runPlan(createScan(table), coordinatorIndex, EngineGroup.OPTIONS))
+                .hasSize(1);
+        assertThat(group.positionCallCount).hasValue(0);
+    }
+
+    @Test
+    void returnsNoRowBeforeEveryOwnerHasItsNegotiatedSnapshots() {
+        group.isLeaderReachable = false;
+        CompletableFuture<Void> readBarrier = new CompletableFuture<>();
+        group.members.get(1).snapshotDelay = readBarrier;
+        QueryOptions options = new QueryOptions("tenant", "", Long.MAX_VALUE, Duration.ofMillis(500));
+
+        assertThatThrownBy(() -> group.members.getFirst().engine.executeQuery(createScan(orders), options))
+                .hasMessageContaining("exceeded its timeout");
+    }
+
+    @Test
+    void cancellationReleasesSnapshots() throws Exception {
         Context.CancellableContext call = Context.ROOT.withCancellation();
-        CompletableFuture<?> result = call.call(() -> startDelayedPlan(1, new CompletableFuture<>()));
+        CompletableFuture<?> result =
+                call.call(() -> startDelayedPlan(createOrphanPlan(), 1, new CompletableFuture<>()));
 
         call.close();
 
@@ -201,7 +215,7 @@ class SnapshotOrderTest {
     }
 
     @Test
-    void timeoutReleasesTargetSnapshots() {
+    void timeoutReleasesSnapshots() {
         group.members.get(1).writeCompletion = new CompletableFuture<>();
         QueryOptions options = new QueryOptions("tenant", "", Long.MAX_VALUE, Duration.ofMillis(200));
 

@@ -21,6 +21,7 @@ import io.mergepool.protocol.SyntheticJobs;
 import io.mergepool.shard.compaction.ShardCompaction;
 import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.shard.ownership.NodeMember;
+import io.mergepool.storage.ShardRead;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.scan.RowMutation;
 import java.util.List;
@@ -155,6 +156,15 @@ public interface ShardHost {
 
     /** Answers a call from another node's {@link LogTransport}. */
     CompletableFuture<LogResponse> handleLogRequest(LogRequest request);
+
+    /**
+     * Completes with a commit position of the stream that includes every write acknowledged before this call. Fails if the leader
+     * changes or does not answer within the leader timeout.
+     */
+    CompletableFuture<Long> readCommitPosition(int streamIndex);
+
+    /** Returns a read of one or more {@code shards} of one tenant, which the caller closes. */
+    ShardRead beginRead(List<ShardId> shards);
 
     /** Completes when snapshots of {@code shards} have every write that was acknowledged before this call. */
     CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardId> shards);

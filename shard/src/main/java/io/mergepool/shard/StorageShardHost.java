@@ -33,6 +33,7 @@ import io.mergepool.shard.ownership.ShardSet;
 import io.mergepool.shard.ownership.StoredManifest;
 import io.mergepool.shard.wal.ShardLog;
 import io.mergepool.shard.write.ShardWriter;
+import io.mergepool.storage.ShardRead;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.ShardTable;
 import io.mergepool.storage.scan.RowMutation;
@@ -331,6 +332,16 @@ public final class StorageShardHost implements ShardHost {
     /** Hands over the streams that this node leads, and claims no other. It must own no shard. */
     public CompletableFuture<Void> resignStreams() {
         return callAsync(shards.log::resignStreams);
+    }
+
+    @Override
+    public CompletableFuture<Long> readCommitPosition(int streamIndex) {
+        return shards.log.readCommitPosition(streamIndex);
+    }
+
+    @Override
+    public ShardRead beginRead(List<ShardId> shardIds) {
+        return shards.beginRead(shardIds);
     }
 
     @Override

@@ -300,9 +300,9 @@ class MutationConflictTest {
         };
 
         CompletableFuture<RequestOutcome> application = script.owner.host.mutate(SHARD, slowMutation, true, null);
-        script.simulator.advanceTime(Duration.ofSeconds(1));
+        script.waitUntil(application::isDone);
         CompletableFuture<Void> check = script.owner.host.checkMutation(SHARD, slowMutation, null);
-        script.simulator.advanceTime(Duration.ofSeconds(1));
+        script.waitUntil(check::isDone);
 
         assertThat(application).isCompletedWithValue(new RequestOutcome(1));
         assertThat(check).isCompletedExceptionally();

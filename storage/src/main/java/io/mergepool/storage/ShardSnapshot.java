@@ -341,10 +341,10 @@ public final class ShardSnapshot implements AutoCloseable {
         for (ChangeLogEntry change = changeLogPosition.next; change != null; change = change.end.next) {
             for (int index = 0; index < change.hiddenLocations.length; index++) {
                 long location = change.hiddenLocations[index];
-                // A deferred write can precede the snapshot although its entry follows it.
-                if (location > lastSequence
-                        ? BaseFile.isFileLocation(location) && change.getSequence.applyAsLong(index) > lastSequence
-                        : location != Segment.NO_LOCATION) {
+                // An entry that follows the snapshot may hold earlier writes: deferred ones, or the first slots of a
+                // batch.
+                if ((location > lastSequence ? BaseFile.isFileLocation(location) : location != Segment.NO_LOCATION)
+                        && change.getSequence.applyAsLong(index) > lastSequence) {
                     overlay.setBit(location);
                     if (location < memoryRows.clusteredSequence) {
                         overlay.setBit(memoryRows.getClusteredLocation(location));

@@ -62,6 +62,7 @@ public final class ShardTable implements AutoCloseable {
     private final KeyCodec keyCodec;
     private final FileCache cache;
     private final FilePins pins = new FilePins();
+    private final StateHistory history;
     private final VisibilityResolver resolver;
     private final UnsearchedWrites unsearchedWrites;
     private final HiddenRowLog hiddenRowLog = new HiddenRowLog();
@@ -89,7 +90,8 @@ public final class ShardTable implements AutoCloseable {
                 new SnapshotStart(new ChangeLogPosition()));
         this.resolver = new VisibilityResolver(state.snapshotStart());
         this.unsearchedWrites = new UnsearchedWrites(resolver, hiddenRowLog);
-        pins.acquireFileSet(state.fileSet());
+        this.history = new StateHistory(pins, state);
+        pins.pinFiles(state.fileSet());
     }
 
     /** Opens the live files of a manifest that names no visibility checkpoint. */
@@ -280,12 +282,7 @@ public final class ShardTable implements AutoCloseable {
         SnapshotStart snapshotStart = resolver.publishChange(change, supersededRows);
         unsearchedWrites.addWrites(unsearchedSequences, unsearchedCount, memoryRows, olderRuns);
         state = new ShardState(current.fileSet(), memoryRows.sortNewRows(), snapshotStart);
-        synchronized (pins) {
-            if (!isClosed && !pins.hasChangeLogReaders()) {
-                // A dead entry in the old generation would otherwise keep all later ones alive in young collections.
-                current.snapshotStart().getPosition().next = null;
-            }
-        }
+        history.addBatch(current, memoryRows, firstSequence, state);
     }
 
     /**
@@ -365,11 +362,12 @@ public final class ShardTable implements AutoCloseable {
         synchronized (pins) {
             checkOpen();
             install.markCommitted();
-            pins.acquireFileSet(fileSet);
+            pins.pinFiles(fileSet);
             state = new ShardState(fileSet, memoryRows, current.snapshotStart());
+            history.replaceLatestState(state);
         }
         memoryRows.hashIndex.removeOtherRows(memoryRows);
-        pins.releaseFileSet(current.fileSet());
+        pins.unpinFiles(current.fileSet());
     }
 
     /** Returns a sequence above those of the published rows. */
@@ -403,6 +401,7 @@ public final class ShardTable implements AutoCloseable {
                 ShardState current = state;
                 state = new ShardState(
                         current.fileSet(), current.memoryRows().replaceRuns(job, run), current.snapshotStart());
+                history.replaceLatestState(state);
             }
         }
     }
@@ -413,6 +412,33 @@ public final class ShardTable implements AutoCloseable {
             checkOpen();
             return new ShardSnapshot(schema, state, hiddenRowLog, resolver, unsearchedWrites, pins);
         }
+    }
+
+    /** Like {@link #acquireSnapshot()}, for the state at a commit position. Throws POSITION_UNAVAILABLE if that is not retained. */
+    public ShardSnapshot acquireSnapshot(long position) {
+        synchronized (pins) {
+            checkOpen();
+            return new ShardSnapshot(
+                    schema, history.getState(position), hiddenRowLog, resolver, unsearchedWrites, pins);
+        }
+    }
+
+    /**
+     * Makes the latest state, which is that at {@code position}, and all later ones readable by position. The publishing thread
+     * calls it once. Until then no state is retained, so a replay needs no memory for that.
+     */
+    public void startHistory(long position) {
+        synchronized (updateLock) {
+            synchronized (pins) {
+                if (!isClosed) {
+                    history.startRetention(state, position);
+                }
+            }
+        }
+    }
+
+    public StateHistory getHistory() {
+        return history;
     }
 
     private void checkOpen() {
@@ -513,6 +539,7 @@ public final class ShardTable implements AutoCloseable {
             }
             isClosed = true;
         }
-        pins.releaseFileSet(state.fileSet());
+        history.close();
+        pins.unpinFiles(state.fileSet());
     }
 }

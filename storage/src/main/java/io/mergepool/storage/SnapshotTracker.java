@@ -1,16 +1,15 @@
 package io.mergepool.storage;
 
+import com.google.common.collect.Lists;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
-import io.mergepool.storage.memtable.Memtable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -131,19 +130,9 @@ public final class SnapshotTracker {
         List<ShardSnapshot> snapshots = List.copyOf(tracked.snapshots);
         long overlayBytes =
                 snapshots.stream().mapToLong(ShardSnapshot::applyChangeLog).sum();
-        Memtable current = table.getMemtable();
-        IdentityHashMap<Object, Long> bytesByPart = new IdentityHashMap<>();
-        snapshots.stream()
-                .map(snapshot -> snapshot.memoryRows)
-                .distinct()
-                .filter(memtable -> !current.extendsVersion(memtable))
-                .forEach(memtable -> memtable.visitParts(bytesByPart::put));
-        if (!bytesByPart.isEmpty()) {
-            current.visitParts((part, _) -> bytesByPart.remove(part));
-        }
         tracked.memory.setCancellationHandler(error -> snapshots.forEach(snapshot -> snapshot.revokeSnapshot(error)));
         tracked.memory.setBytes(overlayBytes
-                + bytesByPart.values().stream().mapToLong(Long::longValue).sum());
+                + table.getMemtable().measureRemovedBytes(Lists.transform(snapshots, snapshot -> snapshot.memoryRows)));
         return overlayBytes;
     }
 }

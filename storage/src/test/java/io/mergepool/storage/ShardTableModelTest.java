@@ -175,6 +175,58 @@ final class ShardTableModelTest {
     }
 
     @ParameterizedTest
+    @MethodSource("listCases")
+    void scansAtEarlierPositionsMatchTheModel(RandomTable table, int seed) {
+        RandomOwner owner = new RandomOwner(table, seed);
+        ModelShard shard = owner.shard;
+        SplittableRandom random = owner.random;
+        TreeMap<Long, Map<ByteString, List<Object>>> rowsByPosition =
+                new TreeMap<>(Map.of(0L, new TreeMap<>(shard.expectedRows)));
+        shard.table.startHistory(0);
+        for (int step = 0; step < (owner.keyCount > 1000 ? 40 : 300); step++) {
+            boolean areIndexesLocal = random.nextBoolean();
+            shard.cache.setLocalIndexes(_ -> areIndexesLocal);
+            List<StateHistory.Boundary> boundaries = new ArrayList<>();
+            TreeMap<ByteString, List<Object>> rows = new TreeMap<>(shard.expectedRows);
+            for (int remainingCount = random.nextInt(3); remainingCount >= 0; remainingCount--) {
+                int rowCount = 1 + random.nextInt(random.nextInt(3) == 0 ? 1 + owner.keyCount / 5 : 40);
+                ModelShard.PendingWrite write = shard.prepareWrite(random.ints(rowCount, 0, owner.keyCount), 0.2);
+                for (ModelShard.Version version : write.versions()) {
+                    rows.compute(version.key(), (_, _) -> version.isTombstone() ? null : version.row());
+                    if (version.equals(write.versions().getLast())
+                            ? remainingCount != 1
+                            : random.nextInt(rowCount) == 0) {
+                        rowsByPosition.put(rowsByPosition.lastKey() + 2, new TreeMap<>(rows));
+                        boundaries.add(new StateHistory.Boundary(rowsByPosition.lastKey(), version.sequence()));
+                    }
+                }
+                shard.publishWrite(write);
+                owner.clusterRows(() -> {});
+            }
+            // The position serves as the clock.
+            shard.table.getHistory().addBoundaries(boundaries, rowsByPosition.lastKey());
+            rowsByPosition.headMap(rowsByPosition.lastKey() - 30).clear();
+            shard.table.getHistory().discardStates(rowsByPosition.firstKey());
+            shard.flushRows();
+            if (random.nextInt(6) == 0) {
+                owner.prepareMerge();
+                PendingInstall pending = owner.pendingInstalls.removeLast();
+                shard.commitMerge(pending.merge, pending.install);
+            }
+            for (long position : random.longs(3, rowsByPosition.firstKey(), rowsByPosition.lastKey() + 2)
+                    .toArray()) {
+                owner.verifyRandomScan(
+                        new OpenSnapshot(
+                                shard.table.acquireSnapshot(position),
+                                rowsByPosition.floorEntry(position).getValue()),
+                        random);
+            }
+        }
+        shard.table.verifyVisibility();
+        owner.verifyNothingLeaks();
+    }
+
+    @ParameterizedTest
     @EnumSource
     void repeatedScansFollowWritesAndInstalls(RandomTable table) {
         RandomOwner owner = new RandomOwner(table, 2);

@@ -2,6 +2,7 @@ package io.mergepool.node.query;
 
 import com.google.common.base.Suppliers;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.ErrorReason;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogSnapshot;
@@ -18,9 +19,9 @@ import io.mergepool.query.execution.QueryCluster;
 import io.mergepool.query.execution.QueryEngine;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.shard.ShardHost;
+import io.mergepool.storage.ShardRead;
 import io.mergepool.storage.ShardSnapshot;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -37,10 +38,6 @@ import java.util.stream.Collectors;
 public final class GroupQueryCluster implements QueryCluster {
     /** By this time the lease has run out if the store has refused the node since the query started. */
     private static final Duration STORE_CHECK_DELAY = Duration.ofSeconds(4);
-
-    /** Identifies the error on the coordinator, which receives only its code and its message. */
-    static final String LOG_TIMEOUT_MESSAGE =
-            "Timed out after %d s: read the log of the shards".formatted(Futures.REQUEST_TIMEOUT.toSeconds());
 
     private record LinkId(String nodeId, boolean isBulk) {}
 
@@ -120,15 +117,57 @@ public final class GroupQueryCluster implements QueryCluster {
     }
 
     @Override
-    public CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardId> shards) {
-        return host.awaitAcknowledgedWrites(shards).runAfterEither(logTimeout.get(), () -> {});
+    public CompletableFuture<Long> readCommitPosition(TableDefinition table) {
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+        // Without the table, the name might be that of a later tenant with another home stream.
+        snapshot.getActiveTable(table);
+        return host.readCommitPosition(snapshot.getHomeStream(table.tenantName()));
+    }
+
+    @Override
+    public ShardRead beginRead(List<ShardId> shards) {
+        ShardRead read = host.beginRead(shards);
+        return new ShardRead() {
+            @Override
+            public CompletableFuture<Long> holdPosition() {
+                return addLogTimeout(read.holdPosition());
+            }
+
+            @Override
+            public CompletableFuture<List<ShardSnapshot>> acquireSnapshots(long position) {
+                return addLogTimeout(read.acquireSnapshots(position));
+            }
+
+            @Override
+            public CompletableFuture<List<ShardSnapshot>> acquireLatestSnapshots() {
+                return addLogTimeout(read.acquireLatestSnapshots());
+            }
+
+            @Override
+            public void close() {
+                read.close();
+            }
+        };
+    }
+
+    private <T> CompletableFuture<T> addLogTimeout(CompletableFuture<T> future) {
+        // The shared timer may keep its dependents for 30 s, so they must not reference the snapshots.
+        return future.isDone()
+                ? future
+                : future.thenRun(() -> {})
+                        .runAfterEither(logTimeout.get(), () -> {})
+                        .thenCompose(_ -> future);
     }
 
     private CompletableFuture<Void> startLogTimeout() {
         return CompletableFuture.runAsync(catalog::checkStoreAccess, createDelayedExecutor(STORE_CHECK_DELAY))
                 .thenRunAsync(
                         () -> {
-                            throw new MergepoolException(ErrorCode.UNAVAILABLE, LOG_TIMEOUT_MESSAGE);
+                            throw new MergepoolException(
+                                    ErrorCode.UNAVAILABLE,
+                                    ErrorReason.LOG_TIMEOUT,
+                                    "Timed out after %d s: read the log of the shards"
+                                            .formatted(Futures.REQUEST_TIMEOUT.toSeconds()));
                         },
                         createDelayedExecutor(Futures.REQUEST_TIMEOUT.minus(STORE_CHECK_DELAY)));
     }
@@ -138,14 +177,9 @@ public final class GroupQueryCluster implements QueryCluster {
     }
 
     @Override
-    public List<ShardSnapshot> acquireSnapshots(List<ShardId> shards) {
-        List<ShardSnapshot> snapshots = new ArrayList<>();
-        try {
-            shards.forEach(shard -> snapshots.add(host.acquireSnapshot(shard)));
-            return snapshots;
-        } catch (RuntimeException error) {
-            snapshots.forEach(ShardSnapshot::close);
-            throw error;
+    public long countLiveRows(ShardId shard) {
+        try (ShardSnapshot snapshot = host.acquireSnapshot(shard)) {
+            return snapshot.getLiveRowCount();
         }
     }
 

@@ -1,5 +1,6 @@
 package io.mergepool.node.query;
 
+import io.mergepool.common.ErrorReason;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.node.rpc.Futures;
 import java.time.Duration;
@@ -26,8 +27,7 @@ final class QueryRetryWindow {
     /** Returns whether another attempt follows the one that started at {@code startTime} and failed with {@code error}. */
     boolean allowsRetry(Duration startTime, Duration failureTime, MergepoolException error) {
         Duration attemptDuration = failureTime.minus(startTime);
-        if (attemptDuration.compareTo(MIN_LONG_ATTEMPT) >= 0
-                && !GroupQueryCluster.LOG_TIMEOUT_MESSAGE.equals(error.getMessage())) {
+        if (attemptDuration.compareTo(MIN_LONG_ATTEMPT) >= 0 && error.getReason() != ErrorReason.LOG_TIMEOUT) {
             usedTime = usedTime.plus(attemptDuration);
             if (failureTime.compareTo(queryTimeout) < 0) {
                 endTime = failureTime.plus(Futures.REQUEST_TIMEOUT);

@@ -3,6 +3,7 @@ package io.mergepool.node.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.ErrorReason;
 import io.mergepool.common.MergepoolException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -50,7 +51,8 @@ class QueryRetryWindowTest {
 
     @Test
     void countsWaitForLogAsUnavailability() {
-        MergepoolException error = new MergepoolException(ErrorCode.UNAVAILABLE, GroupQueryCluster.LOG_TIMEOUT_MESSAGE);
+        MergepoolException error =
+                new MergepoolException(ErrorCode.UNAVAILABLE, ErrorReason.LOG_TIMEOUT, "The log has no leader");
 
         assertThat(window.allowsRetry(Duration.ZERO, Duration.ofSeconds(31), error))
                 .isFalse();

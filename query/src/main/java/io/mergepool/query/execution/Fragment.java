@@ -2,6 +2,7 @@ package io.mergepool.query.execution;
 
 import com.google.common.collect.Collections2;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.ErrorReason;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.PlanFragment;
 import io.mergepool.protocol.QueryEnd;
@@ -17,7 +18,6 @@ import io.mergepool.storage.ShardSnapshot;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 
 /** One node's part of a running query. */
 final class Fragment {
@@ -27,17 +27,18 @@ final class Fragment {
     final Exchanges exchanges;
     final ScanPlans scanPlans;
     final QueryCaches caches;
+    final FragmentRead read;
 
     /** By node index. Only the coordinator knows them. */
     private final List<List<ShardId>> shardsOfNodes;
 
-    private final FragmentSnapshots snapshots;
     private volatile boolean hasRunPlan;
 
     Fragment(
             PlanFragment message,
             List<List<ShardId>> shardsOfNodes,
             ScanPlans scanPlans,
+            QueryCluster cluster,
             QueryCaches caches,
             TaskGroup tasks,
             Mailboxes mailboxes) {
@@ -48,15 +49,15 @@ final class Fragment {
         this.tasks = tasks;
         this.mailboxes = mailboxes;
         this.exchanges = new Exchanges(mailboxes, tasks);
-        this.snapshots = new FragmentSnapshots(message, tasks, exchanges);
+        this.read = new FragmentRead(message, cluster);
         tasks.addCloseAction(() -> {
             mailboxes.discardContents();
-            snapshots.closeSnapshots();
+            read.closeRead();
         });
     }
 
     List<ShardSnapshot> getSnapshots(PlanNode.Scan scan) {
-        return snapshots.getSnapshots(scan);
+        return read.getSnapshots(scan.table().tableId());
     }
 
     /** Returns the distribution of the rows of {@code table}. Its shard owners are valid only in a plan with a join. */
@@ -72,16 +73,9 @@ final class Fragment {
                 .size();
     }
 
-    /** Completes when {@link #runPlan} may take its snapshots. */
-    CompletableFuture<Void> awaitWrites(QueryCluster cluster) {
-        return message.getShardsCount() == 0
-                ? CompletableFuture.completedFuture(null)
-                : cluster.awaitAcknowledgedWrites(message.getShardsList());
-    }
-
-    /** Takes the snapshots and runs {@code plan}, from inside the task group. The coordinator gets all its rows. */
-    Pipeline runPlan(PlanNode plan, QueryCluster cluster) {
-        snapshots.acquireSnapshots(cluster);
+    /** Runs {@code plan} from inside the task group, after {@link FragmentRead#startRead}. The coordinator gets all its rows. */
+    Pipeline runPlan(PlanNode plan) {
+        read.awaitSnapshots(tasks, exchanges);
         Relation result = message.getReadsStatistics()
                 ? StatisticsRows.measureTable(plan.getColumnTypes(), getSnapshots((PlanNode.Scan) plan))
                 : new PlanExecutor(this).executeNode(plan, List.of());
@@ -116,6 +110,7 @@ final class Fragment {
     private static QueryEnd.Builder createEnd(MergepoolException error) {
         return QueryEnd.newBuilder()
                 .setErrorCode(error.getCode().name())
+                .setErrorReason(error.getReason().name())
                 .setErrorMessage(String.valueOf(error.getMessage()))
                 .setRetryAfterMillis(error.getRetryAfter().toMillis());
     }
@@ -146,6 +141,7 @@ final class Fragment {
         } else {
             tasks.failGroup(new MergepoolException(
                     ErrorCode.valueOf(end.getErrorCode()),
+                    ErrorReason.valueOf(end.getErrorReason()),
                     end.getErrorMessage(),
                     null,
                     Duration.ofMillis(end.getRetryAfterMillis())));

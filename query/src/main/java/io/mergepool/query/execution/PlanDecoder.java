@@ -36,8 +36,7 @@ final class PlanDecoder {
     private static PlanNode decodeNode(
             PlanMessage.Node node, Deque<PlanNode> inputs, LongFunction<TableDefinition> getTable) {
         return switch (node.getOperationCase()) {
-            case SCAN -> decodeScan(node.getScan(), false, getTable);
-            case TARGET_SCAN -> decodeScan(node.getTargetScan(), true, getTable);
+            case SCAN -> decodeScan(node.getScan(), getTable);
             case VALUES ->
                 new PlanNode.Values(
                         decodeAll(node.getValues().getTypesList(), PlanDecoder::decodeType),
@@ -75,13 +74,11 @@ final class PlanDecoder {
         };
     }
 
-    private static PlanNode decodeScan(
-            PlanMessage.Scan scan, boolean isTarget, LongFunction<TableDefinition> getTable) {
+    private static PlanNode decodeScan(PlanMessage.Scan scan, LongFunction<TableDefinition> getTable) {
         return new PlanNode.Scan(
                 getTable.apply(scan.getTableId()),
                 scan.getColumnIndexesList(),
-                ExpressionCodec.fromMessage(scan.getFilter()),
-                isTarget);
+                ExpressionCodec.fromMessage(scan.getFilter()));
     }
 
     private static List<PlanNode> popInputs(Deque<PlanNode> inputs, int count) {

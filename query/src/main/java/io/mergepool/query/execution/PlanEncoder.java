@@ -27,8 +27,7 @@ final class PlanEncoder {
         PlanMessage.Node.Builder message = PlanMessage.Node.newBuilder();
         target.addNodes(
                 switch (node) {
-                    case PlanNode.Scan scan ->
-                        scan.isTarget() ? message.setTargetScan(encodeScan(scan)) : message.setScan(encodeScan(scan));
+                    case PlanNode.Scan scan -> message.setScan(encodeScan(scan));
                     case PlanNode.Values values ->
                         message.setValues(PlanMessage.Values.newBuilder()
                                 .addAllTypes(Lists.transform(values.types(), PlanEncoder::encodeType))

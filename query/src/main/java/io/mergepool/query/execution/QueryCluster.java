@@ -5,7 +5,7 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.exchange.QueryLink;
 import io.mergepool.query.plan.PlanNode;
-import io.mergepool.storage.ShardSnapshot;
+import io.mergepool.storage.ShardRead;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,11 +21,14 @@ public interface QueryCluster {
     /** Throws NOT_OWNER if this node does not know the table. */
     TableDefinition getTable(long tableId);
 
-    /** Does not block. Completes when snapshots of {@code shards} will include every write acknowledged before the call. */
-    CompletableFuture<Void> awaitAcknowledgedWrites(List<ShardId> shards);
+    /** Does not block. Completes with a position that includes every write to the tenant of {@code table} acknowledged before the call. */
+    CompletableFuture<Long> readCommitPosition(TableDefinition table);
 
-    /** Throws NOT_OWNER if this node lacks a shard. */
-    List<ShardSnapshot> acquireSnapshots(List<ShardId> shards);
+    /** Returns a read of one or more of this node's {@code shards}. */
+    ShardRead beginRead(List<ShardId> shards);
+
+    /** Returns the live row count of a shard's latest state. Throws NOT_OWNER if this node lacks the shard. */
+    long countLiveRows(ShardId shard);
 
     /**
      * Throws NOT_FOUND if a table or column that {@code scans} read has lost the name under which it was planned.

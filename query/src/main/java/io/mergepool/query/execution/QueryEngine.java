@@ -3,6 +3,7 @@ package io.mergepool.query.execution;
 import com.google.common.base.Ascii;
 import io.grpc.Context;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.ErrorReason;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.TenantSemaphore;
@@ -26,14 +27,15 @@ import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.plan.TableStatistics;
 import io.mergepool.query.task.TaskGroup;
 import io.mergepool.query.task.TaskScheduler;
-import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.scan.ColumnPageCache;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
@@ -115,34 +117,36 @@ public final class QueryEngine implements AutoCloseable {
 
     /** Like {@link #executeQuery(PlanNode, QueryOptions)} after attempts that used {@code usedTime} of the timeout. */
     public BatchIterator executeQuery(PlanNode plan, QueryOptions options, Duration usedTime) {
-        try {
-            return coordinateQuery(
-                    plan, options, usedTime, PlanFragment.newBuilder().setSplitsRowLimit(true));
-        } catch (MergepoolException error) {
-            if (!(error.getCause() instanceof SortExecutor.ShareExceededException)) {
-                throw error;
+        PlanFragment.Builder template = PlanFragment.newBuilder().setSplitsRowLimit(true);
+        while (true) {
+            try {
+                return coordinateQuery(plan, options, usedTime, template.clone());
+            } catch (MergepoolException error) {
+                if (template.getSplitsRowLimit() && error.getCause() instanceof SortExecutor.ShareExceededException) {
+                    template.setSplitsRowLimit(false);
+                } else if (!template.getNegotiatesPosition() && error.getReason() == ErrorReason.POSITION_UNAVAILABLE) {
+                    template.setNegotiatesPosition(true);
+                } else {
+                    throw error;
+                }
             }
-            return coordinateQuery(plan, options, usedTime, PlanFragment.newBuilder());
         }
     }
 
     /** Returns about the number of rows in this node's shards of {@code table}, or 0 if one of them is not open. */
     public long countLocalRows(TableDefinition table) {
         IntFunction<QueryNode> owners = cluster.getOwners(table);
-        List<ShardSnapshot> snapshots = List.of();
         try {
-            snapshots = cluster.acquireSnapshots(IntStream.range(0, table.shardCount())
+            return IntStream.range(0, table.shardCount())
                     .filter(shardIndex -> owners.apply(shardIndex).equals(cluster.getLocalNode()))
                     .mapToObj(shardIndex -> ShardId.newBuilder()
                             .setTableId(table.tableId())
                             .setShardIndex(shardIndex)
                             .build())
-                    .toList());
-            return snapshots.stream().mapToLong(ShardSnapshot::getLiveRowCount).sum();
+                    .mapToLong(cluster::countLiveRows)
+                    .sum();
         } catch (MergepoolException _) {
             return 0;
-        } finally {
-            snapshots.forEach(ShardSnapshot::close);
         }
     }
 
@@ -197,7 +201,6 @@ public final class QueryEngine implements AutoCloseable {
         if (nodes.size() > 1 && ScanPlans.hasJoin(plan)) {
             message.putAllOwnersByTableId(scanPlans.listShardOwners(shards));
         }
-        scanPlans.findTargetTableId(shards).ifPresent(message::setTargetTableId);
         Fragment fragment = registerFragment(
                 ThreadLocalRandom.current().nextLong(),
                 message.build(),
@@ -223,6 +226,10 @@ public final class QueryEngine implements AutoCloseable {
             if (nodes.size() > 1) {
                 message.setPlan(PlanEncoder.encodePlan(plan));
             }
+            int ownerCount = nodes.size() - (shards.getFirst().isEmpty() ? 1 : 0);
+            if (ownerCount > 1 && !readsStatistics && !message.getNegotiatesPosition()) {
+                choosePosition(message, scanPlans.getScans().iterator().next().table(), tasks);
+            }
             try {
                 for (int index = 1; index < nodes.size(); index++) {
                     fragment.mailboxes.sendMessage(
@@ -238,13 +245,21 @@ public final class QueryEngine implements AutoCloseable {
                     fragment.announceEnd(tasks.getOutcome().join());
                 }
             }
-            tasks.awaitFuture(fragment.awaitWrites(cluster));
-            return new ResultBatches(fragment, fragment.exchanges.openResult(fragment.runPlan(plan, cluster)));
+            tasks.awaitFuture(fragment.read.startRead(message));
+            return new ResultBatches(fragment, fragment.exchanges.openResult(fragment.runPlan(plan)));
         };
         return tasks.callInside(() -> message.getReadsStatistics() || !(isBulk || cost.isCostly())
                 ? start.get()
                 : (isBulk ? bulkQueryPermits : costlyLookupPermits)
                         .callWithPermits(options.tenantName(), 1, tasks::awaitFuture, start));
+    }
+
+    /** Blocks for the leader's position. Without one the owners negotiate it, since they may still reach a leader. */
+    private void choosePosition(PlanFragment.Builder message, TableDefinition table, TaskGroup tasks) {
+        CompletableFuture<OptionalLong> position =
+                cluster.readCommitPosition(table).thenApply(OptionalLong::of).exceptionally(_ -> OptionalLong.empty());
+        tasks.awaitFuture(position);
+        position.join().ifPresentOrElse(message::setCommitPosition, () -> message.setNegotiatesPosition(true));
     }
 
     /** The error is final only if one attempt of the tenant's own query has had the whole timeout. */
@@ -285,6 +300,7 @@ public final class QueryEngine implements AutoCloseable {
                 message,
                 shards,
                 scanPlans,
+                cluster,
                 caches,
                 tasks,
                 new Mailboxes(queryId, message.getNodeIndex(), message.getNodesCount(), connector, reservation));
@@ -336,7 +352,8 @@ public final class QueryEngine implements AutoCloseable {
                         ? coordinatorLink
                         : peerLinks.addPeerLink(queryId, cluster.getLink(message.getNodes(index), true)));
         fragment.mailboxes.getLink(Mailboxes.COORDINATOR);
-        var _ = fragment.awaitWrites(cluster)
+        var _ = fragment.read
+                .startRead(message)
                 .thenRunAsync(
                         () -> fragment.tasks.callInside(() -> {
                             memory.awaitHeapHeadroom(DECODED_BYTES_PER_PLAN_BYTE * message.getSerializedSize());
@@ -344,7 +361,7 @@ public final class QueryEngine implements AutoCloseable {
                             fragment.tasks
                                     .getMemory()
                                     .reserveBytes(PlanCost.measurePlan(plan).estimateHeapBytes());
-                            fragment.runPlan(plan, cluster);
+                            fragment.runPlan(plan);
                             var _ = fragment.exchanges.getSendCompletion().thenRun(fragment::finishSending);
                             return fragment;
                         }),

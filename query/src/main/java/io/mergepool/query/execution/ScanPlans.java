@@ -19,7 +19,6 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -70,19 +69,6 @@ final class ScanPlans {
             }
         }
         return Maps.transformValues(owners, PlanFragment.ShardOwners.Builder::build);
-    }
-
-    /**
-     * Returns the table whose snapshots must precede the others, given the values of {@link #assignShards}. A plan that reads only
-     * one shard, or has only target scans, needs no order.
-     */
-    OptionalLong findTargetTableId(List<List<ShardId>> shardsOfNodes) {
-        PlanNode.Scan target = Iterables.find(getScans(), PlanNode.Scan::isTarget, null);
-        return target == null
-                        || Iterables.all(getScans(), PlanNode.Scan::isTarget)
-                        || shardsOfNodes.stream().mapToInt(List::size).sum() <= 1
-                ? OptionalLong.empty()
-                : OptionalLong.of(target.table().tableId());
     }
 
     static boolean hasJoin(PlanNode plan) {

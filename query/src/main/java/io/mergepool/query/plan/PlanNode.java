@@ -18,15 +18,8 @@ public sealed interface PlanNode {
      * The columns {@code columnIndexes}, possibly none, of the rows for which {@code filter} is true.
      *
      * @param filter refers to the columns of the table, not to those of the output
-     * @param isTarget whether it reads the rows that an UPDATE or DELETE may change. No scan of another
-     *     table reads an older state. All target scans of a plan have the same {@code table}
      */
-    record Scan(TableDefinition table, List<Integer> columnIndexes, Expression filter, boolean isTarget)
-            implements PlanNode {
-        public Scan(TableDefinition table, List<Integer> columnIndexes, Expression filter) {
-            this(table, columnIndexes, filter, false);
-        }
-    }
+    record Scan(TableDefinition table, List<Integer> columnIndexes, Expression filter) implements PlanNode {}
 
     /** Constant rows, possibly none, with values as in {@link Expression.Constant}. */
     record Values(List<ColumnType> types, List<@Nullable Object[]> rows) implements PlanNode {}

@@ -26,6 +26,7 @@ import io.mergepool.shard.write.ShardFlusher;
 import io.mergepool.shard.write.ShardWriter;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.ShardTable;
+import io.mergepool.storage.StateRetention;
 import io.mergepool.storage.memtable.Memtable;
 import io.mergepool.storage.memtable.MemtableSize;
 import java.time.Duration;
@@ -34,6 +35,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,6 +59,7 @@ public final class OwnedShard {
     private final String tenantName;
     private final TableSchema schema;
     private final ShardTable table;
+    private final StateRetention retention;
     private final Executor serialExecutor;
     private final ManifestWriter manifestWriter;
     private final RequestLedger ledger;
@@ -91,6 +94,8 @@ public final class OwnedShard {
         this.table = table;
         this.serialExecutor =
                 MoreExecutors.newSequentialExecutor(task -> selectExecutor().execute(task));
+        this.retention = new StateRetention(
+                table.getHistory(), context.environment.memory(), tenantName, context.loop::getNanoTime);
         this.manifestWriter = new ManifestWriter(context, claimed, this::handleManifestChange);
         this.ledger = new RequestLedger(
                 context,
@@ -129,6 +134,10 @@ public final class OwnedShard {
 
     public ShardTable getTable() {
         return table;
+    }
+
+    public StateRetention getRetention() {
+        return retention;
     }
 
     public Manifest getManifest() {
@@ -225,12 +234,22 @@ public final class OwnedShard {
         });
     }
 
-    /** Thread-safe. Checks after taking the snapshot, so that a release cannot overlook its pins. */
+    /** Thread-safe. The latest state may end within a slot. */
     public ShardSnapshot acquireSnapshot() {
+        return acquireTrackedSnapshot(table::acquireSnapshot);
+    }
+
+    /** Thread-safe. The slots below {@code position} must be published. */
+    ShardSnapshot acquireSnapshot(long position) {
+        return acquireTrackedSnapshot(() -> table.acquireSnapshot(position));
+    }
+
+    /** Checks after taking the snapshot, so that a release cannot overlook its pins. */
+    private ShardSnapshot acquireTrackedSnapshot(Supplier<ShardSnapshot> acquireSnapshot) {
         backlog.checkLoaded();
         ShardSnapshot snapshot;
         try {
-            snapshot = table.acquireSnapshot();
+            snapshot = acquireSnapshot.get();
         } catch (RuntimeException error) {
             throw isServing() ? error : context.createNotOwnerError(id);
         }
@@ -268,6 +287,7 @@ public final class OwnedShard {
     }
 
     void handleTick() {
+        retention.handleTick();
         jobs.handleTick();
         keySearches.handleTick();
         ledgerCheckpoints.handleTick();
@@ -316,7 +336,9 @@ public final class OwnedShard {
                 .thenCompose(_ -> getManifest().getLog().getStreamIndex() == homeStreamIndex
                         ? CompletableFuture.completedFuture(null)
                         : joinHomeStream().thenCompose(_ -> replayLog()))
+                .thenCompose(_ -> context.continueOnLoop(applier.startHistory()))
                 .thenRun(() -> {
+                    checkNotStopped();
                     hasReplayedLog = true;
                     handleManifestChange();
                 });
@@ -438,6 +460,7 @@ public final class OwnedShard {
                             shardSet.collectors.releaseCollector(this);
                             shardSet.removeShard(id);
                             backlog.close();
+                            retention.releaseMemory();
                             release.complete(null);
                         }));
     }
@@ -447,6 +470,7 @@ public final class OwnedShard {
         hasStoppedServing = true;
         jobs.removeAllJobs();
         backlog.close();
+        retention.releaseMemory();
         detachFromLog();
         writer.failWrites(error);
         mutationSequencer.failRequests(error);

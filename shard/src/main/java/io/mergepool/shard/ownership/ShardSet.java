@@ -24,6 +24,7 @@ import io.mergepool.shard.write.FlushPolicy;
 import io.mergepool.shard.write.FlushSchedule;
 import io.mergepool.shard.write.ShardBacklog;
 import io.mergepool.shard.write.ShardFlusher;
+import io.mergepool.storage.ShardRead;
 import io.mergepool.storage.ShardTable;
 import io.mergepool.storage.SnapshotTracker;
 import java.time.Duration;
@@ -115,6 +116,11 @@ public final class ShardSet {
             throw unreadableShards.findError(id).orElseGet(() -> context.createNotOwnerError(id));
         }
         return shard;
+    }
+
+    /** Thread-safe. */
+    public ShardRead beginRead(List<ShardId> ids) {
+        return new OwnedShardRead(context, this, ids);
     }
 
     /** Thread-safe. */

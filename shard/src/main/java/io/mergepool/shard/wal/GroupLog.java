@@ -38,7 +38,10 @@ public final class GroupLog {
         public void handleBatches(LogPosition position, List<LogEntry> batches) {}
 
         @Override
-        public CompletableFuture<Void> getPublication() {
+        public void applyBatches() {}
+
+        @Override
+        public CompletableFuture<Void> getPublication(long endSlot) {
             return CompletableFuture.completedFuture(null);
         }
 
@@ -130,6 +133,11 @@ public final class GroupLog {
         return getFollower(streamIndex)
                 .connection
                 .callLeader(LogRequest.newBuilder().setDirectAppend(append));
+    }
+
+    /** Thread-safe. */
+    public CompletableFuture<Long> readCommitPosition(int streamIndex) {
+        return getFollower(streamIndex).positionReader.readPosition();
     }
 
     /** Thread-safe. */

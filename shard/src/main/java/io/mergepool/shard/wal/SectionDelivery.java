@@ -74,7 +74,9 @@ final class SectionDelivery {
         long remainingBytes = TARGET_RESPONSE_BYTES;
         for (FetchPosition position : fetch.getPositionsList()) {
             StreamShard shard = shards.get(position.getShard());
-            if (shard == null || shard.attachment != position.getAttachment()) {
+            if (shard == null
+                    || shard.attachment != position.getAttachment()
+                    || !shard.hasContinuousEntries(position.getNextSlot())) {
                 response.addEndSlots(NOT_ATTACHED);
             } else {
                 recordPosition(shard, position);

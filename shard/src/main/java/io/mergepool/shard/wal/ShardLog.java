@@ -3,6 +3,7 @@ package io.mergepool.shard.wal;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
@@ -24,12 +25,13 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An owner's view of its shard in the group log: it appends entries in order, and receives all entries in log order. */
@@ -37,11 +39,14 @@ import org.jspecify.annotations.Nullable;
 public final class ShardLog {
     /** The shard's state machine. */
     public interface Subscriber {
-        /** Receives each committed batch once. {@link #isOwnEntry} tells which were appended here. */
+        /** Receives the committed batches of each slot once. {@link #isOwnEntry} tells which were appended here. */
         void handleBatches(LogPosition position, List<LogEntry> batches);
 
-        /** Completes, on any thread, when every batch received so far is visible. */
-        CompletableFuture<Void> getPublication();
+        /** Follows the {@link #handleBatches} calls of one fetch, whose slots cost less if they are applied together. */
+        void applyBatches();
+
+        /** Completes, on any thread, when every received batch of the slots below {@code endSlot} is visible. */
+        CompletableFuture<Void> getPublication(long endSlot);
 
         /** Returns the first slot with a received batch that the manifest does not cover, or Long.MAX_VALUE. */
         long findOldestUnflushedSlot();
@@ -71,7 +76,10 @@ public final class ShardLog {
     private final Deque<PendingEntry> pendingEntries = new ArrayDeque<>();
 
     /** With whether each is for a query, and not for a status. */
-    private final Map<CompletableFuture<Void>, Boolean> waitingReads = new LinkedHashMap<>();
+    private final Map<CompletableFuture<Long>, Boolean> waitingReads = new LinkedHashMap<>();
+
+    /** By the position that they wait for, which is above {@code nextSlot}. */
+    private final NavigableMap<Long, CompletableFuture<Void>> positionWaits = new TreeMap<>();
 
     private StreamFollower follower;
     private long generation;
@@ -166,7 +174,10 @@ public final class ShardLog {
     public void detachShard(MergepoolException error) {
         isDetached = true;
         follower.removeShard(this);
-        Stream.concat(pendingEntries.stream().map(PendingEntry::receipt), waitingReads.keySet().stream())
+        Streams.concat(
+                        pendingEntries.stream().map(PendingEntry::receipt),
+                        waitingReads.keySet().stream(),
+                        positionWaits.values().stream())
                 .toList()
                 .forEach(future -> future.completeExceptionally(error));
     }
@@ -238,7 +249,9 @@ public final class ShardLog {
     private CompletableFuture<Void> appendControl(LogEntry.Kind kind) {
         PendingEntry pending = new PendingEntry(LogEntry.newBuilder().setKind(kind), new CompletableFuture<>());
         lastCloseNanos = context.loop.getNanoTime();
-        closing = kind == LogEntry.Kind.OPEN ? null : pending.receipt().thenCompose(_ -> subscriber.getPublication());
+        closing = kind == LogEntry.Kind.OPEN
+                ? null
+                : pending.receipt().thenCompose(_ -> subscriber.getPublication(nextSlot));
         addEntry(pending);
         return pending.receipt();
     }
@@ -333,17 +346,68 @@ public final class ShardLog {
 
     /** @param isForQuery if false, an idle leader renews its lease only for this fetch */
     public static CompletableFuture<Void> awaitFetch(List<ShardLog> shards, boolean isForQuery) {
-        List<CompletableFuture<Void>> reads = new ArrayList<>(shards.size());
+        return HostContext.combineFutures(Streams.zip(
+                        shards.stream(),
+                        startReads(shards, isForQuery).stream(),
+                        (shard, read) -> read.thenCompose(position -> awaitPosition(List.of(shard), position)))
+                .toList());
+    }
+
+    /** Completes on the event loop with a position of the stream of {@code shards} that includes every write acknowledged before this call. */
+    public static CompletableFuture<Long> fetchCommitPosition(List<ShardLog> shards) {
+        List<CompletableFuture<Long>> reads = startReads(shards, true);
+        return HostContext.combineFutures(reads).thenCompose(_ -> reads.getFirst());
+    }
+
+    private static List<CompletableFuture<Long>> startReads(List<ShardLog> shards, boolean isForQuery) {
+        List<CompletableFuture<Long>> reads = new ArrayList<>(shards.size());
         for (ShardLog shard : shards) {
             reads.add(new CompletableFuture<>());
             shard.waitingReads.put(reads.getLast(), isForQuery);
             shard.follower.addWaitingShard(shard);
         }
         shards.forEach(shard -> shard.follower.startFetch());
-        return HostContext.combineFutures(reads);
+        return reads;
     }
 
-    List<CompletableFuture<Void>> listWaitingReads() {
+    /** Completes, on any thread, when {@code shards} have published the slots below the commit position {@code position}. */
+    public static CompletableFuture<Void> awaitPosition(List<ShardLog> shards, long position) {
+        CompletableFuture<Void> publication = HostContext.combineFutures(
+                shards.stream().map(shard -> shard.addPositionWait(position)).toList());
+        shards.forEach(shard -> shard.follower.startFetch());
+        return publication;
+    }
+
+    private CompletableFuture<Void> addPositionWait(long position) {
+        if (isDetached) {
+            return CompletableFuture.failedFuture(context.createNotOwnerError(id));
+        }
+        if (position <= nextSlot || SafetyRule.READ_WAITS_FOR_POSITION.isRemoved()) {
+            return awaitPublication(position);
+        }
+        follower.addLaggingShard(this);
+        return positionWaits.computeIfAbsent(position, _ -> new CompletableFuture<>());
+    }
+
+    private CompletableFuture<Void> awaitPublication(long position) {
+        return SafetyRule.READ_WAITS_FOR_PUBLICATION.isEnforced()
+                ? subscriber.getPublication(position)
+                : CompletableFuture.completedFuture(null);
+    }
+
+    boolean hasPositionWait() {
+        return !positionWaits.isEmpty();
+    }
+
+    /** Call it after {@link #handleSections}. */
+    void finishPositionWaits() {
+        while (hasPositionWait() && positionWaits.firstKey() <= nextSlot) {
+            Map.Entry<Long, CompletableFuture<Void>> wait = positionWaits.pollFirstEntry();
+            HostContext.forwardOutcome(awaitPublication(wait.getKey()), wait.getValue());
+        }
+    }
+
+    List<CompletableFuture<Long>> listWaitingReads() {
         return waitingReads.isEmpty() ? List.of() : List.copyOf(waitingReads.keySet());
     }
 
@@ -351,15 +415,11 @@ public final class ShardLog {
         return waitingReads.containsValue(true);
     }
 
-    /** @param reads began before a fetch that has brought the shard up to date */
-    void confirmReads(List<CompletableFuture<Void>> reads) {
-        for (CompletableFuture<Void> read : reads) {
+    /** @param reads began before the fetch that has returned {@code commitPosition} */
+    void confirmReads(List<CompletableFuture<Long>> reads, long commitPosition) {
+        for (CompletableFuture<Long> read : reads) {
             waitingReads.remove(read);
-            HostContext.forwardOutcome(
-                    SafetyRule.READ_WAITS_FOR_PUBLICATION.isEnforced()
-                            ? subscriber.getPublication()
-                            : CompletableFuture.completedFuture(null),
-                    read);
+            read.complete(commitPosition);
         }
     }
 
@@ -391,9 +451,10 @@ public final class ShardLog {
             return;
         }
         receivedVolume = sections.getLast().getVolume();
-        List<LogEntry> batches = new ArrayList<>();
         List<PendingEntry> receivedEntries = new ArrayList<>();
-        for (LogSection section : sections) {
+        for (int index = 0; index < sections.size(); index++) {
+            LogSection section = sections.get(index);
+            List<LogEntry> batches = new ArrayList<>();
             for (LogEntry entry : section.getEntriesList()) {
                 if (isOwnEntry(entry)) {
                     PendingEntry pending = pendingEntries.removeFirst();
@@ -410,17 +471,23 @@ public final class ShardLog {
                     recentRowCount += entry.getRowCount();
                 }
             }
+            if (!batches.isEmpty()) {
+                long nextSectionSlot =
+                        index + 1 < sections.size() ? sections.get(index + 1).getSlot() : endSlot;
+                subscriber.handleBatches(createLogPosition(section.getSlot(), nextSectionSlot), batches);
+            }
         }
-        if (!batches.isEmpty()) {
-            subscriber.handleBatches(
-                    new LogPosition(
-                            sections.getFirst().getSlot(),
-                            endSlot,
-                            follower.getByteOffset(),
-                            context.loop.getNanoTime()),
-                    batches);
-        }
+        subscriber.applyBatches();
         receivedEntries.forEach(pending -> pending.receipt().complete(null));
+    }
+
+    /** Returns the empty range that follows all received slots. */
+    public LogPosition getEndPosition() {
+        return createLogPosition(nextSlot, nextSlot);
+    }
+
+    private LogPosition createLogPosition(long firstSlot, long endSlot) {
+        return new LogPosition(firstSlot, endSlot, follower.getByteOffset(), context.loop.getNanoTime());
     }
 
     /** Returns the age of a delivery as a fraction of the nearest retention limit. Above 1, it must be flushed. */

@@ -28,16 +28,20 @@ import java.util.concurrent.Executor;
  * periodically, which lets them apply large batches, and at once for a shard on which a read or a write waits.
  */
 final class StreamFollower {
-    private record ShardFetch(ShardLog shard, long attachment, List<CompletableFuture<Void>> reads) {}
+    private record ShardFetch(ShardLog shard, long attachment, List<CompletableFuture<Long>> reads) {}
 
     private static final int BUSY_FETCHES_PER_TICK = 4;
 
     final LeaderConnection connection;
+    final CommitPositionReader positionReader;
 
     private final HostContext context;
     private final LogConfiguration configuration;
     private final SequencedSet<ShardLog> shards = new LinkedHashSet<>();
     private final Set<ShardLog> waitingShards = new LinkedHashSet<>();
+    /** Those that were behind the position of a read. The fetch in flight may yet bring them there. */
+    private final Set<ShardLog> laggingShards = new LinkedHashSet<>();
+
     private boolean isFullFetchDue;
     private boolean hasDeferredFullFetch;
     private boolean isFullFetchScheduled;
@@ -52,6 +56,7 @@ final class StreamFollower {
         this.configuration = context.configuration.log();
         this.connection = new LeaderConnection(
                 context, leaders, streamIndex, error -> List.copyOf(shards).forEach(shard -> shard.handleError(error)));
+        this.positionReader = new CommitPositionReader(context, connection);
     }
 
     void addShard(ShardLog shard) {
@@ -65,6 +70,7 @@ final class StreamFollower {
     void removeShard(ShardLog shard) {
         shards.remove(shard);
         waitingShards.remove(shard);
+        laggingShards.remove(shard);
     }
 
     Collection<ShardLog> getShards() {
@@ -90,6 +96,7 @@ final class StreamFollower {
 
     void handleTick() {
         connection.handleTick(!shards.isEmpty());
+        positionReader.handleTick();
         shards.forEach(ShardLog::resendEntries);
         isFullFetchDue |= !isFullFetchScheduled;
         startFetch();
@@ -106,11 +113,22 @@ final class StreamFollower {
         startFetch();
     }
 
+    void addLaggingShard(ShardLog shard) {
+        laggingShards.add(shard);
+    }
+
     void startFetch() {
+        if (isFetching) {
+            return;
+        }
+        laggingShards.removeIf(shard -> !shard.hasPositionWait());
+        boolean hasPositionWait = !laggingShards.isEmpty();
+        waitingShards.addAll(laggingShards);
+        laggingShards.clear();
         // Waiting shards go first, but only once, so that constant reads do not starve the others.
         boolean isFull = isFullFetchDue && (waitingShards.isEmpty() || hasDeferredFullFetch);
         Collection<ShardLog> selectedShards = isFull ? shards : waitingShards;
-        if (isFetching || selectedShards.isEmpty()) {
+        if (selectedShards.isEmpty()) {
             return;
         }
         isFetching = true;
@@ -118,7 +136,7 @@ final class StreamFollower {
         List<ShardFetch> shardFetches = new ArrayList<>(selectedShards.size());
         for (ShardLog shard : selectedShards) {
             FetchPosition position = shard.createPosition(isFull);
-            List<CompletableFuture<Void>> reads = shard.listWaitingReads();
+            List<CompletableFuture<Long>> reads = shard.listWaitingReads();
             fetch.addPositions(position).setIsForRead(fetch.getIsForRead() || shard.hasWaitingQuery());
             fetch.setIsForStatus(fetch.getIsForStatus() || !reads.isEmpty());
             shardFetches.add(new ShardFetch(shard, position.getAttachment(), reads));
@@ -135,7 +153,7 @@ final class StreamFollower {
         if (call.isDone()) {
             finishFetch(shardFetches, call);
         } else {
-            Executor executor = fetch.getIsForRead() ? context.loop::executeUnordered : context.loop;
+            Executor executor = hasPositionWait || fetch.getIsForRead() ? context.loop::executeUnordered : context.loop;
             var _ = call.whenComplete((_, _) -> executor.execute(() -> finishFetch(shardFetches, call)));
         }
     }
@@ -174,15 +192,17 @@ final class StreamFollower {
                 continue;
             }
             shard.handleSections(sections.get(shard.getId()), endSlot);
+            shard.finishPositionWaits();
+            shard.confirmReads(
+                    SafetyRule.READ_WAITS_FOR_LATER_FETCH.isEnforced() ? fetch.reads() : shard.listWaitingReads(),
+                    response.getCommittedEndSlot());
+            boolean isBehind = endSlot < response.getCommittedEndSlot();
             if (response.containsSlotErrors(index)) {
                 shard.handleError(new MergepoolException(ErrorCode.CORRUPT_DATA, response.getSlotErrorsOrThrow(index)));
-            } else if (endSlot == response.getCommittedEndSlot()) {
-                shard.confirmReads(
-                        SafetyRule.READ_WAITS_FOR_LATER_FETCH.isEnforced() ? fetch.reads() : shard.listWaitingReads());
-            } else if (sections.isEmpty()) {
+            } else if (isBehind && sections.isEmpty()) {
                 // The leader is reading the store.
                 scheduleFullFetch();
-            } else {
+            } else if (isBehind) {
                 requestFetch(shard);
             }
         }

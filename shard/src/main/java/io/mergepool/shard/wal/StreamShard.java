@@ -24,6 +24,7 @@ final class StreamShard {
     long appendNumber;
     boolean isOpen;
     long neededSlot;
+    long manifestNextSlot;
     long endSlot;
     long rowCount;
     long expandedBytes;
@@ -53,6 +54,7 @@ final class StreamShard {
         appendNumber = state.getAppendNumber();
         isOpen = state.getIsOpen();
         neededSlot = state.getNeededSlot();
+        manifestNextSlot = state.getManifestNextSlot();
         endSlot = state.getEndSlot();
         rowCount = state.getVolume().getRowCount();
         expandedBytes = state.getVolume().getExpandedBytes();
@@ -137,6 +139,20 @@ final class StreamShard {
         hasUnloggedCredit = true;
     }
 
+    /** Records that the manifest, which a later owner than the attached one may have written, covers the slots below {@code nextSlot}. */
+    void recordManifestPosition(long nextSlot) {
+        manifestNextSlot = Math.max(manifestNextSlot, nextSlot);
+        neededSlot = Math.max(neededSlot, nextSlot);
+    }
+
+    /**
+     * Returns whether the entries from {@code neededSlot} on are all that the attached owner at {@code nextSlot} lacks. Only a
+     * manifest moves that slot past entries which this owner has neither received nor loaded.
+     */
+    boolean hasContinuousEntries(long nextSlot) {
+        return nextSlot >= manifestNextSlot || SafetyRule.FETCH_SKIPS_NO_FLUSHED_SLOT.isRemoved();
+    }
+
     boolean needsSlots() {
         return neededSlot < endSlot;
     }
@@ -173,6 +189,7 @@ final class StreamShard {
                 .setAppendNumber(appendNumber)
                 .setIsOpen(isOpen)
                 .setNeededSlot(neededSlot)
+                .setManifestNextSlot(manifestNextSlot)
                 .setEndSlot(endSlot)
                 .setVolume(getVolume())
                 .setCredit(createCredit())

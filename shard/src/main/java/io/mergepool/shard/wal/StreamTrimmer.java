@@ -74,8 +74,7 @@ final class StreamTrimmer {
                 if (manifest.getIsDropped() || manifest.getLog().getGeneration() > shard.generation) {
                     admission.removeShard(shard);
                 } else {
-                    shard.neededSlot =
-                            Math.max(shard.neededSlot, manifest.getLog().getNextSlot());
+                    shard.recordManifestPosition(manifest.getLog().getNextSlot());
                 }
             });
         });

@@ -1,5 +1,7 @@
 package io.mergepool.shard.write;
 
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.ImmutableLongArray;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.LogEntry;
@@ -10,6 +12,7 @@ import io.mergepool.shard.ownership.OwnedShard;
 import io.mergepool.shard.wal.Commit;
 import io.mergepool.shard.wal.LogPosition;
 import io.mergepool.shard.wal.ShardLog;
+import io.mergepool.storage.StateHistory;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * {@link RowPublisher} to the flusher. The result depends only on the log, so a later owner reaches the same one.
  */
 public final class LogApplier implements ShardLog.Subscriber {
-    /** The entries of one fetch. The serial executor reads it once the event loop has checked them all. */
+    /** The entries of one slot. The serial executor reads it once the event loop has checked them all. */
     private static final class Delivery {
         final LogPosition position;
         final Deque<LogEntry> uncheckedEntries;
@@ -38,6 +41,7 @@ public final class LogApplier implements ShardLog.Subscriber {
         @Nullable
         Commit commit;
 
+        boolean startsHistory;
         volatile boolean isPublished;
 
         Delivery(LogPosition position, List<LogEntry> entries) {
@@ -54,6 +58,9 @@ public final class LogApplier implements ShardLog.Subscriber {
     private final DuplicateFilter duplicateFilter;
     private final RowPublisher publisher;
     private final Deque<Delivery> uncheckedDeliveries = new ArrayDeque<>();
+    /** The unchecked deliveries since the last {@link #applyBatches}. */
+    private final List<Delivery> newDeliveries = new ArrayList<>();
+
     private final Deque<Delivery> uncollectedDeliveries = new ArrayDeque<>();
     private final Queue<Delivery> unpublishedDeliveries = new ConcurrentLinkedQueue<>();
     private CompletableFuture<Void> lastPublication = CompletableFuture.completedFuture(null);
@@ -80,9 +87,19 @@ public final class LogApplier implements ShardLog.Subscriber {
         return lastWriteNanos;
     }
 
-    @Override
+    /** Completes, on any thread, when every batch received so far is visible. */
     public CompletableFuture<Void> getPublication() {
         return lastPublication;
+    }
+
+    @Override
+    public CompletableFuture<Void> getPublication(long endSlot) {
+        for (Delivery delivery : Iterables.concat(uncheckedDeliveries.reversed(), uncollectedDeliveries.reversed())) {
+            if (delivery.position.firstSlot() < endSlot) {
+                return delivery.publication;
+            }
+        }
+        return CompletableFuture.completedFuture(null);
     }
 
     @Override
@@ -138,22 +155,46 @@ public final class LogApplier implements ShardLog.Subscriber {
         }
         shard.getBacklog().addUnflushedRows(rowCount, expandedBytes);
         lastWriteNanos = position.arrivalNanos();
+        addDelivery(delivery);
+    }
+
+    private void addDelivery(Delivery delivery) {
         lastPublication = delivery.publication;
         uncheckedDeliveries.add(delivery);
-        if (duplicateFilter.isWaitingForStore()) {
-            duplicateFilter.prefetchLedger(delivery.uncheckedEntries);
-        } else {
+        newDeliveries.add(delivery);
+    }
+
+    @Override
+    public void applyBatches() {
+        if (!duplicateFilter.isWaitingForStore()) {
             checkDeliveries();
         }
+        if (duplicateFilter.isWaitingForStore()) {
+            newDeliveries.forEach(delivery -> duplicateFilter.prefetchLedger(delivery.uncheckedEntries));
+        }
+        newDeliveries.clear();
+    }
+
+    /** Completes, on any thread, when every batch received so far is visible and the table can be read by position. */
+    public CompletableFuture<Void> startHistory() {
+        Delivery delivery = new Delivery(shard.getLog().getEndPosition(), List.of());
+        delivery.startsHistory = true;
+        addDelivery(delivery);
+        applyBatches();
+        return delivery.publication;
     }
 
     private void checkDeliveries() {
+        List<Delivery> checkedDeliveries = new ArrayList<>();
         for (Delivery delivery = uncheckedDeliveries.peek(); delivery != null; delivery = uncheckedDeliveries.peek()) {
             if (!duplicateFilter.moveNewEntries(delivery.uncheckedEntries, delivery.newEntries)) {
-                return;
+                break;
             }
             uncollectedDeliveries.add(uncheckedDeliveries.removeFirst());
-            unpublishedDeliveries.add(delivery);
+            checkedDeliveries.add(delivery);
+        }
+        if (!checkedDeliveries.isEmpty()) {
+            unpublishedDeliveries.addAll(checkedDeliveries);
             shard.executeSerially(this::publishDeliveries);
         }
     }
@@ -168,6 +209,9 @@ public final class LogApplier implements ShardLog.Subscriber {
         }
         if (deliveries.stream().anyMatch(delivery -> !delivery.newEntries.isEmpty())) {
             deliveries.getFirst().commit = publishEntries(deliveries);
+        }
+        if (deliveries.stream().anyMatch(delivery -> delivery.startsHistory)) {
+            shard.getTable().startHistory(deliveries.getLast().position.endSlot());
         }
         for (Delivery delivery : deliveries) {
             // Set first, so that whoever waits for the publication finds the commit.
@@ -188,7 +232,25 @@ public final class LogApplier implements ShardLog.Subscriber {
         Delivery first = deliveries.getFirst();
         LogPosition position =
                 first.position.withEndSlot(deliveries.getLast().position.endSlot());
-        return publisher.publishEntries(position, entries).commit();
+        RowPublisher.Publication publication = publisher.publishEntries(position, entries);
+        if (!publisher.hasFailed()) {
+            shard.getRetention().addBoundaries(listSlotBoundaries(deliveries, publication.lastSequences()));
+        }
+        return publication.commit();
+    }
+
+    private static List<StateHistory.Boundary> listSlotBoundaries(
+            List<Delivery> deliveries, ImmutableLongArray lastSequences) {
+        List<StateHistory.Boundary> boundaries = new ArrayList<>(deliveries.size());
+        int entryCount = 0;
+        for (Delivery delivery : deliveries) {
+            if (!delivery.newEntries.isEmpty()) {
+                entryCount += delivery.newEntries.size();
+                boundaries.add(new StateHistory.Boundary(
+                        delivery.position.firstSlot() + 1, lastSequences.get(entryCount - 1)));
+            }
+        }
+        return boundaries;
     }
 
     /** Passes the published deliveries to the flusher and to the running statements. */

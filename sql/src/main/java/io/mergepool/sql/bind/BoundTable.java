@@ -15,15 +15,6 @@ import org.jspecify.annotations.Nullable;
 /** A relation with named {@code columns}, all of them distinct. */
 record BoundTable(Relation relation, List<String> names, List<ColumnReference> columns) {
     static BoundTable createScan(TableDefinition table, BindContext context) {
-        return createScan(table, context, false);
-    }
-
-    /** Returns the scan of the rows that an UPDATE or DELETE may change. */
-    static BoundTable createTargetScan(TableDefinition table, BindContext context) {
-        return createScan(table, context, true);
-    }
-
-    private static BoundTable createScan(TableDefinition table, BindContext context, boolean isTarget) {
         List<Column> tableColumns = table.schema().columns();
         List<ColumnReference> columns = tableColumns.stream()
                 .map(column -> context.allocator.createColumn(column.type()))
@@ -31,7 +22,7 @@ record BoundTable(Relation relation, List<String> names, List<ColumnReference> c
         context.countScan(table);
         List<Integer> visibleIndexes = table.schema().listVisibleIndexes();
         return new BoundTable(
-                new Relation.Scan(table, columns, isTarget),
+                new Relation.Scan(table, columns),
                 Lists.transform(visibleIndexes, index -> tableColumns.get(index).name()),
                 Lists.transform(visibleIndexes, columns::get));
     }

@@ -68,7 +68,7 @@ final class MutationBinder {
             throw createInvalidArgument("The version column cannot be updated; insert the row with a higher version");
         }
         // These are the statement's first columns, so their identifiers equal their indexes in the table.
-        scan = BoundTable.createTargetScan(table, context);
+        scan = BoundTable.createScan(table, context);
         NamedQueries namedQueries = NamedQueries.NONE.addQueries(syntax.namedQueries(), null);
         FromBinder.Source from = new FromBinder(context, null, namedQueries).bindFrom(syntax.from());
         joinedTables = syntax.from() == null ? null : from.relation();

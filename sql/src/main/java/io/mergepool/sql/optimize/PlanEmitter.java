@@ -101,7 +101,7 @@ final class PlanEmitter {
                 List<Integer> columnIndexes = expressions.stream()
                         .map(column -> scan.columnIndexes().get(((ColumnReference) column).index()))
                         .toList();
-                return new PlanNode.Scan(scan.table(), columnIndexes, scan.filter(), scan.isTarget());
+                return new PlanNode.Scan(scan.table(), columnIndexes, scan.filter());
             }
             if (node instanceof PlanNode.Project project && (isSelection || isColumnSelection(project.expressions()))) {
                 Function<ColumnReference, Expression> definitions =
@@ -215,8 +215,7 @@ final class PlanEmitter {
                 new PlanNode.Scan(
                         scan.table(),
                         columns.stream().map(scan.columns()::indexOf).toList(),
-                        tableFilter,
-                        scan.isTarget()),
+                        tableFilter),
                 columns);
     }
 

@@ -25,9 +25,8 @@ public sealed interface Relation {
      * All rows of a table.
      *
      * @param columns one for each column of {@code table}
-     * @param isTarget whether these are the rows that an UPDATE or DELETE may change
      */
-    record Scan(TableDefinition table, List<ColumnReference> columns, boolean isTarget) implements Relation {}
+    record Scan(TableDefinition table, List<ColumnReference> columns) implements Relation {}
 
     record Rows(List<ColumnReference> columns, List<@Nullable Object[]> rows) implements Relation {
         public static final Relation SINGLE_ROW = new Rows(List.of(), List.<@Nullable Object[]>of(new Object[0]));

@@ -12,34 +12,42 @@ import java.util.stream.Collectors;
 public final class FilePins {
     private final Map<BaseFile, Integer> fileSetCounts = new HashMap<>();
 
-    /** The table's own reference, and those of its snapshots and prepared installs. */
-    private int totalReferenceCount;
+    /** The snapshots and prepared installs. */
+    private int changeLogReaderCount;
 
-    /** Returns whether an open table has a snapshot or an install. A later one starts at the latest state. */
     public synchronized boolean hasChangeLogReaders() {
-        return totalReferenceCount > 1;
+        return changeLogReaderCount > 0;
     }
 
     /** Counts a reader of the change log that needs no file. */
     public synchronized void acquireChangeLog() {
-        totalReferenceCount++;
+        changeLogReaderCount++;
     }
 
     public synchronized void releaseChangeLog() {
-        totalReferenceCount--;
+        changeLogReaderCount--;
     }
 
+    /** Counts a reader of both the change log and {@code fileSet}. */
     public synchronized void acquireFileSet(FileSet fileSet) {
-        totalReferenceCount++;
+        acquireChangeLog();
+        pinFiles(fileSet);
+    }
+
+    public void releaseFileSet(FileSet fileSet) {
+        releaseChangeLog();
+        unpinFiles(fileSet);
+    }
+
+    public synchronized void pinFiles(FileSet fileSet) {
         if (fileSet.referenceCount++ == 0) {
             fileSet.files.forEach(file -> fileSetCounts.merge(file, 1, Integer::sum));
         }
     }
 
-    public void releaseFileSet(FileSet fileSet) {
+    public void unpinFiles(FileSet fileSet) {
         List<BaseFile> unpinnedFiles = new ArrayList<>();
         synchronized (this) {
-            totalReferenceCount--;
             if (--fileSet.referenceCount > 0) {
                 return;
             }

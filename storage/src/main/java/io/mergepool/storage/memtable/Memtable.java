@@ -83,6 +83,21 @@ public final class Memtable {
         this.firstChunkNumber = 0;
     }
 
+    private Memtable(Memtable later, long lastSequence) {
+        this.sequences = later.sequences.intersectRange(0, lastSequence + 1);
+        this.lastSequence = lastSequence;
+        this.schema = later.schema;
+        this.droppedPartitions = later.droppedPartitions;
+        this.removalCount = later.removalCount;
+        this.hashIndex = later.hashIndex;
+        this.clusteredRuns = later.clusteredRuns;
+        this.clusteredSequence = later.clusteredSequence;
+        this.runs = later.runs;
+        this.unsortedSequence = later.unsortedSequence;
+        this.chunks = later.chunks;
+        this.firstChunkNumber = later.firstChunkNumber;
+    }
+
     private Memtable(
             Memtable previous,
             SequenceRanges sequences,
@@ -226,6 +241,11 @@ public final class Memtable {
             sequence += count;
         }
         return appended;
+    }
+
+    /** Returns the version that ends with the row {@code newLastSequence}, which must be unsorted. */
+    public Memtable removeRowsAfter(long newLastSequence) {
+        return new Memtable(this, newLastSequence);
     }
 
     /**
@@ -437,9 +457,25 @@ public final class Memtable {
         listAllRuns().forEach(run -> visitor.accept(run, (long) run.getRowCount() * MemoryRun.BYTES_PER_ROW));
     }
 
+    /** Returns the heap size of the chunks and runs that {@code earlierVersions} keep alive and this version does not. */
+    public long measureRemovedBytes(List<Memtable> earlierVersions) {
+        IdentityHashMap<Object, Long> bytesByPart = new IdentityHashMap<>();
+        Memtable visited = this;
+        for (Memtable version : earlierVersions.reversed()) {
+            if (!visited.extendsVersion(version) || version.lastSequence > visited.lastSequence) {
+                version.visitParts(bytesByPart::put);
+                visited = version;
+            }
+        }
+        if (!bytesByPart.isEmpty()) {
+            visitParts((part, _) -> bytesByPart.remove(part));
+        }
+        return bytesByPart.values().stream().mapToLong(Long::longValue).sum();
+    }
+
     /** Returns whether rows were only appended since {@code earlier}, which then holds no chunk of its own. */
     @SuppressWarnings("ReferenceEquality")
-    public boolean extendsVersion(Memtable earlier) {
+    private boolean extendsVersion(Memtable earlier) {
         return hashIndex == earlier.hashIndex
                 && removalCount == earlier.removalCount
                 && clusteredRuns == earlier.clusteredRuns;

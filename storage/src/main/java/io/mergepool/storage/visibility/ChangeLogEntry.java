@@ -26,6 +26,10 @@ public final class ChangeLogEntry {
         this.hiddenLocations = hiddenLocations;
     }
 
+    long getMemoryBytes() {
+        return keys.data().length + (long) (Integer.BYTES + Long.BYTES) * hiddenLocations.length;
+    }
+
     /**
      * Returns an equivalent entry, without the writes that hid no row if those are the majority. A deferred write is searched in
      * every run, and a waiting install retains each entry, so it would otherwise hold one copy of the key per run.

@@ -8,4 +8,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChangeLogPosition {
     public volatile @Nullable ChangeLogEntry next;
+
+    /** Set before the position is reachable. */
+    long byteOffset;
+
+    /** Returns the heap size of all earlier entries. */
+    public long getByteOffset() {
+        return byteOffset;
+    }
 }

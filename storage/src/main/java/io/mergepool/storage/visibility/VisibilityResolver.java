@@ -61,6 +61,7 @@ public final class VisibilityResolver {
 
     /** Appends {@code change} to the change log and hides its {@code rows}. */
     synchronized void hideRows(ChangeLogEntry change, @Nullable RowReference[] rows) {
+        change.end.byteOffset = snapshotStart.position.byteOffset + change.getMemoryBytes();
         snapshotStart.position.next = change;
         snapshotStart.position = change.end;
         // A reader that sees a cleared bit must also see the entry that restores it.
