@@ -11,6 +11,7 @@ import io.mergepool.node.membership.Membership;
 import io.mergepool.node.routing.FencedOperations;
 import io.mergepool.node.routing.ShardOwner;
 import io.mergepool.node.rpc.Futures;
+import io.mergepool.node.rpc.MessageFragments;
 import io.mergepool.node.rpc.OperationStream;
 import io.mergepool.node.rpc.ResponseStream;
 import io.mergepool.node.rpc.ShardErrors;
@@ -144,6 +145,7 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
 
     private final class OperationHandler implements StreamObserver<ShardOperations> {
         private final ResponseStream responses;
+        private final MessageFragments fragments = new MessageFragments();
         private final Map<Long, Context.CancellableContext> contextsByCallId = new ConcurrentHashMap<>();
 
         OperationHandler(ResponseStream responses) {
@@ -151,7 +153,11 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
         }
 
         @Override
-        public void onNext(ShardOperations request) {
+        public void onNext(ShardOperations message) {
+            ShardOperations request = fragments.receiveMessage(message);
+            if (request == null) {
+                return;
+            }
             if (request.hasLogRequest()) {
                 var _ = answerLogRequest(request).thenAccept(responses::sendResponse);
             } else if (request.getCancelsCall()) {

@@ -21,14 +21,16 @@ import io.mergepool.node.routing.RemoteShardOwner;
 import io.mergepool.node.rpc.NetworkThreads;
 import io.mergepool.node.rpc.PeerIdentity;
 import io.mergepool.protocol.CatalogTable;
-import io.mergepool.protocol.DirectAppend;
+import io.mergepool.protocol.CatalogTenant;
+import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.GroupCatalog;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.SenderLease;
+import io.mergepool.protocol.TableWrite;
 import io.mergepool.query.value.Batches;
-import io.mergepool.shard.ledger.LedgerStates;
-import io.mergepool.shard.wal.GroupLog;
+import io.mergepool.shard.ledger.CommitRecords;
+import io.mergepool.shard.wal.CommitMessages;
 import io.mergepool.testsupport.DetectsRemoval;
 import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
@@ -467,16 +469,21 @@ class NameChangeTest {
         RowBatch rows = new RowBatch(1, List.of(Batches.computeColumn(ColumnType.INT, 1, _ -> key)), null);
         return leader.callLeader(LogRequest.newBuilder()
                         .setSenderLease(SenderLease.newBuilder().setNodeId(senderId))
-                        .setDirectAppend(DirectAppend.newBuilder()
-                                .setTableId(tableId)
-                                .setTableName(tableName)
-                                .setProducer(LedgerStates.createRequest(RequestId.newBuilder()
-                                        .setProducerId("p")
-                                        .setBatchNumber(key)
-                                        .build()))
-                                .addPieces(GroupLog.createPiece(0, BatchCodec.encode(rows))))
+                        .setCommit(CommitRequest.newBuilder()
+                                .setRecord(CommitRecords.createIngestRecord(
+                                        CatalogTenant.getDefaultInstance(),
+                                        tableId,
+                                        RequestId.newBuilder()
+                                                .setProducerId("p")
+                                                .setBatchNumber(key)
+                                                .build(),
+                                        1))
+                                .addWrites(TableWrite.newBuilder()
+                                        .setTableId(tableId)
+                                        .setTableName(tableName)
+                                        .addBatches(CommitMessages.createBatch(0, BatchCodec.encode(rows)))))
                         .build())
-                .handle((response, error) -> error == null && response.getDeclinedShardIndexesCount() == 0)
+                .handle((response, error) -> error == null && response.hasOutcome())
                 .join();
     }
 

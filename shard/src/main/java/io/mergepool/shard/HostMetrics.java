@@ -20,7 +20,7 @@ public final class HostMetrics {
     public final Counter duplicateWrites;
     public final Counter mutationConflicts;
     public final Counter logBytes;
-    public final Counter declinedPieces;
+    public final Counter headroomDemands;
     public final Counter leaderTerms;
     public final Counter flushedFiles;
     public final Counter installedJobs;
@@ -43,7 +43,7 @@ public final class HostMetrics {
         duplicateWrites = registry.counter("mergepool.duplicate.writes");
         mutationConflicts = registry.counter("mergepool.mutation.conflicts");
         logBytes = registry.counter("mergepool.wal.bytes");
-        declinedPieces = registry.counter("mergepool.wal.declined.pieces");
+        headroomDemands = registry.counter("mergepool.wal.headroom.demands");
         leaderTerms = registry.counter("mergepool.wal.leader.terms");
         flushedFiles = registry.counter("mergepool.flushed.files");
         installedJobs = registry.counter("mergepool.installed.jobs");

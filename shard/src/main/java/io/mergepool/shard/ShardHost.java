@@ -3,7 +3,8 @@ package io.mergepool.shard;
 import io.mergepool.format.TableSchema;
 import io.mergepool.protocol.AttemptGrant;
 import io.mergepool.protocol.BeginAttemptRequest;
-import io.mergepool.protocol.DirectAppend;
+import io.mergepool.protocol.CommitOutcome;
+import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.JobDelay;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
@@ -21,11 +22,11 @@ import io.mergepool.protocol.SyntheticJobs;
 import io.mergepool.shard.compaction.ShardCompaction;
 import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.shard.ownership.NodeMember;
+import io.mergepool.shard.wal.CommitSender;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.scan.RowMutation;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -108,11 +109,12 @@ public interface ShardHost {
     CompletableFuture<Optional<Manifest>> readManifest(ShardId shard);
 
     /**
-     * Completes when the rows are durable and visible. Fails with RETRY_LATER at the backlog bound.
-     *
-     * @param encodedRows valid rows of the shard's schema, from the batch codec
+     * Sends a record with rows of any nodes' shards to the leader of {@code streamIndex}, and completes when it is durable. It is
+     * logged whole or not at all. After any error but UNAVAILABLE, such as RETRY_LATER at an owner's backlog bound, this call has
+     * logged nothing.
      */
-    CompletableFuture<Void> write(ShardId shard, byte[] encodedRows, @Nullable RequestId requestId);
+    CompletableFuture<CommitOutcome> commitRecord(
+            int streamIndex, CommitRequest request, CommitSender.RetryCheck retryCheck);
 
     /**
      * Applies the next part of an UPDATE or DELETE atomically. The caller repeats the request until the outcome is complete.
@@ -146,12 +148,6 @@ public interface ShardHost {
 
     /** While this node is cut off from the larger part of its group, it resigns from its log streams and claims none. */
     void setIsolated(boolean isIsolated);
-
-    /** Returns the log stream of a served shard, or nothing while it is closed to direct appends. Throws NOT_OWNER. */
-    OptionalInt findOpenStream(ShardId shard);
-
-    /** Sends pieces of any nodes' shards to their stream's leader. Completes when those that it accepts are durable. */
-    CompletableFuture<LogResponse> appendDirectly(int streamIndex, DirectAppend append);
 
     /** Answers a call from another node's {@link LogTransport}. */
     CompletableFuture<LogResponse> handleLogRequest(LogRequest request);

@@ -6,7 +6,8 @@ import io.mergepool.common.SafetyRule;
 import io.mergepool.format.TableSchema;
 import io.mergepool.protocol.AttemptGrant;
 import io.mergepool.protocol.BeginAttemptRequest;
-import io.mergepool.protocol.DirectAppend;
+import io.mergepool.protocol.CommitOutcome;
+import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.JobDelay;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
@@ -31,8 +32,8 @@ import io.mergepool.shard.ownership.OwnedShard;
 import io.mergepool.shard.ownership.SenderFence;
 import io.mergepool.shard.ownership.ShardSet;
 import io.mergepool.shard.ownership.StoredManifest;
+import io.mergepool.shard.wal.CommitSender;
 import io.mergepool.shard.wal.ShardLog;
-import io.mergepool.shard.write.ShardWriter;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.ShardTable;
 import io.mergepool.storage.scan.RowMutation;
@@ -41,7 +42,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -281,20 +281,9 @@ public final class StorageShardHost implements ShardHost {
     }
 
     @Override
-    public CompletableFuture<Void> write(ShardId shard, byte[] encodedRows, @Nullable RequestId requestId) {
-        ShardWriter.Write write = ShardWriter.Write.createWrite(
-                encodedRows, requestId == null ? null : LedgerStates.createRequest(requestId), false);
-        CompletableFuture<Void> admission = submitTask(result -> {
-            shards.getServingShard(shard).getMutationSequencer().submitWrite(write);
-            HostContext.forwardOutcome(write.completion().thenAccept(_ -> {}), result);
-        });
-        // The leader acknowledges a direct append before the owner's ledger has it, so a refused write may be a repeat.
-        return admission.exceptionallyCompose(
-                error -> requestId != null && MergepoolException.hasCode(error, ErrorCode.RETRY_LATER)
-                        ? findOutcome(shard, requestId)
-                                .thenCompose(outcome ->
-                                        outcome.isPresent() ? CompletableFuture.completedFuture(null) : admission)
-                        : admission);
+    public CompletableFuture<CommitOutcome> commitRecord(
+            int streamIndex, CommitRequest request, CommitSender.RetryCheck retryCheck) {
+        return shards.log.commitRecord(streamIndex, request, retryCheck);
     }
 
     @Override
@@ -310,17 +299,6 @@ public final class StorageShardHost implements ShardHost {
     @Override
     public void setIsolated(boolean isIsolated) {
         shards.log.setIsolated(isIsolated);
-    }
-
-    @Override
-    public OptionalInt findOpenStream(ShardId shard) {
-        OwnedShard owned = shards.getServingShard(shard);
-        return owned.getLog().isOpen() ? OptionalInt.of(owned.getStreamIndex()) : OptionalInt.empty();
-    }
-
-    @Override
-    public CompletableFuture<LogResponse> appendDirectly(int streamIndex, DirectAppend append) {
-        return shards.log.appendDirectly(streamIndex, append);
     }
 
     @Override

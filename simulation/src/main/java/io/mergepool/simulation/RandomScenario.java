@@ -175,7 +175,7 @@ final class RandomScenario {
             simulator.waitForResult(node.acquireShard(reference.id));
             RowBatch counterRow = cluster.table.createBatch(
                     List.of(Map.entry(ReferenceShard.COUNTER_ID, Optional.of(new TestTable.Row(0, 0)))));
-            simulator.waitForResult(node.host.write(reference.id, BatchCodec.encode(counterRow), null));
+            simulator.waitForResult(node.writer.writeRows(reference.id, BatchCodec.encode(counterRow), null));
             for (int writerIndex = 0; writerIndex < reference.getWriterCount(); writerIndex++) {
                 clients.add(new SimulatedClient(cluster, reference, writerIndex, maxIdleMillis));
             }

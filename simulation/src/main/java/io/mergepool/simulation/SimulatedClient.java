@@ -8,15 +8,12 @@ import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.key.PartitionRanges;
 import io.mergepool.format.vector.Values;
-import io.mergepool.protocol.DirectAppend;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.ShardHost;
-import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.ledger.RequestOutcome;
-import io.mergepool.shard.wal.GroupLog;
 import io.mergepool.simulation.InvariantViolation.Invariant;
 import io.mergepool.storage.scan.RowMutation;
 import java.util.ArrayList;
@@ -56,7 +53,7 @@ final class SimulatedClient implements Client {
     private TestTable mutationTable;
 
     private long batchNumber;
-    private int streamIndex;
+
     private long requestCount;
     private boolean isStopping;
     private boolean isBusy;
@@ -156,31 +153,25 @@ final class SimulatedClient implements Client {
         sendRows(BatchCodec.encode(rows), requestId);
     }
 
-    /** Tries the leader first, as a node's router does, often with an outdated idea of the shard's stream. */
     private void sendRows(byte[] rows, RequestId requestId) {
         SimulatedNode node = simulator.drawElement(List.copyOf(cluster.getNodes()));
-        if (simulator.drawBoolean(isBulkLoader ? 0.005 : 0.2)) {
-            sendRequest(host -> host.write(reference.id, rows, requestId), _ -> reference.confirmWrite(writerIndex));
-            return;
-        }
-        if (simulator.drawBoolean(0.3)) {
-            streamIndex =
-                    cluster.bucketChecker.getManifest(reference.id).getLog().getStreamIndex();
-        }
-        int targetIndex = streamIndex;
         boolean wasDropped = reference.isDropped()
                 && !cluster.logDamage.isDroppedDuringDamage(reference.id)
                 && !cluster.manifestDamage.isDroppedDuringRollback(reference.id);
-        DirectAppend append = DirectAppend.newBuilder()
-                .setTableId(reference.id.getTableId())
-                .setProducer(LedgerStates.createRequest(requestId))
-                .addPieces(GroupLog.createPiece(reference.id.getShardIndex(), rows))
-                .build();
+        Function<ShardHost, CompletableFuture<Void>> request = host -> new BlindWriter(cluster, host)
+                .commitRows(Map.of(reference.id, rows), requestId, SimulatedNetwork.CALL_TIMEOUT)
+                .thenRun(() -> {});
         var _ = cluster.network
-                .callServer(process, node.process, () -> node.host.appendDirectly(targetIndex, append))
-                .whenComplete((response, error) -> {
-                    if (error != null || response.getDeclinedShardIndexesCount() > 0) {
-                        process.schedule(simulator.drawMillis(0, 50), () -> sendRows(rows, requestId));
+                .callServer(process, node.process, () -> request.apply(node.host))
+                .whenComplete((_, error) -> {
+                    if (error != null) {
+                        checkError(node, error);
+                        if (reference.isDropped()) {
+                            isBusy = false;
+                        } else {
+                            process.schedule(
+                                    simulator.drawMillis(0, isBulkLoader ? 50 : 500), () -> sendRows(rows, requestId));
+                        }
                         return;
                     }
                     simulator.checkInvariant(
@@ -188,8 +179,7 @@ final class SimulatedClient implements Client {
                             Invariant.ANSWERS_EQUAL_REFERENCE,
                             () -> "a write to a dropped shard was acknowledged");
                     simulator.recordEvent("direct append acknowledged", node.process.getName());
-                    answeredRequests.add(
-                            host -> host.appendDirectly(targetIndex, append).thenRun(() -> {}));
+                    answeredRequests.add(request);
                     reference.confirmDirectAppend(writerIndex);
                     cluster.findClaimants(reference.id).forEach(this::startRead);
                     process.execute(this::scheduleRequest);
@@ -306,14 +296,17 @@ final class SimulatedClient implements Client {
                         return;
                     }
                     mutationTable = readTable();
-                    simulator.checkInvariant(
-                            isExpectedError(cluster, reference.id, error) || !node.isProtected(),
-                            Invariant.NO_UNEXPECTED_ERROR,
-                            () -> Throwables.getStackTraceAsString(error));
-                    simulator.recordEvent(
-                            MergepoolException.hasCode(error, ErrorCode.RETRY_LATER) ? "write refused" : "write failed",
-                            "");
+                    checkError(node, error);
                     retry.run();
                 });
+    }
+
+    private void checkError(SimulatedNode node, Throwable error) {
+        simulator.checkInvariant(
+                isExpectedError(cluster, reference.id, error) || !node.isProtected(),
+                Invariant.NO_UNEXPECTED_ERROR,
+                () -> Throwables.getStackTraceAsString(error));
+        simulator.recordEvent(
+                MergepoolException.hasCode(error, ErrorCode.RETRY_LATER) ? "write refused" : "write failed", "");
     }
 }

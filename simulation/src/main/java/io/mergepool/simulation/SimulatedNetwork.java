@@ -22,7 +22,7 @@ final class SimulatedNetwork {
 
     private record Link(String from, String to) {}
 
-    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+    static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
     private static final long MAX_DELAY_MILLIS = 12_000;
 
     private final Simulator simulator;

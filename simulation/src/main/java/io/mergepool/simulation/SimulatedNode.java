@@ -33,6 +33,7 @@ final class SimulatedNode {
     final SimulatedProcess process;
     final MemoryManager memory;
     final StorageShardHost host;
+    final BlindWriter writer;
     final JobOwner jobOwner;
     final CompletableFuture<Void> startup;
 
@@ -82,6 +83,7 @@ final class SimulatedNode {
                         jobQueue,
                         memory,
                         new SimpleMeterRegistry()));
+        writer = new BlindWriter(cluster, host);
         jobOwner = cluster.attemptChecker.observeOwner(this);
         jobQueue.start();
         startup = host.start().thenRun(() -> isStarted = true);

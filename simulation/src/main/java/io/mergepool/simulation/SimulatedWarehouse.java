@@ -27,6 +27,7 @@ import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.scan.PartitionScan;
 import io.mergepool.storage.scan.RowMutation;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -164,9 +165,21 @@ record SimulatedWarehouse(SimulatedCluster cluster, Coroutine coroutine, Supplie
 
     @Override
     public CompletableFuture<Void> write(TableDefinition table, RowBatch rows, @Nullable RequestId requestId) {
+        Map<ShardId, byte[]> rowsByShard = new LinkedHashMap<>();
         BatchCodec.encodeByShard(rows, new KeyCodec(table.schema()), table.shardCount())
-                .forEach((shardIndex, encodedRows) ->
-                        callOwner(table, shardIndex, (host, shard) -> host.write(shard, encodedRows, requestId)));
+                .forEach((shardIndex, encodedRows) -> rowsByShard.put(
+                        ShardId.newBuilder()
+                                .setTableId(table.tableId())
+                                .setShardIndex(shardIndex)
+                                .build(),
+                        encodedRows));
+        if (!rowsByShard.isEmpty()) {
+            callOwner(
+                    table,
+                    0,
+                    (host, _) -> new BlindWriter(cluster, host)
+                            .commitRows(rowsByShard, requestId, SimulatedNetwork.CALL_TIMEOUT));
+        }
         return CompletableFuture.completedFuture(null);
     }
 

@@ -27,7 +27,7 @@ class BacklogIsolationTest {
     private static void writeOtherShard(ScriptedCluster script, int rowCount) {
         byte[] rows = BatchCodec.encode(
                 script.createUpserts(1, LongStream.range(0, rowCount).toArray()));
-        script.simulator.waitForResult(script.owner.host.write(OTHER_SHARD, rows, null));
+        script.simulator.waitForResult(script.owner.writer.writeRows(OTHER_SHARD, rows, null));
     }
 
     private static void assertRefused(Runnable request, String expectedText) {
@@ -124,7 +124,7 @@ class BacklogIsolationTest {
             script.upsertRows(index, index);
             for (ShardId shard : shards) {
                 script.simulator.waitForResult(
-                        script.owner.host.write(shard, BatchCodec.encode(script.createUpserts(1, index)), null));
+                        script.owner.writer.writeRows(shard, BatchCodec.encode(script.createUpserts(1, index)), null));
             }
             script.simulator.advanceTime(Duration.ofSeconds(5));
         }

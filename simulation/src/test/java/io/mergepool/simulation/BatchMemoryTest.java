@@ -27,7 +27,7 @@ class BatchMemoryTest {
                 script.createUpserts(1, LongStream.range(0, 50_000).toArray()));
         long expectedBytes = PreparedBatch.estimatePublicationBytes(new EncodedBatch(batch, 0, batch.length));
 
-        script.simulator.waitForResult(script.owner.host.write(SHARD, batch, null));
+        script.simulator.waitForResult(script.owner.writer.writeRows(SHARD, batch, null));
 
         assertThat(peakBytes.get()).isGreaterThanOrEqualTo(expectedBytes);
         assertThat(memory.getReservedBytes(MemoryUse.LOG)).isLessThan(expectedBytes);

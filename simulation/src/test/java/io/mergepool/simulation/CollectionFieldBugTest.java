@@ -62,7 +62,8 @@ class CollectionFieldBugTest {
 
         deposed.process.resume();
         assertThat(deposed.findSnapshot(SHARD)).isEmpty();
-        CompletableFuture<Void> write = deposed.host.write(SHARD, BatchCodec.encode(script.createUpserts(3, 1)), null);
+        CompletableFuture<Void> write =
+                deposed.writer.writeRows(SHARD, BatchCodec.encode(script.createUpserts(3, 1)), null);
         simulator.advanceTime(COLLECTION_DURATION);
         script.cluster.bucket.releaseHeldRequests();
         assertThatThrownBy(() -> simulator.waitForResult(write)).hasMessageContaining("lost its lease");

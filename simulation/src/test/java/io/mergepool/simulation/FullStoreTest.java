@@ -52,7 +52,7 @@ class FullStoreTest {
         acceptOnlyControlObjects();
 
         CompletableFuture<Void> write =
-                script.owner.host.write(SHARD, BatchCodec.encode(script.createUpserts(1, 1)), null);
+                script.owner.writer.writeRows(SHARD, BatchCodec.encode(script.createUpserts(1, 1)), null);
         script.simulator.advanceTime(Duration.ofSeconds(20));
 
         assertThat(write.state()).isNotEqualTo(Future.State.SUCCESS);
@@ -137,7 +137,7 @@ class FullStoreTest {
 
         List<CompletableFuture<Void>> writes = IntStream.rangeClosed(1, 300)
                 .mapToObj(number ->
-                        script.owner.host.write(SHARD, emptyBatch, ScriptedCluster.createRequestId("p", number)))
+                        script.owner.writer.writeRows(SHARD, emptyBatch, ScriptedCluster.createRequestId("p", number)))
                 .toList();
         script.simulator.advanceTime(Duration.ofSeconds(30));
 
@@ -252,7 +252,7 @@ class FullStoreTest {
         script.cluster.bucket.setFaultScript(request ->
                 request.operation() == Operation.PUT && request.key().contains("/slots/") ? Fault.HOLD : Fault.NONE);
         CompletableFuture<Void> write =
-                script.owner.host.write(SHARD, BatchCodec.encode(script.createUpserts(1, 1)), null);
+                script.owner.writer.writeRows(SHARD, BatchCodec.encode(script.createUpserts(1, 1)), null);
         CompletableFuture<Void> truncation = script.owner.host.dropPartitions(
                 SHARD, PartitionRange.getDefaultInstance(), ScriptedCluster.createRequestId("p", 1));
 

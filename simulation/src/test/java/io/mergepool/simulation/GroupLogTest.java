@@ -5,17 +5,17 @@ import static io.mergepool.simulation.ScriptedCluster.createRequestId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
-import io.mergepool.protocol.DirectAppend;
+import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.protocol.NodeLeaseState;
 import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
-import io.mergepool.shard.ledger.LedgerStates;
-import io.mergepool.shard.wal.GroupLog;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
@@ -26,6 +26,7 @@ import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -42,25 +43,24 @@ class GroupLogTest {
     private final SimulatedNode second = script.startNode("second");
     private long batchNumber;
 
-    private DirectAppend createAppend(RowBatch rows) {
-        return DirectAppend.newBuilder()
-                .setTableId(SHARD.getTableId())
-                .setProducer(LedgerStates.createRequest(createRequestId("producer", ++batchNumber)))
-                .addPieces(GroupLog.createPiece(SHARD.getShardIndex(), BatchCodec.encode(rows)))
-                .build();
+    private CommitRequest createAppend(RowBatch rows) {
+        return first.writer.createRequest(
+                Map.of(SHARD, BatchCodec.encode(rows)), createRequestId("producer", ++batchNumber));
     }
 
-    private boolean tryAppend(SimulatedNode node, int streamIndex, DirectAppend append) {
+    private boolean tryAppend(SimulatedNode node, int streamIndex, CommitRequest request) {
         return simulator.waitForResult(node.host
-                .appendDirectly(streamIndex, append)
-                .handle((response, error) -> error == null && response.getDeclinedShardIndexesCount() == 0));
+                .commitRecord(streamIndex, request, _ -> {
+                    throw new MergepoolException(ErrorCode.UNAVAILABLE, "The first call has failed");
+                })
+                .handle((_, error) -> error == null));
     }
 
     /** Repeats the append until the leader accepts it, and returns how long that took. */
     private Duration appendRows(SimulatedNode node, long value, long... ids) {
         long startNanos = simulator.loop.getNanoTime();
         RowBatch rows = script.createUpserts(value, ids);
-        DirectAppend append = createAppend(rows);
+        CommitRequest append = createAppend(rows);
         for (int attemptCount = 1;
                 !tryAppend(node, script.getManifest().getLog().getStreamIndex(), append);
                 attemptCount++) {
@@ -197,8 +197,8 @@ class GroupLogTest {
         small.simulator.waitForResult(successor.acquireShard(otherShard));
         byte[] rows = BatchCodec.encode(
                 small.createUpserts(1, LongStream.range(0, 14_000).toArray()));
-        small.simulator.waitForResult(successor.host.write(otherShard, rows, null));
-        small.simulator.waitForResult(small.owner.host.write(SHARD, rows, null));
+        small.simulator.waitForResult(successor.writer.writeRows(otherShard, rows, null));
+        small.simulator.waitForResult(small.owner.writer.writeRows(SHARD, rows, null));
         small.owner.process.kill();
         assertThat(small.getLiveNames()).isEmpty();
         small.waitUntil(() -> small.cluster.bucketChecker.isRevoked(small.owner.host.getNodeId()));
@@ -376,7 +376,7 @@ class GroupLogTest {
 
         // The shards take turns, so one always has unflushed rows, in too few slots for a regular checkpoint.
         for (int index = 0; index < 11; index++) {
-            simulator.waitForResult(first.host.write(
+            simulator.waitForResult(first.writer.writeRows(
                     index % 2 == 0 ? otherShard : SHARD, BatchCodec.encode(script.createUpserts(2, 2)), null));
             simulator.advanceTime(Duration.ofSeconds(2));
         }
@@ -399,7 +399,7 @@ class GroupLogTest {
                 large.createUpserts(1, LongStream.range(0, 2000).toArray()));
         List<CompletableFuture<Void>> writes = new ArrayList<>();
         for (int index = 0; index < 20; index++) {
-            writes.add(owner.host.write(SHARD, rows, null));
+            writes.add(owner.writer.writeRows(SHARD, rows, null));
             large.simulator.advanceTime(Duration.ofMillis(50));
         }
         long maxBytes = (long) writes.size() * rows.length + 10_000;

@@ -9,17 +9,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchCodec;
-import io.mergepool.protocol.BatchPiece;
-import io.mergepool.protocol.DirectAppend;
 import io.mergepool.protocol.ProducerState;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.ledger.RequestConfiguration;
-import io.mergepool.shard.wal.GroupLog;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.store.StoredMessages;
 import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The ledger of a shard without other writes. */
@@ -125,20 +123,12 @@ class LedgerExpiryTest {
     }
 
     private void writeRow(String producerId, long rowId) {
-        simulator.waitForResult(script.owner.host.write(
+        simulator.waitForResult(script.owner.writer.writeRows(
                 SHARD, BatchCodec.encode(script.createUpserts(1, rowId)), createRequestId(producerId, 1)));
     }
 
     private void appendRowDirectly(String producerId, long rowId) {
-        BatchPiece piece = GroupLog.createPiece(0, BatchCodec.encode(script.createUpserts(1, rowId)));
-        DirectAppend append = DirectAppend.newBuilder()
-                .setTableId(SHARD.getTableId())
-                .setProducer(LedgerStates.createRequest(createRequestId(producerId, 1)))
-                .addPieces(piece)
-                .build();
-        assertThat(simulator
-                        .waitForResult(script.owner.host.appendDirectly(0, append))
-                        .getDeclinedShardIndexesList())
-                .isEmpty();
+        simulator.waitForResult(script.owner.writer.commitRows(
+                Map.of(SHARD, BatchCodec.encode(script.createUpserts(1, rowId))), createRequestId(producerId, 1)));
     }
 }

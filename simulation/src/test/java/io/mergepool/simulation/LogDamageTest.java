@@ -248,7 +248,7 @@ class LogDamageTest {
         ShardId otherShard = SHARD.toBuilder().setShardIndex(1).build();
         script.createShard(otherShard, "tenant");
         List<String> keys = crashWithUnflushedRows(() -> simulator.waitForResult(
-                script.owner.host.write(otherShard, BatchCodec.encode(script.createUpserts(1, 1)), null)));
+                script.owner.writer.writeRows(otherShard, BatchCodec.encode(script.createUpserts(1, 1)), null)));
         AtomicInteger requestCount = failReads(List.of(keys.get(1), LogDamage.getCopyKey(keys.get(1))));
         CompletableFuture<Void> acquisition = startTakeover();
         script.waitUntil(() -> requestCount.get() > 0);
@@ -309,7 +309,7 @@ class LogDamageTest {
     void acknowledgesNoWriteBeforeItsCopyIsStored() {
         bucket.setFaultScript(request -> request.key().startsWith(LogDamage.COPY_PREFIX) ? Fault.HOLD : Fault.NONE);
         CompletableFuture<Void> write =
-                script.owner.host.write(SHARD, BatchCodec.encode(script.createUpserts(1, 1)), null);
+                script.owner.writer.writeRows(SHARD, BatchCodec.encode(script.createUpserts(1, 1)), null);
 
         assertThat(simulator.runUntil(write::isDone, Duration.ofSeconds(2))).isFalse();
 
@@ -681,7 +681,8 @@ class LogDamageTest {
 
         ShardId newShard = SHARD.toBuilder().setShardIndex(2).build();
         script.createShard(newShard, "tenant");
-        simulator.waitForResult(script.owner.host.write(newShard, BatchCodec.encode(script.createUpserts(1, 1)), null));
+        simulator.waitForResult(
+                script.owner.writer.writeRows(newShard, BatchCodec.encode(script.createUpserts(1, 1)), null));
         assertThat(TestTable.readRows(simulator, script.owner.host.acquireSnapshot(newShard)))
                 .containsOnlyKeys(1L);
     }

@@ -25,7 +25,8 @@ class LogReplayTest {
         ShardId shard = SHARD.toBuilder().setShardIndex(shardIndex).build();
         script.createShard(shard, "tenant");
         for (int index = 0; index < slotCount; index++) {
-            simulator.waitForResult(first.host.write(shard, BatchCodec.encode(script.createUpserts(index, 1)), null));
+            simulator.waitForResult(
+                    first.writer.writeRows(shard, BatchCodec.encode(script.createUpserts(index, 1)), null));
         }
     }
 

@@ -8,12 +8,9 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
-import io.mergepool.protocol.DirectAppend;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
-import io.mergepool.shard.ledger.LedgerStates;
-import io.mergepool.shard.wal.GroupLog;
 import io.mergepool.store.StoredMessages;
 import io.mergepool.testsupport.DetectsRemoval;
 import io.mergepool.testsupport.ExpectedFailure;
@@ -58,16 +55,9 @@ class LogRollbackTest {
         }
     }
 
-    private void assertDirectAppendIsDeclined() {
-        DirectAppend append = DirectAppend.newBuilder()
-                .setTableId(SHARD.getTableId())
-                .setProducer(LedgerStates.createRequest(ScriptedCluster.createRequestId("producer", 1)))
-                .addPieces(GroupLog.createPiece(SHARD.getShardIndex(), BatchCodec.encode(script.createUpserts(2, 0))))
-                .build();
-        assertThat(simulator
-                        .waitForResult(script.owner.host.appendDirectly(0, append))
-                        .getDeclinedShardIndexesList())
-                .containsExactly(SHARD.getShardIndex());
+    private void assertWriteIsRefused() {
+        assertThatThrownBy(() -> simulator.waitForResult(script.commitRows(script.createUpserts(2, 0))))
+                .hasMessageContaining("was rolled back");
     }
 
     private void assertRollbackIsReported() {
@@ -83,12 +73,12 @@ class LogRollbackTest {
         script.owner = script.startNode("second");
 
         assertRollbackIsReported();
-        assertDirectAppendIsDeclined();
+        assertWriteIsRefused();
 
         script.createShard(OTHER_SHARD, "tenant");
         for (int id = 0; id < 2 * LOST_SLOT_COUNT; id++) {
             simulator.waitForResult(
-                    script.owner.host.write(OTHER_SHARD, BatchCodec.encode(script.createUpserts(1, id)), null));
+                    script.owner.writer.writeRows(OTHER_SHARD, BatchCodec.encode(script.createUpserts(1, id)), null));
         }
         acquireShardRepeatedly();
         script.upsertRows(3, 1);
@@ -105,7 +95,7 @@ class LogRollbackTest {
         rollBackLog();
         simulator.advanceTime(Duration.ofSeconds(5));
 
-        assertDirectAppendIsDeclined();
+        assertWriteIsRefused();
         assertThatThrownBy(() -> script.upsertRows(2, 0))
                 .matches(error -> MergepoolException.hasCode(error, ErrorCode.UNAVAILABLE));
         assertRollbackIsReported();
@@ -132,6 +122,6 @@ class LogRollbackTest {
         script.owner = script.startNode("second");
         script.createShard(OTHER_SHARD, "tenant");
 
-        assertDirectAppendIsDeclined();
+        assertWriteIsRefused();
     }
 }

@@ -97,7 +97,7 @@ class MutationConflictTest {
         // A write is waiting at the end of every round of the version filter.
         while (!statement.isDone() && writes.size() < 100) {
             if (writes.stream().filter(write -> !write.isDone()).count() < 4) {
-                writes.add(script.owner.host.write(SHARD, rows, null));
+                writes.add(script.owner.writer.writeRows(SHARD, rows, null));
             }
             script.simulator.advanceTime(Duration.ofMillis(1));
         }

@@ -9,14 +9,12 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.memory.MemoryUse;
-import io.mergepool.protocol.DirectAppend;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.shard.BucketLayout;
-import io.mergepool.shard.ledger.LedgerStates;
-import io.mergepool.shard.wal.GroupLog;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.testsupport.DetectsRemoval;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -58,15 +56,8 @@ class RequestLedgerTest {
                         && request.key().startsWith(BucketLayout.getFilePrefix(SHARD))
                 ? SimulatedBucket.Fault.HOLD
                 : SimulatedBucket.Fault.NONE);
-        DirectAppend append = DirectAppend.newBuilder()
-                .setTableId(SHARD.getTableId())
-                .setProducer(LedgerStates.createRequest(createRequestId("producer-0", 3)))
-                .addPieces(GroupLog.createPiece(0, BatchCodec.encode(script.createUpserts(1, 2))))
-                .build();
-        assertThat(simulator
-                        .waitForResult(script.owner.host.appendDirectly(0, append))
-                        .getDeclinedShardIndexesList())
-                .isEmpty();
+        simulator.waitForResult(script.owner.writer.commitRows(
+                Map.of(SHARD, BatchCodec.encode(script.createUpserts(1, 2))), createRequestId("producer-0", 3)));
         simulator.advanceTime(Duration.ofSeconds(1));
         assertThat(script.queryRows()).containsOnlyKeys(1L);
 
@@ -108,24 +99,16 @@ class RequestLedgerTest {
         ScriptedCluster bounded = new ScriptedCluster(new BacklogBound(100, 1L << 32, 10_000));
         bounded.simulator.advanceTime(Duration.ofSeconds(1));
         byte[] rows = BatchCodec.encode(bounded.createUpserts(1, 0));
-        DirectAppend append = DirectAppend.newBuilder()
-                .setTableId(SHARD.getTableId())
-                .setProducer(LedgerStates.createRequest(createRequestId("p", 1)))
-                .addPieces(GroupLog.createPiece(0, rows))
-                .build();
-        assertThat(bounded.simulator
-                        .waitForResult(bounded.owner.host.appendDirectly(0, append))
-                        .getDeclinedShardIndexesList())
-                .isEmpty();
+        bounded.simulator.waitForResult(bounded.owner.writer.commitRows(Map.of(SHARD, rows), createRequestId("p", 1)));
 
         // No time passes, so the owner handles these three before its next fetch. The first fills the backlog.
-        var _ = bounded.owner.host.write(
+        var _ = bounded.owner.writer.writeRows(
                 SHARD,
                 BatchCodec.encode(
                         bounded.createUpserts(1, LongStream.rangeClosed(1, 100).toArray())),
                 null);
-        CompletableFuture<Void> repeat = bounded.owner.host.write(SHARD, rows, createRequestId("p", 1));
-        CompletableFuture<Void> newBatch = bounded.owner.host.write(SHARD, rows, createRequestId("p", 2));
+        CompletableFuture<Void> repeat = bounded.owner.writer.writeRows(SHARD, rows, createRequestId("p", 1));
+        CompletableFuture<Void> newBatch = bounded.owner.writer.writeRows(SHARD, rows, createRequestId("p", 2));
         bounded.simulator.advanceTime(Duration.ofSeconds(1));
 
         assertThat(repeat).isCompleted();
@@ -136,7 +119,7 @@ class RequestLedgerTest {
     private void writeRows(long rowId, IntFunction<RequestId> requestIds) {
         byte[] rows = BatchCodec.encode(script.createUpserts(1, rowId));
         IntStream.range(0, 1000)
-                .mapToObj(index -> script.owner.host.write(SHARD, rows, requestIds.apply(index)))
+                .mapToObj(index -> script.owner.writer.writeRows(SHARD, rows, requestIds.apply(index)))
                 .toList()
                 .forEach(simulator::waitForResult);
         simulator.advanceTime(Duration.ofSeconds(4));

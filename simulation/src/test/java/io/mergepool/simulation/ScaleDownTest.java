@@ -37,7 +37,8 @@ class ScaleDownTest {
                 .toList();
         shards.forEach(shard -> script.createShard(shard, "tenant" + shard.getShardIndex() % 50));
         RowBatch rows = script.createUpserts(1, 1, 20, 40, 60);
-        shards.forEach(shard -> simulator.waitForResult(script.owner.host.write(shard, BatchCodec.encode(rows), null)));
+        shards.forEach(
+                shard -> simulator.waitForResult(script.owner.writer.writeRows(shard, BatchCodec.encode(rows), null)));
         simulator.advanceTime(Duration.ofSeconds(10));
         cluster.setMergeDurationSource(() -> Duration.ofSeconds(40));
         cluster.startScheduler();

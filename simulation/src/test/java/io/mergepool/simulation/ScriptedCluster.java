@@ -7,7 +7,6 @@ import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.AttemptGrant;
 import io.mergepool.protocol.BeginAttemptRequest;
 import io.mergepool.protocol.Checkpoint;
-import io.mergepool.protocol.DirectAppend;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.JobStatus;
 import io.mergepool.protocol.Manifest;
@@ -21,9 +20,7 @@ import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.ShardHostConfiguration;
 import io.mergepool.shard.compaction.JobConfiguration;
 import io.mergepool.shard.compaction.MergePolicyConfiguration;
-import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.ledger.RequestConfiguration;
-import io.mergepool.shard.wal.GroupLog;
 import io.mergepool.shard.wal.LogConfiguration;
 import io.mergepool.shard.write.BacklogBound;
 import java.nio.ByteBuffer;
@@ -139,7 +136,6 @@ final class ScriptedCluster {
     final Map<Long, TestTable.Row> expectedRows = new TreeMap<>();
 
     SimulatedNode owner;
-    private long lastCommitNumber;
 
     ScriptedCluster() {
         this(new BacklogBound(1_000_000, 1L << 30, 10_000));
@@ -247,23 +243,15 @@ final class ScriptedCluster {
     }
 
     void writeRows(RowBatch rows, RequestId requestId) {
-        simulator.waitForResult(owner.host.write(SHARD, BatchCodec.encode(rows), requestId));
+        simulator.waitForResult(owner.writer.writeRows(SHARD, BatchCodec.encode(rows), requestId));
         TestTable.applyChanges(expectedRows, TestTable.listChanges(rows));
     }
 
     /** Completes when the stream's leader has acknowledged {@code rows}, which the owner may not have applied yet. */
     CompletableFuture<Void> commitRows(RowBatch rows) {
-        byte[] encodedRows = BatchCodec.encode(rows);
-        DirectAppend append = DirectAppend.newBuilder()
-                .setTableId(SHARD.getTableId())
-                .setProducer(LedgerStates.createRequest(createRequestId("feed", ++lastCommitNumber)))
-                .addPieces(GroupLog.createPiece(SHARD.getShardIndex(), encodedRows))
-                .build();
-        return owner.host
-                .appendDirectly(0, append)
-                .thenCompose(response -> response.getDeclinedShardIndexesCount() == 0
-                        ? CompletableFuture.completedFuture(null)
-                        : owner.host.write(SHARD, encodedRows, null));
+        return owner.writer
+                .commitRows(Map.of(SHARD, BatchCodec.encode(rows)), null)
+                .thenRun(() -> {});
     }
 
     /** Flushes the acknowledged rows and requests their merge. */

@@ -5,15 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
-import io.mergepool.protocol.DirectAppend;
 import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.shard.BucketLayout;
-import io.mergepool.shard.ledger.LedgerStates;
-import io.mergepool.shard.wal.GroupLog;
 import io.mergepool.store.StoredMessages;
 import io.mergepool.testsupport.DetectsRemoval;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,13 +35,10 @@ class SenderFenceTest {
     }
 
     private void sendRow(long id) {
-        var _ = sender.host.appendDirectly(
-                0,
-                DirectAppend.newBuilder()
-                        .setTableId(SHARD.getTableId())
-                        .setProducer(LedgerStates.createRequest(ScriptedCluster.createRequestId("p", id)))
-                        .addPieces(GroupLog.createPiece(0, BatchCodec.encode(script.createUpserts(0, id))))
-                        .build());
+        var _ = sender.writer.commitRows(
+                Map.of(SHARD, BatchCodec.encode(script.createUpserts(0, id))),
+                ScriptedCluster.createRequestId("p", id),
+                Duration.ZERO);
     }
 
     private Set<Long> readIds() {

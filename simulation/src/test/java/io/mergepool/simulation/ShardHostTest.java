@@ -51,7 +51,7 @@ class ShardHostTest {
     void delayedRetryRevivesNoRowAfterTakeoverOrMove() {
         RowBatch rows = script.createUpserts(1, 1);
         Runnable retry = () -> simulator.waitForResult(
-                script.owner.host.write(SHARD, BatchCodec.encode(rows), createRequestId("producer", 1)));
+                script.owner.writer.writeRows(SHARD, BatchCodec.encode(rows), createRequestId("producer", 1)));
         script.writeRows(rows, createRequestId("producer", 1));
         script.deleteRows(1);
         retry.run();
@@ -74,7 +74,7 @@ class ShardHostTest {
                 : Fault.NONE);
         List<CompletableFuture<Void>> writes = new ArrayList<>();
         for (RequestId id : List.of(createRequestId("a", 1), createRequestId("a", 1), createRequestId("b", 1))) {
-            writes.add(script.owner.host.write(SHARD, BatchCodec.encode(script.createUpserts(1, 1)), id));
+            writes.add(script.owner.writer.writeRows(SHARD, BatchCodec.encode(script.createUpserts(1, 1)), id));
             simulator.advanceTime(Duration.ofMillis(300));
         }
 
@@ -119,7 +119,7 @@ class ShardHostTest {
                 .mutate(SHARD, script.cluster.table.createMutation(_ -> true, Optional::of), false, null)
                 .thenApply(RequestOutcome::changedRowCount);
         for (int index = 0; index < 900 && !statement.isDone(); index++) {
-            var _ = script.owner.host.write(SHARD, BatchCodec.encode(script.createUpserts(index, 1)), null);
+            var _ = script.owner.writer.writeRows(SHARD, BatchCodec.encode(script.createUpserts(index, 1)), null);
             simulator.advanceTime(Duration.ofMillis(5));
         }
 
@@ -158,7 +158,7 @@ class ShardHostTest {
         shards.forEach(shard -> script.createShard(shard, "tenant"));
         SimulatedNode successor = script.startNode("successor");
         shards.forEach(shard -> simulator.waitForResult(
-                script.owner.host.write(shard, BatchCodec.encode(script.createUpserts(1, 1)), null)));
+                script.owner.writer.writeRows(shard, BatchCodec.encode(script.createUpserts(1, 1)), null)));
         assertFailsWith(ErrorCode.NOT_OWNER, () -> simulator.waitForResult(successor.acquireShard(SHARD)));
         script.owner.process.kill();
         List<String> readKeys = new ArrayList<>();

@@ -110,8 +110,8 @@ class VersionColumnTest {
         RowBatch largeBatch = bounded.createUpserts(9, LongStream.range(0, 60).toArray());
         RowBatch smallBatch = bounded.createUpserts(5, 1);
 
-        CompletableFuture<Void> largeWrite = bounded.owner.host.write(SHARD, BatchCodec.encode(largeBatch), null);
-        bounded.simulator.waitForResult(bounded.owner.host.write(SHARD, BatchCodec.encode(smallBatch), null));
+        CompletableFuture<Void> largeWrite = bounded.owner.writer.writeRows(SHARD, BatchCodec.encode(largeBatch), null);
+        bounded.simulator.waitForResult(bounded.owner.writer.writeRows(SHARD, BatchCodec.encode(smallBatch), null));
 
         assertThat(largeWrite).isCompletedExceptionally();
         assertThat(bounded.queryRows()).containsEntry(1L, new TestTable.Row(5, 0));
@@ -129,7 +129,7 @@ class VersionColumnTest {
                 script.expectedRows.compute(change.id, (_, _) -> change.isTombstone ? null : row);
             }
         }
-        return script.owner.host.write(
+        return script.owner.writer.writeRows(
                 SHARD,
                 BatchCodec.encode(new RowBatch(
                         rows.size(), script.cluster.table.createBatch(rows).columns(), tombstones)),

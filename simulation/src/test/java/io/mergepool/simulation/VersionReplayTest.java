@@ -121,7 +121,7 @@ class VersionReplayTest {
                 successor.host.createShard(otherShard, "tenant", "table", script.cluster.table.schema()));
         simulator.waitForResult(successor.acquireShard(otherShard));
         simulator.waitForResult(
-                successor.host.write(otherShard, BatchCodec.encode(script.createUpserts(1, manyIds)), null));
+                successor.writer.writeRows(otherShard, BatchCodec.encode(script.createUpserts(1, manyIds)), null));
         commitRows(5, 1, 2);
         script.compactFully();
         commitRows(5, manyIds);

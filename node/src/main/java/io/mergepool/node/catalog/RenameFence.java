@@ -1,22 +1,22 @@
 package io.mergepool.node.catalog;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.node.routing.ShardOwner;
 import io.mergepool.node.rpc.ShardErrors;
-import io.mergepool.protocol.BatchPiece;
-import io.mergepool.protocol.DirectAppend;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.ShardOperations;
 import io.mergepool.protocol.ShardResult;
 import io.mergepool.protocol.ShardResults;
+import io.mergepool.protocol.TableWrite;
 import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.StaleNameException;
+import io.mergepool.shard.ledger.CommitRecords;
 import io.mergepool.shard.ledger.LedgerStates;
+import io.mergepool.shard.wal.CommitMessages;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -70,24 +70,28 @@ public record RenameFence(ShardOwner owner, Catalog catalog, RunningOperations o
                 error -> refuseOperations(request, error));
     }
 
-    /** Passes {@code request} to {@code leader}, except that a direct append under an old name is declined. */
+    /** Passes {@code request} to {@code leader}, except that a commit record with an old name is refused. */
     public CompletableFuture<LogResponse> handleLogRequest(
             LogRequest request, Function<LogRequest, CompletableFuture<LogResponse>> leader) {
-        if (!request.hasDirectAppend()) {
-            return leader.apply(request);
+        Supplier<CompletableFuture<LogResponse>> call = () -> leader.apply(request);
+        for (TableWrite write : request.getCommit().getWritesList()) {
+            Change change = new Change(
+                    write.getTableId(),
+                    write.getTableName(),
+                    SafetyRule.LEADER_CHECKS_COLUMN_NAMES.isEnforced() ? write.getColumnNamesList() : List.of(),
+                    CommitRecords.toProducerState(
+                                    request.getCommit().getRecord().getRequest())
+                            .getRequestHash(),
+                    false);
+            Supplier<CompletableFuture<LogResponse>> innerCall = call;
+            call = () -> runChange(
+                    change,
+                    innerCall,
+                    error -> LogResponse.newBuilder()
+                            .setRefusal(CommitMessages.createRefusal(confirmRefusal(error)))
+                            .build());
         }
-        DirectAppend append = request.getDirectAppend();
-        return runChange(
-                new Change(
-                        append.getTableId(),
-                        append.getTableName(),
-                        SafetyRule.LEADER_CHECKS_COLUMN_NAMES.isEnforced() ? append.getColumnNamesList() : List.of(),
-                        append.getProducer().getRequestHash(),
-                        false),
-                () -> leader.apply(request),
-                _ -> LogResponse.newBuilder()
-                        .addAllDeclinedShardIndexes(Lists.transform(append.getPiecesList(), BatchPiece::getShardIndex))
-                        .build());
+        return call.get();
     }
 
     private <T> CompletableFuture<T> runChange(
@@ -102,14 +106,17 @@ public record RenameFence(ShardOwner owner, Catalog catalog, RunningOperations o
     }
 
     /** A node without a lease may have missed the change that gave the sender its names, so its refusal is not final. */
-    private ShardResults refuseOperations(ShardOperations request, MergepoolException error) {
-        ShardResult refusal;
+    private MergepoolException confirmRefusal(MergepoolException error) {
         try {
             catalog.checkLease();
-            refusal = ShardErrors.createResult(ShardOutcome.requireRepeat(error));
+            return error;
         } catch (MergepoolException leaseError) {
-            refusal = ShardErrors.createResult(leaseError);
+            return leaseError;
         }
+    }
+
+    private ShardResults refuseOperations(ShardOperations request, MergepoolException error) {
+        ShardResult refusal = ShardErrors.createResult(confirmRefusal(ShardOutcome.requireRepeat(error)));
         return ShardResults.newBuilder()
                 .setCallId(request.getCallId())
                 .addAllResults(Collections.nCopies(request.getOperationsCount(), refusal))

@@ -83,12 +83,6 @@ public final class LocalShardOwner implements ShardOwner {
         ShardId shard = CatalogSnapshot.createShardId(request.getTableId(), operation.getShardIndex());
         RequestId requestId = request.hasRequestId() ? request.getRequestId() : null;
         return switch (operation.getOperationCase()) {
-            case ROWS -> {
-                ShardResult.Builder result = ShardResult.newBuilder();
-                host.findOpenStream(shard).ifPresent(result::setStreamIndex);
-                yield host.write(shard, operation.getRows().toByteArray(), requestId)
-                        .thenApply(_ -> result.build());
-            }
             case MUTATION -> applyMutation(shard, operation.getMutation(), false, requestId);
             case CHECKED_MUTATION -> applyMutation(shard, operation.getCheckedMutation(), true, requestId);
             case CHECK ->

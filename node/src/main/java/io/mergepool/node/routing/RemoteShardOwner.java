@@ -71,7 +71,7 @@ public final class RemoteShardOwner implements ShardOwner {
     }
 
     public CompletableFuture<LogResponse> callLeader(LogRequest request) {
-        ManagedChannel selectedChannel = request.hasDirectAppend()
+        ManagedChannel selectedChannel = request.hasCommit()
                 ? networkThreads.findCurrentThread().map(this::getAppendChannel).orElse(channel)
                 : channel;
         return getStream(new StreamId(selectedChannel, Optional.of(request.getOperationCase())))

@@ -186,11 +186,10 @@ public final class ShardRouter {
         List<ShardOperation> result = new ArrayList<>(operations);
         for (int index = 1; index < operations.size(); index++) {
             ShardOperation operation = operations.get(index);
-            if (!operation.hasRows()
-                    && operations.get(index - 1).toBuilder()
-                            .setShardIndex(operation.getShardIndex())
-                            .build()
-                            .equals(operation)) {
+            if (operations.get(index - 1).toBuilder()
+                    .setShardIndex(operation.getShardIndex())
+                    .build()
+                    .equals(operation)) {
                 result.set(index, operation.toBuilder().clearOperation().build());
             }
         }

@@ -87,7 +87,7 @@ public final class OperationStream implements StreamObserver<ShardResults> {
                 Context.ROOT.detach(previous);
             }
         }
-        requests.onNext(request);
+        MessageFragments.splitRequest(request).forEach(requests::onNext);
     }
 
     @Override

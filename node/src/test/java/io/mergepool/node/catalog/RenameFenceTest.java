@@ -8,19 +8,20 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.format.Column;
-import io.mergepool.protocol.BatchPiece;
 import io.mergepool.protocol.CatalogTable;
 import io.mergepool.protocol.ColumnMessage;
 import io.mergepool.protocol.ColumnNameReservation;
-import io.mergepool.protocol.DirectAppend;
+import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.RequestId;
+import io.mergepool.protocol.ShardBatch;
 import io.mergepool.protocol.ShardOperation;
 import io.mergepool.protocol.ShardOperations;
 import io.mergepool.protocol.ShardResult;
 import io.mergepool.protocol.ShardResults;
 import io.mergepool.protocol.TableAlteration;
+import io.mergepool.protocol.TableWrite;
 import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.shard.ledger.LedgerStates;
@@ -170,18 +171,20 @@ class RenameFenceTest {
     void leaderDeclinesAppendWithReplacedColumn() {
         updateEntry(entry -> entry.addAllColumnNames(List.of("k", "old_state", "state")));
         LogRequest request = LogRequest.newBuilder()
-                .setDirectAppend(DirectAppend.newBuilder()
-                        .setTableId(1)
-                        .setTableName("live")
-                        .addAllColumnNames(List.of("k", "state"))
-                        .addPieces(BatchPiece.newBuilder().setShardIndex(3)))
+                .setCommit(CommitRequest.newBuilder()
+                        .addWrites(TableWrite.newBuilder()
+                                .setTableId(1)
+                                .setTableName("live")
+                                .addAllColumnNames(List.of("k", "state"))
+                                .addBatches(ShardBatch.newBuilder().setShardIndex(3))))
                 .build();
 
         assertThat(fence.handleLogRequest(
                                 request, _ -> CompletableFuture.completedFuture(LogResponse.getDefaultInstance()))
                         .join()
-                        .getDeclinedShardIndexesList())
-                .containsExactly(3);
+                        .getRefusal()
+                        .getErrorCode())
+                .isEqualTo(ErrorCode.NOT_FOUND.name());
     }
 
     @Test

@@ -1,20 +1,18 @@
 package io.mergepool.shard.wal;
 
-import com.google.protobuf.UnsafeByteOperations;
 import io.mergepool.common.SafetyRule;
-import io.mergepool.format.batch.EncodedBatch;
-import io.mergepool.protocol.BatchPiece;
-import io.mergepool.protocol.DirectAppend;
+import io.mergepool.protocol.CommitOutcome;
+import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
-import io.mergepool.protocol.LogVolume;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.ownership.LeaseStamper;
 import io.mergepool.shard.ownership.SenderFence;
+import io.mergepool.shard.write.ShardHeadroom;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,7 +26,7 @@ public final class GroupLog {
     public static final int MAX_STREAM_COUNT = 16;
 
     // The parts of a tenant's credit that are divided evenly among the node's shards, and by their recent rows. The
-    // rest is left for writes through the owner.
+    // rest is left for grants and statements.
     private static final double EVEN_CREDIT_FRACTION = 0.3;
     private static final double WEIGHTED_CREDIT_FRACTION = 0.5;
     private static final double RECENT_ROWS_DECAY_PER_TICK = 0.8;
@@ -48,7 +46,7 @@ public final class GroupLog {
         }
 
         @Override
-        public Optional<LogVolume> computeCredit() {
+        public Optional<ShardHeadroom> findHeadroom() {
             return Optional.empty();
         }
 
@@ -65,19 +63,9 @@ public final class GroupLog {
 
     public GroupLog(HostContext context, SenderFence senderFence, LeaseStamper leaseStamper) {
         this.context = context;
-        this.leaders = new StreamLeaders(context, senderFence, leaseStamper);
+        this.leaders = new StreamLeaders(context, senderFence, leaseStamper, this::fetchDemands);
         var _ = context.termination.thenRun(
                 () -> followersByStream.values().forEach(follower -> follower.connection.failCalls()));
-    }
-
-    public static BatchPiece createPiece(int shardIndex, byte[] encodedRows) {
-        EncodedBatch batch = new EncodedBatch(encodedRows, 0, encodedRows.length);
-        return BatchPiece.newBuilder()
-                .setShardIndex(shardIndex)
-                .setRowCount(batch.getRowCount())
-                .setRows(UnsafeByteOperations.unsafeWrap(encodedRows))
-                .setExpandedBytes(batch.getExpandedBytes())
-                .build();
     }
 
     public boolean isIsolated() {
@@ -125,16 +113,23 @@ public final class GroupLog {
         });
     }
 
-    /** Thread-safe. */
-    public CompletableFuture<LogResponse> appendDirectly(int streamIndex, DirectAppend append) {
-        return getFollower(streamIndex)
-                .connection
-                .callLeader(LogRequest.newBuilder().setDirectAppend(append));
+    /** See {@link io.mergepool.shard.ShardHost#commitRecord}. Thread-safe. */
+    public CompletableFuture<CommitOutcome> commitRecord(
+            int streamIndex, CommitRequest request, CommitSender.RetryCheck retryCheck) {
+        return new CommitSender(context, getFollower(streamIndex).connection, request, retryCheck).commitRecord();
     }
 
     /** Thread-safe. */
     public CompletableFuture<LogResponse> handleRequest(LogRequest request) {
+        if (request.hasDemandNotification()) {
+            fetchDemands(request.getStreamIndex());
+            return CompletableFuture.completedFuture(LogResponse.getDefaultInstance());
+        }
         return leaders.handleRequest(request);
+    }
+
+    private void fetchDemands(int streamIndex) {
+        context.executeOnLoop(() -> getFollower(streamIndex).fetchDemands());
     }
 
     /** Fails with CORRUPT_DATA if a stream has slots that are newer than its record, as after a restore over a later state. */

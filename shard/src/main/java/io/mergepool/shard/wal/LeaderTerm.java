@@ -5,6 +5,7 @@ import io.mergepool.common.EventLoop;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.StreamRecord;
+import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.ownership.SenderFence;
 import io.mergepool.store.RetryingStore;
@@ -143,6 +144,17 @@ final class LeaderTerm {
     void endTerm() {
         store.close();
         termination.complete(null);
+    }
+
+    MergepoolException createRollbackError(long endSlot, StreamShard shard) {
+        return new MergepoolException(
+                ErrorCode.CORRUPT_DATA,
+                "The log of record %s was rolled back: it ends before slot %d, but shard %s has next_slot=%d"
+                        .formatted(
+                                StoredStream.getRecordKey(stream.prefix()),
+                                endSlot,
+                                BucketLayout.formatShard(shard.id),
+                                shard.ownerNextSlot));
     }
 
     MergepoolException createEndedError() {

@@ -78,6 +78,8 @@ final class SectionDelivery {
                 response.addEndSlots(NOT_ATTACHED);
             } else {
                 recordPosition(shard, position);
+                shard.ownerId = fetch.getOwnerId();
+                shard.ownerAddress = fetch.getOwnerAddress();
                 remainingBytes -= addSections(
                         response, shard, position.getNextSlot(), Math.min(remainingBytes, TARGET_SHARD_BYTES));
             }

@@ -16,6 +16,7 @@ import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.OwnerAppend;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.HostContext;
+import io.mergepool.shard.write.ShardHeadroom;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -46,10 +47,10 @@ public final class ShardLog {
         /** Returns the first slot with a received batch that the manifest does not cover, or Long.MAX_VALUE. */
         long findOldestUnflushedSlot();
 
-        /** Returns how much the shard's tenant may add to the node's backlog, or nothing while it is not served. */
-        Optional<LogVolume> computeCredit();
+        /** Returns nothing while the shard is not served. */
+        Optional<ShardHeadroom> findHeadroom();
 
-        /** Returns false while the owner must see each batch before it is logged. Once true, it stays true. */
+        /** Returns false if the shard must stay closed. */
         boolean acceptsDirectAppends();
     }
 
@@ -128,6 +129,14 @@ public final class ShardLog {
         return id;
     }
 
+    long getNextSlot() {
+        return nextSlot;
+    }
+
+    Optional<ShardHeadroom> findHeadroom() {
+        return subscriber.findHeadroom();
+    }
+
     public long getCurrentAttachment() {
         return attachment;
     }
@@ -200,11 +209,6 @@ public final class ShardLog {
     public boolean isClosed() {
         CompletableFuture<Void> publication = closing;
         return publication != null && publication.state() == Future.State.SUCCESS;
-    }
-
-    /** Thread-safe. */
-    public boolean isOpen() {
-        return closing == null;
     }
 
     /** Opens the shard at once if it has blind writes and no other holder, and otherwise after REOPEN_DELAY. */
@@ -373,8 +377,8 @@ public final class ShardLog {
                                 ? Math.min(nextSlot, subscriber.findOldestUnflushedSlot())
                                 : nextSlot);
         if (includesCredit) {
-            subscriber
-                    .computeCredit()
+            findHeadroom()
+                    .map(ShardHeadroom::computeCredit)
                     .ifPresent(credit -> position.setRoom(credit)
                             .getVolumeLimitBuilder()
                             .setRowCount(receivedVolume.getRowCount() + (long) (creditFraction * credit.getRowCount()))

@@ -183,6 +183,11 @@ final class SlotPipeline {
         }
     }
 
+    /** Runs {@code handler} when the next slot is committed. */
+    void runAfterNextCommit(Runnable handler) {
+        (sentSlots.isEmpty() ? openSlot : sentSlots.getFirst()).commitHandlers.add(handler);
+    }
+
     /** A shard without credit causes no slot, so a change of credit may need one of its own. */
     void logCredits() {
         if (openSlot.sections.isEmpty()

@@ -15,8 +15,10 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.HostContext;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -38,6 +40,11 @@ final class StreamFollower {
     private final LogConfiguration configuration;
     private final SequencedSet<ShardLog> shards = new LinkedHashSet<>();
     private final Set<ShardLog> waitingShards = new LinkedHashSet<>();
+    private final Map<ShardId, ShardLog> shardsById = new HashMap<>();
+    private final DemandResponder demands = new DemandResponder(shardsById::get);
+    /** Whether the next fetch starts even without a shard to fetch for. */
+    private boolean isDemandFetchDue;
+
     private boolean isFullFetchDue;
     private boolean hasDeferredFullFetch;
     private boolean isFullFetchScheduled;
@@ -60,9 +67,12 @@ final class StreamFollower {
             connection.findLeader(true);
         }
         shards.add(shard);
+        shardsById.put(shard.getId(), shard);
     }
 
     void removeShard(ShardLog shard) {
+        shardsById.remove(shard.getId(), shard);
+        demands.removeShard(shard);
         shards.remove(shard);
         waitingShards.remove(shard);
     }
@@ -106,15 +116,24 @@ final class StreamFollower {
         startFetch();
     }
 
+    /** Handles a DemandNotification. */
+    void fetchDemands() {
+        isDemandFetchDue = true;
+        startFetch();
+    }
+
     void startFetch() {
         // Waiting shards go first, but only once, so that constant reads do not starve the others.
         boolean isFull = isFullFetchDue && (waitingShards.isEmpty() || hasDeferredFullFetch);
         Collection<ShardLog> selectedShards = isFull ? shards : waitingShards;
-        if (isFetching || selectedShards.isEmpty()) {
+        if (isFetching || (selectedShards.isEmpty() && !isDemandFetchDue && !demands.hasAnswers())) {
             return;
         }
         isFetching = true;
-        LogFetch.Builder fetch = LogFetch.newBuilder();
+        isDemandFetchDue = false;
+        LogFetch.Builder fetch =
+                LogFetch.newBuilder().setOwnerId(context.nodeId).setOwnerAddress(context.configuration.address());
+        demands.moveAnswers(fetch);
         List<ShardFetch> shardFetches = new ArrayList<>(selectedShards.size());
         for (ShardLog shard : selectedShards) {
             FetchPosition position = shard.createPosition(isFull);
@@ -153,6 +172,7 @@ final class StreamFollower {
             return;
         }
         handleResponse(shardFetches, call.resultNow());
+        demands.handleResponse(call.resultNow());
         isFetching = false;
         startFetch();
     }

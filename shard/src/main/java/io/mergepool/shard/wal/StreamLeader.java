@@ -33,7 +33,11 @@ final class StreamLeader {
     private record Call(LogRequest request, CompletableFuture<LogResponse> result, long earlierRenewalCount) {}
 
     private record Parts(
-            SlotPipeline pipeline, StreamAdmission admission, SectionDelivery delivery, StreamTrimmer trimmer) {}
+            SlotPipeline pipeline,
+            CommitAdmission commits,
+            StreamAdmission admission,
+            SectionDelivery delivery,
+            StreamTrimmer trimmer) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(StreamLeader.class);
     /** In leader timeouts. */
@@ -42,6 +46,7 @@ final class StreamLeader {
     private static final Duration RECOVERY_RETRY_INTERVAL = Duration.ofSeconds(2);
 
     private final LeaderTerm term;
+    private final Runnable localDemandListener;
     private final LeaderLease lease;
     private final MemoryReservation memory;
     private final Set<CompletableFuture<LogResponse>> unansweredCalls = new LinkedHashSet<>();
@@ -54,8 +59,10 @@ final class StreamLeader {
 
     private boolean isResigning;
 
-    StreamLeader(LeaderTerm term) {
+    /** @param localDemandListener takes the place of a DemandNotification to this node */
+    StreamLeader(LeaderTerm term, Runnable localDemandListener) {
         this.term = term;
+        this.localDemandListener = localDemandListener;
         this.lease = new LeaderLease(term, this::resumeCalls);
         this.memory = term.host.environment.memory().createReservation(MemoryManager.NO_TENANT, MemoryUse.LOG);
         var _ = term.termination.thenRun(() -> {
@@ -124,8 +131,10 @@ final class StreamLeader {
         Map<ShardId, StreamShard> shards = recovered.shards();
         SectionDelivery delivery = new SectionDelivery(term, shards, recovered.endSlot());
         SlotPipeline pipeline = new SlotPipeline(term, shards, recovered.endSlot(), delivery::addCommittedSlot);
-        StreamAdmission admission = new StreamAdmission(term, shards, pipeline);
-        parts = new Parts(pipeline, admission, delivery, new StreamTrimmer(term, shards, pipeline, admission));
+        CommitAdmission commits =
+                new CommitAdmission(term, shards, pipeline, new OwnerDemands(term, localDemandListener));
+        StreamAdmission admission = new StreamAdmission(term, shards, pipeline, commits);
+        parts = new Parts(pipeline, commits, admission, delivery, new StreamTrimmer(term, shards, pipeline, admission));
         if (isResigning) {
             clearLeader(parts);
         }
@@ -148,12 +157,14 @@ final class StreamLeader {
         }
         lease.handleTick();
         if (parts != null && !isResigning) {
-            parts.admission().handleTick();
+            parts.commits().handleTick();
+            parts.admission().resumeDeferredAppends();
             parts.pipeline().logCredits();
             parts.delivery().handleTick();
             parts.trimmer().handleTick();
             // A slot in flight is in memory both as entries and encoded.
             memory.setBytes(2 * parts.pipeline().getUncommittedBytes()
+                    + parts.commits().getWaitingBytes()
                     + parts.delivery().computeBufferedBytes());
         }
         term.scheduleTask(term.configuration.getTickInterval(), this::handleTick);
@@ -189,19 +200,21 @@ final class StreamLeader {
                         && SafetyRule.LEADER_CONFIRMS_READS_UNDER_LEASE.isEnforced()
                         && !lease.confirmRead(call.earlierRenewalCount()))) {
             waitingCalls.add(call);
-        } else if (request.hasDirectAppend()) {
-            serving.admission().appendDirectly(request.getDirectAppend(), call.result());
+        } else if (request.hasCommit()) {
+            serving.commits().handleCommit(request, call.result());
         } else if (request.hasOwnerAppend()) {
             serving.admission().appendForOwner(request.getOwnerAppend(), call.result());
+            serving.admission().resumeDeferredAppends();
         } else {
             request.getFetch()
                     .getPositionsList()
                     .forEach(position ->
                             serving.admission().recordOwnerPosition(position.getShard(), position.getNextSlot()));
+            LogResponse.Builder response = serving.delivery().answerFetch(request.getFetch());
+            serving.commits().handleFetch(request.getFetch(), response);
+            serving.admission().resumeDeferredAppends();
             call.result()
-                    .complete(serving.delivery()
-                            .answerFetch(request.getFetch())
-                            .setStoredBytes(serving.pipeline().getStoredBytes())
+                    .complete(response.setStoredBytes(serving.pipeline().getStoredBytes())
                             .setStoreRefusal(term.findRefusal().orElse(""))
                             .build());
         }
@@ -225,6 +238,7 @@ final class StreamLeader {
     }
 
     private void clearLeader(Parts serving) {
+        serving.commits().refuseWaitingCommits();
         serving.pipeline()
                 .runAfterCommit(() -> term.handleResult(
                         term.editRecord(record -> serving.trimmer()

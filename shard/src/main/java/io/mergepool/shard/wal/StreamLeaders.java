@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 
 /** The streams that this node leads. Thread-safe: it moves each call to the leader loop. */
@@ -26,13 +27,18 @@ final class StreamLeaders {
     private final SenderFence senderFence;
     private final EventLoop loop;
     private final RandomGenerator random;
+    /** Receives the index of a stream whose leader has a demand for a shard of this node. */
+    private final IntConsumer localDemandListener;
+
     private final Map<Integer, StreamLeader> leadersByStream = new ConcurrentSkipListMap<>();
     private boolean isStopping;
     private boolean isIsolated;
 
-    StreamLeaders(HostContext host, SenderFence senderFence, LeaseStamper leaseStamper) {
+    StreamLeaders(
+            HostContext host, SenderFence senderFence, LeaseStamper leaseStamper, IntConsumer localDemandListener) {
         this.senderFence = senderFence;
         this.leaseStamper = leaseStamper;
+        this.localDemandListener = localDemandListener;
         this.host = host;
         this.loop = host.environment.leaderLoop();
         this.random = new SplittableRandom(host.environment.random().nextLong());
@@ -47,12 +53,12 @@ final class StreamLeaders {
 
     /** Returns whether {@code request} asks to log entries, and so needs a {@code sender_lease}. */
     static boolean isAppend(LogRequestOrBuilder request) {
-        return request.hasDirectAppend() || request.hasOwnerAppend();
+        return request.hasCommit() || request.hasOwnerAppend();
     }
 
     CompletableFuture<LogResponse> handleRequest(LogRequest request) {
         // An owner's appends must stay in order, and the response to a periodic fetch takes long to encode.
-        boolean isShort = request.hasDirectAppend() || request.getFetch().getIsForRead();
+        boolean isShort = request.hasCommit() || request.getFetch().getIsForRead();
         CompletableFuture<LogResponse> response =
                 callOnLoop(isShort ? loop::executeUnordered : loop, result -> admitRequest(request, result));
         return response.thenApply(
@@ -91,7 +97,7 @@ final class StreamLeaders {
             }
             Optional.ofNullable(leadersByStream.get(streamIndex)).ifPresent(StreamLeader::endTerm);
             LeaderTerm term = new LeaderTerm(host, senderFence, streamIndex, observed, random);
-            StreamLeader leader = new StreamLeader(term);
+            StreamLeader leader = new StreamLeader(term, () -> localDemandListener.accept(streamIndex));
             leadersByStream.put(streamIndex, leader);
             var _ = term.termination.thenRun(() -> leadersByStream.remove(streamIndex, leader));
             HostContext.forwardOutcome(leader.claimStream(), result);

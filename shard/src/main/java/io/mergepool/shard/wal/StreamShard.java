@@ -1,9 +1,9 @@
 package io.mergepool.shard.wal;
 
 import io.mergepool.common.SafetyRule;
-import io.mergepool.protocol.BatchPiece;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.LogVolume;
+import io.mergepool.protocol.ShardBatch;
 import io.mergepool.protocol.ShardCredit;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StreamShardState;
@@ -39,6 +39,13 @@ final class StreamShard {
 
     /** The highest {@code next_slot} that an owner has sent in this term. */
     long ownerNextSlot;
+
+    /** The node id and address of the last owner that has fetched in this term, or empty. */
+    String ownerId = "";
+
+    String ownerAddress = "";
+    /** Of the last CLOSE entry that has waited for commit records. No entry does so twice. */
+    long deferredAppendNumber;
 
     long lastCreditNanos;
     long lastFetchNanos;
@@ -131,10 +138,18 @@ final class StreamShard {
         return storedAmount > reportedAmount || storedAmount < reduceRoom(reduceRoom(reportedAmount));
     }
 
-    void addOvercommit(BatchPiece piece) {
-        overcommitRowCount += piece.getRowCount();
-        overcommitBytes += piece.getExpandedBytes();
+    void addOvercommit(ShardBatch batch) {
+        overcommitRowCount += batch.getRowCount();
+        overcommitBytes += batch.getExpandedBytes();
         hasUnloggedCredit = true;
+    }
+
+    /**
+     * Returns whether no owner would replay an entry in {@code slot}. All slots below an owner's {@code next_slot} were
+     * committed, so either this leader has been replaced or the log was rolled back.
+     */
+    boolean isOwnerBeyond(long slot) {
+        return ownerNextSlot > slot && SafetyRule.NO_ENTRY_BELOW_OWNER_POSITION.isEnforced();
     }
 
     boolean needsSlots() {

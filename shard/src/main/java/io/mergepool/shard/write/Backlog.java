@@ -125,15 +125,20 @@ public final class Backlog {
         total = total.addSize(change);
         peakRowCount = Math.max(peakRowCount, total.rowCount());
         if (isLoaded) {
-            BacklogSize previous = tenant.loadedSize;
-            BacklogSize next = previous.addSize(change);
-            tenant.loadedSize = next;
-            sharedTotal = sharedTotal.addSize(next.limitSize(maxShare)).subtractSize(previous.limitSize(maxShare));
+            addShareUsage(tenant, change);
             loadedBytes += change.bytes();
         } else {
             BacklogSize previous = tenant.unloadedSize;
             tenant.unloadedSize = previous.addSize(change);
         }
+    }
+
+    /** Counts {@code change} toward the share of {@code tenant}, but not toward the rows that the node holds. */
+    void addShareUsage(TenantUsage tenant, BacklogSize change) {
+        BacklogSize previous = tenant.loadedSize;
+        BacklogSize next = previous.addSize(change);
+        tenant.loadedSize = next;
+        sharedTotal = sharedTotal.addSize(next.limitSize(maxShare)).subtractSize(previous.limitSize(maxShare));
     }
 
     /** Counts the backlog of a claimed shard, which the shard itself adds to the size. */

@@ -3,7 +3,6 @@ package io.mergepool.shard.write;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.LogEntry;
-import io.mergepool.protocol.LogVolume;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.shard.ownership.OwnedShard;
@@ -99,19 +98,19 @@ public final class LogApplier implements ShardLog.Subscriber {
     }
 
     @Override
-    public Optional<LogVolume> computeCredit() {
-        if (!shard.isServing()) {
-            return Optional.empty();
-        }
+    public Optional<ShardHeadroom> findHeadroom() {
+        return shard.isServing() ? Optional.of(shard.getWriter().getHeadroom()) : Optional.empty();
+    }
+
+    boolean isBehind() {
+        collectCommits();
         Delivery oldest = uncollectedDeliveries.isEmpty() ? uncheckedDeliveries.peek() : uncollectedDeliveries.peek();
-        boolean isBehind = oldest != null && context.hasElapsed(oldest.position.arrivalNanos(), MAX_PUBLICATION_LAG);
-        return Optional.of(
-                isBehind ? LogVolume.getDefaultInstance() : shard.getBacklog().computeCredit());
+        return oldest != null && context.hasElapsed(oldest.position.arrivalNanos(), MAX_PUBLICATION_LAG);
     }
 
     @Override
     public boolean acceptsDirectAppends() {
-        return shard.isLoaded() && !shard.getLedger().canRefuse();
+        return shard.isLoaded();
     }
 
     @Override

@@ -119,20 +119,6 @@ public final class MutationSequencer {
         this.ledgerCheckpoints = ledgerCheckpoints;
     }
 
-    public void submitWrite(ShardWriter.Write write) {
-        submitWrite(write, write.producer() == null ? null : new RequestLookup(write.producer()));
-    }
-
-    private void submitWrite(ShardWriter.Write write, @Nullable RequestLookup lookup) {
-        findProgress(lookup, write.completion(), _ -> {
-            if (exclusiveRequest == null) {
-                admitWrite(write);
-            } else if (checkCapacity(write)) {
-                deferredRequests.add(new DeferredRequest(() -> submitWrite(write, lookup), write.completion()));
-            }
-        });
-    }
-
     /** Applies the next part of a statement; see {@link io.mergepool.shard.ShardHost#mutate}. */
     public void submitMutation(
             RowMutation mutation,
@@ -266,7 +252,8 @@ public final class MutationSequencer {
     }
 
     /** An entry of format version 1 also matches other content, so it is not used while its expiry may be overdue. */
-    private @Nullable CompletableFuture<Void> prepareLedger(RequestLookup lookup) {
+    @Nullable
+    CompletableFuture<Void> prepareLedger(RequestLookup lookup) {
         CompletableFuture<Void> checkpoint =
                 shard.getLedger().canRefuse() ? ledgerCheckpoints.requestDueCheckpoint() : null;
         return checkpoint != null ? checkpoint : shard.getLedger().readRuns(lookup);
@@ -286,25 +273,6 @@ public final class MutationSequencer {
                 null,
                 RETRY_AFTER));
         return false;
-    }
-
-    /** A write may wait for a statement for longer than its sender does, so it holds a reservation meanwhile. */
-    private boolean checkCapacity(ShardWriter.Write write) {
-        if (exclusiveRequest != null) {
-            MemoryReservation memory =
-                    context.environment.memory().createReservation(shard.getTenantName(), MemoryUse.INGEST);
-            var _ = write.completion().whenComplete((_, _) -> memory.close());
-            if (!memory.tryReserveBytes(write.encodedRows().length)) {
-                write.completion()
-                        .completeExceptionally(new MergepoolException(
-                                ErrorCode.RETRY_LATER,
-                                "The tenant has no memory for a write that waits for an UPDATE or DELETE on the shard",
-                                null,
-                                RETRY_AFTER));
-                return false;
-            }
-        }
-        return checkCapacity(write.completion());
     }
 
     /** Returns false if {@code write} is refused or a duplicate. */

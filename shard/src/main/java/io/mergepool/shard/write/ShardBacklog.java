@@ -2,6 +2,7 @@ package io.mergepool.shard.write;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.DeltaFile;
 import io.mergepool.memory.MemoryReservation;
@@ -139,8 +140,23 @@ public final class ShardBacklog implements AutoCloseable {
                 && backlog.canLoadKeyBytes(tenant, countedKeyBytes);
     }
 
-    /** Returns the RETRY_LATER error for a write of the given size, or nothing if the write is admitted. */
-    public Optional<MergepoolException> findRefusal(long rowCount, long expandedBytes) {
+    BacklogSize estimateWriteSize(long rowCount, long expandedBytes) {
+        return new BacklogSize(
+                rowCount,
+                estimator.estimateRowBytes(rowCount, expandedBytes) + expandedBytes,
+                0,
+                keyMemory.estimateRowBytes(rowCount, expandedBytes));
+    }
+
+    /** Counts rows that are granted to a commit record toward the tenant's share. */
+    void addReservedSize(BacklogSize change) {
+        if (SafetyRule.GRANT_IS_RESERVED_IN_BACKLOG.isEnforced()) {
+            backlog.addShareUsage(tenant, change);
+        }
+    }
+
+    /** Returns the RETRY_LATER error for a write of {@code writeSize}, or nothing if the write is admitted. */
+    Optional<MergepoolException> findRefusal(BacklogSize writeSize) {
         if (isLoaded && largeRowBytes >= MAX_ADMITTED_LARGE_ROW_BYTES) {
             return Optional.of(backlog.createRefusal(
                     tenant,
@@ -149,13 +165,7 @@ public final class ShardBacklog implements AutoCloseable {
                             .formatted(largeRowBytes, LARGE_ROW_BYTES, MAX_ADMITTED_LARGE_ROW_BYTES)));
         }
         return isLoaded
-                ? backlog.findRefusal(
-                        tenant,
-                        new BacklogSize(
-                                rowCount,
-                                estimator.estimateRowBytes(rowCount, expandedBytes) + expandedBytes,
-                                0,
-                                keyMemory.estimateRowBytes(rowCount, expandedBytes)))
+                ? backlog.findRefusal(tenant, writeSize)
                 : Optional.of(backlog.createRefusal(tenant, "shard_unloaded", UNLOADED_MESSAGE));
     }
 

@@ -19,7 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Admits the writes that go through a shard's owner, and answers each when it has come back from the log. */
+/** Appends the changes of a shard's statements and its empty batches, and answers each when it has come back from the log. */
 public final class ShardWriter {
     /**
      * The encoded rows of one write to the shard.
@@ -52,6 +52,7 @@ public final class ShardWriter {
 
     private final HostContext context;
     private final OwnedShard shard;
+    private final ShardHeadroom headroom;
     private final Deque<Write> unreceivedWrites = new ArrayDeque<>();
     private final Deque<Write> unansweredWrites = new ArrayDeque<>();
     private CompletableFuture<?> lastCompletion = CompletableFuture.completedFuture(null);
@@ -59,6 +60,11 @@ public final class ShardWriter {
     public ShardWriter(HostContext context, OwnedShard shard) {
         this.context = context;
         this.shard = shard;
+        this.headroom = new ShardHeadroom(context, shard);
+    }
+
+    ShardHeadroom getHeadroom() {
+        return headroom;
     }
 
     /** Returns the admitted writes that a snapshot taken now may lack. */
@@ -96,15 +102,9 @@ public final class ShardWriter {
             completion.completeExceptionally(context.createNotOwnerError(shard.getId()));
             return true;
         }
-        Optional<MergepoolException> refusal = shard.getLog()
-                .findStoreRefusal()
-                .map(cause ->
-                        new MergepoolException(ErrorCode.UNAVAILABLE, "The object store refuses writes: " + cause))
-                .or(() -> shard.getBacklog().findRefusal(rowCount, expandedBytes));
-        if (refusal.isPresent()) {
-            context.metrics.refusedWrites.increment();
-            completion.completeExceptionally(refusal.get());
-        }
+        Optional<MergepoolException> refusal =
+                headroom.findRefusal(shard.getBacklog().estimateWriteSize(rowCount, expandedBytes));
+        refusal.ifPresent(completion::completeExceptionally);
         return refusal.isPresent();
     }
 

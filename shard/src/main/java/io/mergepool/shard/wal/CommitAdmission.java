@@ -1,0 +1,251 @@
+package io.mergepool.shard.wal;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
+import io.mergepool.protocol.CommitRefusal;
+import io.mergepool.protocol.DemandAnswer;
+import io.mergepool.protocol.LogEntry;
+import io.mergepool.protocol.LogFetch;
+import io.mergepool.protocol.LogRequest;
+import io.mergepool.protocol.LogResponse;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.ledger.CommitRecords;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * Logs each commit record whole in one slot, or refuses it. A record waits while one of its shards is closed, unknown or without
+ * credit, and delays no other record meanwhile. See journal/atomic-admission.md. Leader loop only.
+ */
+final class CommitAdmission {
+    // In leader timeouts. The sender of a record that has waited this long checks the catalog, and sends it again.
+    private static final double MAX_WAIT = 20;
+    private static final double MAX_WAIT_WITHOUT_OWNER = 2;
+    private static final double OWNER_TIMEOUT = 1;
+
+    private static final int DEMAND_NUMBER_BITS = 40;
+
+    private final LeaderTerm term;
+    private final Map<ShardId, StreamShard> shards;
+    private final SlotPipeline pipeline;
+    private final CreditPolicy credits;
+    private final WaitingCommits waitingCommits;
+    private final OwnerDemands demands;
+    private long lastDemandId;
+    private boolean isWaitingForStore;
+
+    CommitAdmission(LeaderTerm term, Map<ShardId, StreamShard> shards, SlotPipeline pipeline, OwnerDemands demands) {
+        this.term = term;
+        this.shards = shards;
+        this.pipeline = pipeline;
+        this.credits = new CreditPolicy(term, shards);
+        this.waitingCommits =
+                new WaitingCommits(term.host.configuration.backlogBound().maxBytes() / 4);
+        this.demands = demands;
+        this.lastDemandId = term.number << DEMAND_NUMBER_BITS;
+    }
+
+    void handleCommit(LogRequest request, CompletableFuture<LogResponse> result) {
+        tryCommit(new PendingCommit(request, result, ++lastDemandId, term.loop.getNanoTime()));
+    }
+
+    /** Logs {@code commit}, refuses it or leaves it waiting. Every check is made in the task that logs it. */
+    private void tryCommit(PendingCommit commit) {
+        if (term.senderFence.isRevoked(commit.request.getSenderLease())
+                && SafetyRule.WAITING_RECORD_OF_REVOKED_SENDER_IS_REFUSED.isEnforced()) {
+            refuseCommit(
+                    commit,
+                    new MergepoolException(ErrorCode.UNAVAILABLE, "The lease of the record's sender is revoked"));
+            return;
+        }
+        Optional<String> storeRefusal = term.findRefusal();
+        if (storeRefusal.isPresent()) {
+            refuseCommit(commit, new MergepoolException(ErrorCode.UNAVAILABLE, storeRefusal.get()));
+            return;
+        }
+        CreditPolicy.Claim claim = credits.startClaim();
+        commit.blockedBatches.clear();
+        for (PendingCommit.Batch batch : commit.batches) {
+            StreamShard shard = shards.get(batch.shardId);
+            batch.shard = shard;
+            if (shard != null && shard.isOwnerBeyond(pipeline.getOpenSlot())) {
+                MergepoolException error = term.createRollbackError(pipeline.getOpenSlot(), shard);
+                waitingCommits.removeCommit(commit);
+                term.confirmDamage(() -> refuseCommit(commit, error));
+                return;
+            }
+            boolean isClosed =
+                    shard != null && !shard.isOpen && SafetyRule.CLOSED_SHARD_GETS_NO_BLIND_WRITE.isEnforced();
+            commit.hasMetClosedShard |= isClosed;
+            if (shard == null || isClosed || !(batch.hasGrant() || claim.tryAddBatch(shard, batch.rows))) {
+                commit.blockedBatches.add(batch);
+            }
+        }
+        if (SafetyRule.RECORD_IS_LOGGED_WHOLE.isRemoved() && !commit.blockedBatches.isEmpty()) {
+            addEntries(
+                    commit,
+                    commit.batches.stream()
+                            .filter(batch -> !commit.blockedBatches.contains(batch))
+                            .toList(),
+                    claim);
+            commit.batches.retainAll(commit.blockedBatches);
+            pipeline.runAfterCommit(() -> {});
+        }
+
+        if (commit.blockedBatches.isEmpty() && !pipeline.isFull()) {
+            logCommit(commit, claim);
+        } else if (waitingCommits.tryAddCommit(commit)) {
+            demands.addDemands(commit);
+            retryWhenPipelineHasRoom();
+        } else {
+            refuseCommit(commit, createRepeatError("too many of the tenant's records are waiting"));
+        }
+    }
+
+    private void logCommit(PendingCommit commit, CreditPolicy.Claim claim) {
+        waitingCommits.removeCommit(commit);
+        addEntries(commit, commit.batches, claim);
+        pipeline.runAfterCommit(
+                () -> answerCommit(commit, LogResponse.newBuilder().setOutcome(commit.record.getOutcome())));
+    }
+
+    private void addEntries(PendingCommit commit, List<PendingCommit.Batch> batches, CreditPolicy.Claim claim) {
+        LogEntry.Builder builder = LogEntry.newBuilder();
+        if (commit.record.hasRequest()) {
+            builder.setProducer(CommitRecords.toProducerState(commit.record.getRequest()));
+        }
+        for (PendingCommit.Batch batch : batches) {
+            StreamShard shard = requireNonNull(batch.shard);
+            LogEntry entry = builder.setRowCount(batch.rows.getRowCount())
+                    .setRows(batch.rows.getRows())
+                    .setExpandedBytes(batch.rows.getExpandedBytes())
+                    .build();
+            claim.recordLoggedBatch(shard, batch.rows);
+            shard.recordEntry(entry, pipeline.getOpenSlot());
+            pipeline.addEntry(shard.id, entry);
+        }
+    }
+
+    private void refuseCommit(PendingCommit commit, MergepoolException error) {
+        refuseCommit(commit, CommitMessages.createRefusal(error));
+    }
+
+    private void refuseCommit(PendingCommit commit, CommitRefusal refusal) {
+        if (SafetyRule.REFUSED_RECORD_IS_NEVER_LOGGED.isEnforced()) {
+            waitingCommits.removeCommit(commit);
+        }
+        answerCommit(commit, LogResponse.newBuilder().setRefusal(refusal));
+    }
+
+    private void answerCommit(PendingCommit commit, LogResponse.Builder response) {
+        demands.removeDemands(commit);
+        commit.result.complete(response.build());
+    }
+
+    private MergepoolException createRepeatError(String cause) {
+        return new MergepoolException(
+                ErrorCode.NOT_OWNER, "Log stream %d cannot log the record: %s".formatted(term.streamIndex, cause));
+    }
+
+    /** Applies the answers of {@code fetch}, whose positions are already recorded, and adds its owner's demands to {@code response}. */
+    void handleFetch(LogFetch fetch, LogResponse.Builder response) {
+        String ownerId = fetch.getOwnerId();
+        if (ownerId.isEmpty()) {
+            return;
+        }
+        demands.beginFetch(ownerId);
+        for (DemandAnswer answer : fetch.getAnswersList()) {
+            PendingCommit commit = waitingCommits.findCommit(answer.getDemandId());
+            if (commit != null && answer.hasRefusal()) {
+                refuseCommit(commit, answer.getRefusal());
+            } else if (commit != null) {
+                commit.addGrants(answer.getGrantsList());
+            }
+        }
+        retryCommits(batch -> batch.shard != null && batch.shard.ownerId.equals(ownerId));
+        demands.finishFetch(ownerId, response);
+    }
+
+    /** Call it directly after an OPEN entry of {@code id}, because a CLOSE entry may follow at once. */
+    void handleOpenedShard(ShardId id) {
+        retryCommits(batch -> batch.shardId.equals(id));
+    }
+
+    private void retryCommits(Predicate<PendingCommit.Batch> mayBeUnblocked) {
+        for (PendingCommit commit : waitingCommits.listCommits()) {
+            if (Iterables.any(commit.blockedBatches, mayBeUnblocked::test)) {
+                tryCommit(commit);
+            }
+        }
+    }
+
+    private void retryWhenPipelineHasRoom() {
+        if (pipeline.isFull() && !isWaitingForStore) {
+            isWaitingForStore = true;
+            pipeline.runAfterNextCommit(() -> term.scheduleTask(Duration.ZERO, () -> {
+                isWaitingForStore = false;
+                waitingCommits.listCommits().forEach(this::tryCommit);
+            }));
+        }
+    }
+
+    /** Call it when the leader resigns, so that the senders know the outcome. */
+    void refuseWaitingCommits() {
+        waitingCommits
+                .listCommits()
+                .forEach(commit -> refuseCommit(commit, createRepeatError("its leader is changing")));
+    }
+
+    long getLastDemandId() {
+        return lastDemandId;
+    }
+
+    /** Returns whether a record up to {@code maxDemandId} needs {@code id} open while running owners open its other shards. */
+    boolean isDeferringClose(ShardId id, long maxDemandId) {
+        return waitingCommits.listCommits().stream()
+                .anyMatch(commit -> commit.demandId <= maxDemandId
+                        && commit.hasMetClosedShard
+                        && findShardWithoutOwner(commit).isEmpty()
+                        && commit.hasShard(id));
+    }
+
+    private Optional<ShardId> findShardWithoutOwner(PendingCommit commit) {
+        return commit.blockedBatches.stream()
+                .filter(batch -> batch.shard == null || term.hasElapsed(batch.shard.lastFetchNanos, OWNER_TIMEOUT))
+                .map(batch -> batch.shardId)
+                .findFirst();
+    }
+
+    long getWaitingBytes() {
+        return waitingCommits.getTotalBytes();
+    }
+
+    void handleTick() {
+        credits.handleTick();
+        for (PendingCommit commit : waitingCommits.listCommits()) {
+            Optional<ShardId> shard = findShardWithoutOwner(commit);
+            if (shard.isPresent() && term.hasElapsed(commit.arrivalNanos, MAX_WAIT_WITHOUT_OWNER)) {
+                MergepoolException error =
+                        createRepeatError("no node serves shard " + BucketLayout.formatShard(shard.get()));
+                refuseCommit(
+                        commit,
+                        CommitMessages.createRefusal(error).toBuilder()
+                                .setUnavailableShard(shard.get())
+                                .build());
+            } else if (term.hasElapsed(commit.arrivalNanos, MAX_WAIT)) {
+                refuseCommit(commit, createRepeatError("an owner of its shards or the store is behind"));
+            } else {
+                tryCommit(commit);
+            }
+        }
+    }
+}

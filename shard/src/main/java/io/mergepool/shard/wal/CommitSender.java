@@ -1,0 +1,118 @@
+package io.mergepool.shard.wal;
+
+import io.mergepool.common.Backoff;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.GrpcErrors;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
+import io.mergepool.protocol.CommitOutcome;
+import io.mergepool.protocol.CommitRefusal;
+import io.mergepool.protocol.CommitRequest;
+import io.mergepool.protocol.LogRequest;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.shard.HostContext;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Sends one commit record to its stream's leader until it is durable or refused. Repeating a call with an unknown outcome is safe
+ * because of the record's request identity. The calls run one after another, on any thread.
+ */
+public final class CommitSender {
+    /** Decides whether a record is sent again. It runs on the event loop, and must not block. */
+    public interface RetryCheck {
+        /**
+         * Throws a MergepoolException to end the attempts with it.
+         *
+         * @param unavailableShard a shard for whose owner the leader has waited in vain
+         */
+        void checkRetry(Optional<ShardId> unavailableShard);
+    }
+
+    private static final Backoff BACKOFF = Backoff.ofMillis(20, 100);
+    /** Limits the repeats of a large record to 100 MB a second. */
+    private static final Duration DELAY_PER_BYTE = Duration.ofNanos(10);
+
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    private final HostContext context;
+    private final LeaderConnection connection;
+    private final CommitRequest request;
+    private final RetryCheck retryCheck;
+    private final long startNanos;
+    private final CompletableFuture<CommitOutcome> result = new CompletableFuture<>();
+    private int retryIndex;
+    private boolean hasUnknownOutcome;
+
+    CommitSender(HostContext context, LeaderConnection connection, CommitRequest request, RetryCheck retryCheck) {
+        this.context = context;
+        this.connection = connection;
+        this.request = request;
+        this.retryCheck = retryCheck;
+        this.startNanos = context.loop.getNanoTime();
+    }
+
+    CompletableFuture<CommitOutcome> commitRecord() {
+        sendRecord();
+        return result;
+    }
+
+    private void sendRecord() {
+        var _ = connection
+                .callLeader(LogRequest.newBuilder().setCommit(request))
+                .whenComplete((response, error) -> {
+                    if (error != null) {
+                        hasUnknownOutcome = true;
+                        scheduleRetry(GrpcErrors.toMergepoolException(error), Optional.empty());
+                    } else if (response.hasRefusal()) {
+                        handleRefusal(response.getRefusal());
+                    } else {
+                        result.complete(response.getOutcome());
+                    }
+                });
+    }
+
+    private void handleRefusal(CommitRefusal refusal) {
+        MergepoolException error = CommitMessages.createError(refusal);
+        if (error.getCode() == ErrorCode.NOT_OWNER) {
+            scheduleRetry(error, Optional.of(refusal.getUnavailableShard()).filter(_ -> refusal.hasUnavailableShard()));
+        } else {
+            failCommit(error);
+        }
+    }
+
+    private void scheduleRetry(MergepoolException cause, Optional<ShardId> unavailableShard) {
+        // The random generator belongs to the event loop.
+        context.loop.execute(() -> context.loop.schedule(
+                BACKOFF.computeDelay(retryIndex++, context.environment.random())
+                        .plus(DELAY_PER_BYTE.multipliedBy(request.getSerializedSize())),
+                () -> retryCommit(cause, unavailableShard)));
+    }
+
+    private void retryCommit(MergepoolException cause, Optional<ShardId> unavailableShard) {
+        try {
+            context.checkActive();
+            retryCheck.checkRetry(unavailableShard);
+        } catch (MergepoolException error) {
+            failCommit(error);
+            return;
+        }
+        if (context.hasElapsed(startNanos, TIMEOUT)) {
+            failCommit(new MergepoolException(
+                    ErrorCode.UNAVAILABLE,
+                    "The log was unavailable for %d s: %s".formatted(TIMEOUT.toSeconds(), cause.getMessage()),
+                    cause));
+        } else {
+            sendRecord();
+        }
+    }
+
+    /** Any error but UNAVAILABLE promises that nothing was logged, which an earlier call with an unknown outcome may have. */
+    private void failCommit(MergepoolException error) {
+        result.completeExceptionally(
+                hasUnknownOutcome && SafetyRule.REFUSAL_AFTER_UNKNOWN_OUTCOME_IS_UNAVAILABLE.isEnforced()
+                        ? new MergepoolException(ErrorCode.UNAVAILABLE, String.valueOf(error.getMessage()), error)
+                        : error);
+    }
+}

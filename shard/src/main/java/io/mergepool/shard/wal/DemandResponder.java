@@ -1,0 +1,134 @@
+package io.mergepool.shard.wal;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.MultimapBuilder;
+import io.mergepool.protocol.DemandAnswer;
+import io.mergepool.protocol.HeadroomDemand;
+import io.mergepool.protocol.LogFetch;
+import io.mergepool.protocol.LogResponse;
+import io.mergepool.protocol.LogVolume;
+import io.mergepool.protocol.ShardDemand;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.shard.write.ShardHeadroom;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An owner's answers to the demands of one stream's leader. A grant stays reserved in the backlog until the leader no longer lists
+ * its demand and the shard has received all that was committed by then. So no lost message or change of leader leaks one.
+ */
+final class DemandResponder {
+    private static final class Reservation {
+        final ShardLog shard;
+        final ShardHeadroom headroom;
+        final ShardDemand demand;
+        /** The rows are in a lower slot if they were logged at all. */
+        long endSlot = Long.MAX_VALUE;
+
+        Reservation(ShardLog shard, ShardHeadroom headroom, ShardDemand demand) {
+            this.shard = shard;
+            this.headroom = headroom;
+            this.demand = demand;
+        }
+    }
+
+    private final Function<ShardId, @Nullable ShardLog> findShard;
+
+    private final ListMultimap<Long, Reservation> reservationsByDemandId =
+            MultimapBuilder.linkedHashKeys().arrayListValues().build();
+    private final List<DemandAnswer> unsentAnswers = new ArrayList<>();
+
+    DemandResponder(Function<ShardId, @Nullable ShardLog> findShard) {
+        this.findShard = findShard;
+    }
+
+    /** Ends the reservations of {@code shard}, whose attachment has ended. */
+    void removeShard(ShardLog shard) {
+        reservationsByDemandId.values().removeIf(reservation -> {
+            if (reservation.shard.equals(shard)) {
+                reservation.headroom.releaseRows(reservation.demand.getVolume());
+            }
+            return reservation.shard.equals(shard);
+        });
+    }
+
+    boolean hasAnswers() {
+        return !unsentAnswers.isEmpty();
+    }
+
+    /** If the fetch is lost, the leader repeats the demands. */
+    void moveAnswers(LogFetch.Builder fetch) {
+        fetch.addAllAnswers(unsentAnswers);
+        unsentAnswers.clear();
+    }
+
+    /** Call it after the shards have received the sections of {@code response}. */
+    void handleResponse(LogResponse response) {
+        if (!reservationsByDemandId.isEmpty()) {
+            releaseReservations(response);
+        }
+        response.getDemandsList().forEach(this::answerDemand);
+        response.getAwaitedShardsList().stream()
+                .map(findShard)
+                .filter(Objects::nonNull)
+                .forEach(ShardLog::handleWaitingRecords);
+    }
+
+    private void releaseReservations(LogResponse response) {
+        Set<Long> listedIds = new HashSet<>(Lists.transform(response.getDemandsList(), HeadroomDemand::getDemandId));
+        reservationsByDemandId.entries().removeIf(entry -> {
+            Reservation reservation = entry.getValue();
+            ShardLog shard = reservation.shard;
+            if (!listedIds.contains(entry.getKey())) {
+                reservation.endSlot = Math.min(reservation.endSlot, response.getCommittedEndSlot());
+            }
+            if (shard.getNextSlot() < reservation.endSlot) {
+                return false;
+            }
+            reservation.headroom.releaseRows(reservation.demand.getVolume());
+            return true;
+        });
+    }
+
+    private void answerDemand(HeadroomDemand demand) {
+        if (demand.getShardsCount() == 0) {
+            return;
+        }
+        List<Reservation> reservations = reservationsByDemandId.get(demand.getDemandId());
+        Set<ShardDemand> earlierGrants =
+                new HashSet<>(Lists.transform(reservations, reservation -> reservation.demand));
+        DemandAnswer.Builder answer = DemandAnswer.newBuilder().setDemandId(demand.getDemandId());
+        List<Reservation> requested = new ArrayList<>();
+        for (ShardDemand shardDemand : demand.getShardsList()) {
+            ShardLog shard = findShard.apply(shardDemand.getShard());
+            if (shard != null && shard.hasAttachment(shardDemand.getAttachment())) {
+                ShardHeadroom headroom = shard.findHeadroom().orElse(null);
+                if (headroom == null || !headroom.canAnswerDemand(demand.getProducer())) {
+                    return;
+                }
+                answer.addGrants(shardDemand);
+                if (!earlierGrants.contains(shardDemand)) {
+                    requested.add(new Reservation(shard, headroom, shardDemand));
+                }
+            }
+        }
+        if (answer.getGrantsCount() == 0) {
+            return;
+        }
+        Map<ShardHeadroom, LogVolume> volumes = new LinkedHashMap<>();
+        requested.forEach(reservation -> volumes.put(reservation.headroom, reservation.demand.getVolume()));
+        ShardHeadroom.reserveRows(volumes, demand.getProducer())
+                .ifPresentOrElse(
+                        error -> answer.clearGrants().setRefusal(CommitMessages.createRefusal(error)),
+                        () -> reservations.addAll(requested));
+        unsentAnswers.add(answer.build());
+    }
+}

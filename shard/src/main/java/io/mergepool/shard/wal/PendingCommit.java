@@ -1,0 +1,106 @@
+package io.mergepool.shard.wal;
+
+import com.google.common.collect.Maps;
+import io.mergepool.protocol.CommitRecord;
+import io.mergepool.protocol.HeadroomDemand;
+import io.mergepool.protocol.LogRequest;
+import io.mergepool.protocol.LogResponse;
+import io.mergepool.protocol.ShardBatch;
+import io.mergepool.protocol.ShardDemand;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.protocol.TableWrite;
+import io.mergepool.shard.ledger.CommitRecords;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A commit call at the leader, from its arrival until its record is durable or refused. Leader loop only. */
+final class PendingCommit {
+    /** The record's rows in one shard. */
+    static final class Batch {
+        final ShardId shardId;
+        final ShardBatch rows;
+
+        /** The shard's state at the last attempt to admit the record. */
+        @Nullable
+        StreamShard shard;
+
+        /** The attachment whose owner has reserved the rows, or 0. */
+        long grantedAttachment;
+
+        private Batch(ShardId shardId, ShardBatch rows) {
+            this.shardId = shardId;
+            this.rows = rows;
+        }
+
+        boolean hasGrant() {
+            return shard != null && grantedAttachment == shard.attachment;
+        }
+    }
+
+    final LogRequest request;
+    final CommitRecord record;
+    final CompletableFuture<LogResponse> result;
+    /** Rises with each call, also across terms. */
+    final long demandId;
+
+    final long arrivalNanos;
+    final List<Batch> batches = new ArrayList<>();
+    /** The node ids of the owners of which the record is demanded. */
+    final Set<String> askedOwnerIds = new HashSet<>();
+
+    /** The shards that prevented the last attempt to admit the record. */
+    final List<Batch> blockedBatches = new ArrayList<>();
+
+    boolean hasMetClosedShard;
+
+    PendingCommit(LogRequest request, CompletableFuture<LogResponse> result, long demandId, long arrivalNanos) {
+        this.request = request;
+        this.record = request.getCommit().getRecord();
+        this.result = result;
+        this.demandId = demandId;
+        this.arrivalNanos = arrivalNanos;
+        for (TableWrite write : request.getCommit().getWritesList()) {
+            ShardId.Builder id = ShardId.newBuilder().setTableId(write.getTableId());
+            for (ShardBatch rows : write.getBatchesList()) {
+                batches.add(new Batch(id.setShardIndex(rows.getShardIndex()).build(), rows));
+            }
+        }
+    }
+
+    boolean hasShard(ShardId id) {
+        return batches.stream().anyMatch(batch -> batch.shardId.equals(id));
+    }
+
+    /** Lists the shards with credit too, because an owner judges all of its part of the record as one write. */
+    HeadroomDemand createDemand(String ownerId) {
+        HeadroomDemand.Builder demand = HeadroomDemand.newBuilder()
+                .setDemandId(demandId)
+                .setProducer(CommitRecords.toProducerState(record.getRequest()));
+        for (Batch batch : batches) {
+            if (batch.shard != null && batch.shard.ownerId.equals(ownerId) && !batch.hasGrant()) {
+                demand.addShardsBuilder()
+                        .setShard(batch.shardId)
+                        .setAttachment(batch.shard.attachment)
+                        .getVolumeBuilder()
+                        .setRowCount(batch.rows.getRowCount())
+                        .setExpandedBytes(batch.rows.getExpandedBytes());
+            }
+        }
+        return demand.build();
+    }
+
+    void addGrants(List<ShardDemand> grants) {
+        Map<ShardId, ShardDemand> grantsByShard = Maps.uniqueIndex(grants, ShardDemand::getShard);
+        for (Batch batch : batches) {
+            ShardDemand grant = grantsByShard.get(batch.shardId);
+            if (grant != null) {
+                batch.grantedAttachment = Math.max(batch.grantedAttachment, grant.getAttachment());
+            }
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package io.mergepool.simulation;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.CatalogTenant;
+import io.mergepool.protocol.CommitOutcome;
+import io.mergepool.protocol.CommitRequest;
+import io.mergepool.protocol.RequestId;
+import io.mergepool.protocol.ShardBatch;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.protocol.TableWrite;
+import io.mergepool.protocol.TenantPolicy;
+import io.mergepool.shard.ShardHost;
+import io.mergepool.shard.ledger.CommitRecords;
+import io.mergepool.shard.wal.CommitMessages;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Sends blind writes from one node, as its BatchRouter would. */
+final class BlindWriter {
+    private final SimulatedCluster cluster;
+    private final ShardHost host;
+    private long lastBatchNumber;
+
+    BlindWriter(SimulatedCluster cluster, ShardHost host) {
+        this.cluster = cluster;
+        this.host = host;
+    }
+
+    /** @param rowsByShard encoded rows for shards of one tenant, in a deterministic order */
+    CommitRequest createRequest(Map<ShardId, byte[]> rowsByShard, @Nullable RequestId requestId) {
+        Map<Long, TableWrite.Builder> writesByTableId = new LinkedHashMap<>();
+        long rowCount = 0;
+        for (Map.Entry<ShardId, byte[]> entry : rowsByShard.entrySet()) {
+            ShardBatch batch = CommitMessages.createBatch(entry.getKey().getShardIndex(), entry.getValue());
+            writesByTableId
+                    .computeIfAbsent(entry.getKey().getTableId(), TableWrite.newBuilder()::setTableId)
+                    .addBatches(batch);
+            rowCount += batch.getRowCount();
+        }
+        ShardId firstShard = rowsByShard.keySet().iterator().next();
+        String tenantName = cluster.bucketChecker.getManifest(firstShard).getTenantName();
+        return CommitRequest.newBuilder()
+                .setRecord(CommitRecords.createIngestRecord(
+                        CatalogTenant.newBuilder()
+                                .setPolicy(TenantPolicy.newBuilder().setTenantName(tenantName))
+                                .setTenantId(tenantName.hashCode())
+                                .build(),
+                        firstShard.getTableId(),
+                        Objects.requireNonNullElseGet(requestId, this::createRequestId),
+                        rowCount))
+                .addAllWrites(writesByTableId.values().stream()
+                        .map(TableWrite.Builder::build)
+                        .toList())
+                .build();
+    }
+
+    private RequestId createRequestId() {
+        return RequestId.newBuilder()
+                .setProducerId(host.getNodeId())
+                .setBatchNumber(++lastBatchNumber)
+                .build();
+    }
+
+    /** Completes when the rows are durable. The record is not sent again after {@code timeout}, like that of a cancelled call. */
+    CompletableFuture<CommitOutcome> commitRows(
+            Map<ShardId, byte[]> rowsByShard, @Nullable RequestId requestId, Duration timeout) {
+        long deadlineNanos = cluster.simulator.loop.getNanoTime() + timeout.toNanos();
+        return host.commitRecord(
+                cluster.homeStreams.applyAsInt(rowsByShard.keySet().iterator().next()),
+                createRequest(rowsByShard, requestId),
+                _ -> {
+                    if (cluster.simulator.loop.getNanoTime() >= deadlineNanos) {
+                        throw new MergepoolException(ErrorCode.UNAVAILABLE, "The write timed out: timeout=" + timeout);
+                    }
+                });
+    }
+
+    CompletableFuture<CommitOutcome> commitRows(Map<ShardId, byte[]> rowsByShard, @Nullable RequestId requestId) {
+        return commitRows(rowsByShard, requestId, Duration.ofDays(1));
+    }
+
+    /** Completes when the rows are durable, and visible in {@code shard}, which this node must serve. */
+    CompletableFuture<Void> writeRows(ShardId shard, byte[] rows, @Nullable RequestId requestId) {
+        return commitRows(Map.of(shard, rows), requestId)
+                .thenCompose(_ -> host.awaitAcknowledgedWrites(List.of(shard)));
+    }
+}
