@@ -66,7 +66,7 @@ class CollectionFieldBugTest {
                 deposed.writer.writeRows(SHARD, BatchCodec.encode(script.createUpserts(3, 1)), null);
         simulator.advanceTime(COLLECTION_DURATION);
         script.cluster.bucket.releaseHeldRequests();
-        assertThatThrownBy(() -> simulator.waitForResult(write)).hasMessageContaining("lost its lease");
+        assertThatThrownBy(() -> simulator.waitForResult(write)).matches(error -> MergepoolException.hasCode(error, ErrorCode.UNAVAILABLE)); assertThat(simulator.waitForResult(deposed.host.getTermination())).isTrue();
     }
 
     @Test

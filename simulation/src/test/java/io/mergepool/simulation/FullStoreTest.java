@@ -133,12 +133,9 @@ class FullStoreTest {
         script.upsertRows(1, 1);
         script.compactFully();
         acceptOnlyControlObjects();
-        byte[] emptyBatch = BatchCodec.encode(script.createUpserts(1));
+        script.owner.backgroundDelay = () -> Duration.ZERO;
 
-        List<CompletableFuture<Void>> writes = IntStream.rangeClosed(1, 300)
-                .mapToObj(number ->
-                        script.owner.writer.writeRows(SHARD, emptyBatch, ScriptedCluster.createRequestId("p", number)))
-                .toList();
+List<CompletableFuture<RequestOutcome>> writes = IntStream.rangeClosed(1, 300).mapToObj(script::logEmptyStatement).toList();
         script.simulator.advanceTime(Duration.ofSeconds(30));
 
         assertThat(writes).allMatch(write -> write.state() == Future.State.SUCCESS);
@@ -251,9 +248,7 @@ class FullStoreTest {
         script.upsertRows(1, 1);
         script.cluster.bucket.setFaultScript(request ->
                 request.operation() == Operation.PUT && request.key().contains("/slots/") ? Fault.HOLD : Fault.NONE);
-        CompletableFuture<Void> write =
-                script.owner.writer.writeRows(SHARD, BatchCodec.encode(script.createUpserts(1, 1)), null);
-        CompletableFuture<Void> truncation = script.owner.host.dropPartitions(
+        CompletableFuture<?> write = script.logEmptyStatement(1); script.waitUntil(() -> script.cluster.bucket.getHeldRequestCount() > 0); script.simulator.advanceTime(Duration.ofSeconds(2));CompletableFuture<Void> truncation = script.owner.host.dropPartitions(
                 SHARD, PartitionRange.getDefaultInstance(), ScriptedCluster.createRequestId("p", 1));
 
         script.waitUntil(write::isCompletedExceptionally);

@@ -390,26 +390,29 @@ class GroupLogTest {
         large.simulator.waitForResult(large.owner.host.releaseShard(SHARD));
         large.acquireOnNewNode("owner");
         SimulatedNode owner = large.owner;
+owner.backgroundDelay = () -> Duration.ZERO;
+RowBatch rows = large.createUpserts(1, LongStream.range(0, 40_000).toArray());
+large.writeRows(rows, null);
+Supplier<CompletableFuture<RequestOutcome>> rewriteRows = () -> owner.host.mutate(SHARD, large.cluster.table.createMutation(_ -> true, Optional::of), false, null);
+// The second statement leaves the shard closed, so the third needs no slot before its append.
+large.simulator.waitForResult(rewriteRows.get());
+large.simulator.waitForResult(rewriteRows.get());
+CompletableFuture<RequestOutcome> statement = rewriteRows.get();
+long entryBytes = BatchCodec.encode(rows).length;
+large.waitUntil(() -> owner.inFlightLogBytes > entryBytes / 2);
         large.cluster.network.blockLink("first", SimulatedNetwork.STORE_NAME);
         large.cluster.network.blockLink("owner", SimulatedNetwork.STORE_NAME);
         large.simulator.advanceTime(Duration.ofSeconds(4));
         // The leader refuses each append, and its responses are late.
         large.cluster.network.setLatency(Duration.ofMillis(400));
-        byte[] rows = BatchCodec.encode(
-                large.createUpserts(1, LongStream.range(0, 2000).toArray()));
-        List<CompletableFuture<Void>> writes = new ArrayList<>();
-        for (int index = 0; index < 20; index++) {
-            writes.add(owner.writer.writeRows(SHARD, rows, null));
-            large.simulator.advanceTime(Duration.ofMillis(50));
-        }
-        long maxBytes = (long) writes.size() * rows.length + 10_000;
+        long maxBytes = entryBytes + 10_000;
 
         assertThat(large.simulator.runUntil(() -> owner.inFlightLogBytes > maxBytes, Duration.ofSeconds(30)))
                 .isFalse();
 
         large.cluster.network.setLatency(Duration.ZERO);
         large.cluster.network.unblockAllLinks();
-        writes.forEach(large.simulator::waitForResult);
+        large.simulator.waitForResult(statement);
     }
 
     @DetectsRemoval(SafetyRule.REFUSED_SLOT_ENDS_TERM)

@@ -31,7 +31,7 @@ class IsolatedNodeTest {
     void releasesShardWhoseTruncationWaitsForWrite() {
         script.cluster.bucket.setFaultScript(request ->
                 request.operation() == Operation.PUT && request.key().contains("/slots/") ? Fault.HOLD : Fault.NONE);
-        var _ = script.owner.writer.writeRows(SHARD, BatchCodec.encode(script.createUpserts(1, 1)), null);
+        var _ = script.logEmptyStatement(1); simulator.advanceTime(Duration.ofSeconds(2));
         CompletableFuture<Void> truncation = script.owner.host.dropPartitions(
                 SHARD, PartitionRange.getDefaultInstance(), ScriptedCluster.createRequestId("p", 1));
         script.waitUntil(() -> script.owner.host.getOwnedShards().isEmpty());

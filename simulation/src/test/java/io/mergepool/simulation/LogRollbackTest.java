@@ -96,7 +96,7 @@ class LogRollbackTest {
         simulator.advanceTime(Duration.ofSeconds(5));
 
         assertWriteIsRefused();
-        assertThatThrownBy(() -> script.upsertRows(2, 0))
+        assertThatThrownBy(() -> simulator.waitForResult(script.logEmptyStatement(1)))
                 .matches(error -> MergepoolException.hasCode(error, ErrorCode.UNAVAILABLE));
         assertRollbackIsReported();
     }

@@ -98,15 +98,10 @@ class RequestLedgerTest {
     void acknowledgesRepeatOfUnfetchedDirectAppendAtBacklogBound() {
         ScriptedCluster bounded = new ScriptedCluster(new BacklogBound(100, 1L << 32, 10_000));
         bounded.simulator.advanceTime(Duration.ofSeconds(1));
-        byte[] rows = BatchCodec.encode(bounded.createUpserts(1, 0));
+        byte[] rows = BatchCodec.encode(bounded.createUpserts(1, LongStream.range(0, 100).toArray()));
         bounded.simulator.waitForResult(bounded.owner.writer.commitRows(Map.of(SHARD, rows), createRequestId("p", 1)));
 
-        // No time passes, so the owner handles these three before its next fetch. The first fills the backlog.
-        var _ = bounded.owner.writer.writeRows(
-                SHARD,
-                BatchCodec.encode(
-                        bounded.createUpserts(1, LongStream.rangeClosed(1, 100).toArray())),
-                null);
+        // No time passes, so the owner has yet to fetch the batch, which fills its backlog.
         CompletableFuture<Void> repeat = bounded.owner.writer.writeRows(SHARD, rows, createRequestId("p", 1));
         CompletableFuture<Void> newBatch = bounded.owner.writer.writeRows(SHARD, rows, createRequestId("p", 2));
         bounded.simulator.advanceTime(Duration.ofSeconds(1));

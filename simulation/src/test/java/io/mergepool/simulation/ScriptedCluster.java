@@ -254,7 +254,11 @@ final class ScriptedCluster {
                 .thenRun(() -> {});
     }
 
-    /** Flushes the acknowledged rows and requests their merge. */
+    /** Makes the owner append an entry, by a statement that changes no row. */
+CompletableFuture<RequestOutcome> logEmptyStatement(long batchNumber) {
+return owner.host.mutate(SHARD, cluster.table.createMutation(_ -> false, Optional::of), false, createRequestId("empty-statements", batchNumber)); }
+
+/** Flushes the acknowledged rows and requests their merge. */
     void requestCompaction(boolean isFull) {
         long targetSequence = simulator
                 .waitForResult(owner.host.requestCompaction(SHARD, isFull, OptionalLong.empty()))

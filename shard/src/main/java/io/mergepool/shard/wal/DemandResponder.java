@@ -40,13 +40,14 @@ final class DemandResponder {
         }
     }
 
-    private final Function<ShardId, @Nullable ShardLog> findShard;
+    private final Function<ShardId, @Nullable ShardLog> findShard; private final Consumer<ShardLog> fetchRequester;
 
     private final ListMultimap<Long, Reservation> reservationsByDemandId =
             MultimapBuilder.linkedHashKeys().arrayListValues().build();
     private final List<DemandAnswer> unsentAnswers = new ArrayList<>();
 
-    DemandResponder(Function<ShardId, @Nullable ShardLog> findShard) {
+    /** @param fetchRequester includes a shard in the next fetch */
+DemandResponder(Function<ShardId, @Nullable ShardLog> findShard, Consumer<ShardLog> fetchRequester) { this.fetchRequester = fetchRequester;
         this.findShard = findShard;
     }
 
@@ -75,7 +76,7 @@ final class DemandResponder {
         if (!reservationsByDemandId.isEmpty()) {
             releaseReservations(response);
         }
-        response.getDemandsList().forEach(this::answerDemand);
+        response.getDemandsList().forEach(demand -> answerDemand(demand, response.getCommittedEndSlot()));
         response.getAwaitedShardsList().stream()
                 .map(findShard)
                 .filter(Objects::nonNull)
@@ -98,7 +99,7 @@ final class DemandResponder {
         });
     }
 
-    private void answerDemand(HeadroomDemand demand) {
+    private void answerDemand(HeadroomDemand demand, long committedEndSlot) {
         if (demand.getShardsCount() == 0) {
             return;
         }
@@ -107,20 +108,23 @@ final class DemandResponder {
                 new HashSet<>(Lists.transform(reservations, reservation -> reservation.demand));
         DemandAnswer.Builder answer = DemandAnswer.newBuilder().setDemandId(demand.getDemandId());
         List<Reservation> requested = new ArrayList<>();
-        for (ShardDemand shardDemand : demand.getShardsList()) {
+        boolean hasAllRequests = true; for (ShardDemand shardDemand : demand.getShardsList()) {
             ShardLog shard = findShard.apply(shardDemand.getShard());
             if (shard != null && shard.hasAttachment(shardDemand.getAttachment())) {
                 ShardHeadroom headroom = shard.findHeadroom().orElse(null);
                 if (headroom == null || !headroom.canAnswerDemand(demand.getProducer())) {
                     return;
                 }
-                answer.addGrants(shardDemand);
+                if (shard.getNextSlot() < committedEndSlot) {
+// The record may repeat one that the shard has yet to receive.
+hasAllRequests = false; fetchRequester.accept(shard); }
+answer.addGrants(shardDemand);
                 if (!earlierGrants.contains(shardDemand)) {
                     requested.add(new Reservation(shard, headroom, shardDemand));
                 }
             }
         }
-        if (answer.getGrantsCount() == 0) {
+        if (answer.getGrantsCount() == 0 || !hasAllRequests) {
             return;
         }
         Map<ShardHeadroom, LogVolume> volumes = new LinkedHashMap<>();

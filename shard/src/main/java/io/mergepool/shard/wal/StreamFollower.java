@@ -41,7 +41,7 @@ final class StreamFollower {
     private final SequencedSet<ShardLog> shards = new LinkedHashSet<>();
     private final Set<ShardLog> waitingShards = new LinkedHashSet<>();
     private final Map<ShardId, ShardLog> shardsById = new HashMap<>();
-    private final DemandResponder demands = new DemandResponder(shardsById::get);
+    private final DemandResponder demands = new DemandResponder(shardsById::get, this::addWaitingShard);
     /** Whether the next fetch starts even without a shard to fetch for. */
     private boolean isDemandFetchDue;
 

@@ -102,7 +102,10 @@ public final class LogApplier implements ShardLog.Subscriber {
         return shard.isServing() ? Optional.of(shard.getWriter().getHeadroom()) : Optional.empty();
     }
 
-    boolean isBehind() {
+    /** Returns whether the ledger may lack a request that was received. */
+boolean hasUncheckedBatches() { return !uncheckedDeliveries.isEmpty(); }
+
+boolean isBehind() {
         collectCommits();
         Delivery oldest = uncollectedDeliveries.isEmpty() ? uncheckedDeliveries.peek() : uncollectedDeliveries.peek();
         return oldest != null && context.hasElapsed(oldest.position.arrivalNanos(), MAX_PUBLICATION_LAG);

@@ -32,9 +32,8 @@ public final class ShardHeadroom {
 
     /** Returns false while {@code request} has to wait for the shard to catch up, or for a read of its ledger. */
     public boolean canAnswerDemand(ProducerState request) {
-        return !shard.getApplier().isBehind()
-                && (!shard.getLedger().canRefuse()
-                        || shard.getMutationSequencer().prepareLedger(new RequestLookup(request)) == null);
+        return !shard.getApplier().isBehind() && !shard.getApplier().hasUncheckedBatches()
+                && shard.getMutationSequencer().prepareLedger(new RequestLookup(request)) == null;
     }
 
     /**
@@ -49,7 +48,7 @@ public final class ShardHeadroom {
                 .reduce(BacklogSize.ZERO, BacklogSize::addSize);
         for (ShardHeadroom headroom : volumes.keySet()) {
             Optional<MergepoolException> refusal =
-                    headroom.findLedgerRefusal(request).or(() -> headroom.findRefusal(writeSize));
+                    headroom.findRefusal(writeSize, request);
             if (refusal.isPresent()) {
                 return refusal;
             }
@@ -78,19 +77,17 @@ public final class ShardHeadroom {
         return refusal;
     }
 
-    private Optional<MergepoolException> findLedgerRefusal(ProducerState request) {
-        if (shard.getLedger().canRefuse()) {
-            RequestLookup lookup = new RequestLookup(request);
-            if (shard.getLedger().readRuns(lookup) != null) {
-                // The cache has evicted a block since canAnswerDemand.
-                return Optional.of(context.createNotOwnerError(shard.getId()));
-            }
-            try {
-                var _ = shard.getLedger().findOutcome(lookup);
-            } catch (MergepoolException error) {
-                return Optional.of(error);
-            }
+    /** A repeat is not refused, because the shard drops its rows. */
+    private Optional<MergepoolException> findRefusal(BacklogSize writeSize, ProducerState request) {
+        RequestLookup lookup = new RequestLookup(request);
+        if (shard.getLedger().readRuns(lookup) != null) {
+            // The cache has evicted a block since canAnswerDemand.
+            return Optional.of(context.createNotOwnerError(shard.getId()));
         }
-        return Optional.empty();
+        try {
+            return shard.getLedger().findOutcome(lookup) == null ? findRefusal(writeSize) : Optional.empty();
+        } catch (MergepoolException error) {
+            return Optional.of(error);
+        }
     }
 }
