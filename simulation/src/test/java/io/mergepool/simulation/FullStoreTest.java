@@ -52,7 +52,7 @@ class FullStoreTest {
         acceptOnlyControlObjects();
 
         CompletableFuture<Void> write =
-                script.owner.host.write(SHARD, BatchCodec.encode(script.createUpserts(1, 1)), null);
+                script.owner.writer.writeRows(SHARD, BatchCodec.encode(script.createUpserts(1, 1)), null);
         script.simulator.advanceTime(Duration.ofSeconds(20));
 
         assertThat(write.state()).isNotEqualTo(Future.State.SUCCESS);
@@ -133,11 +133,10 @@ class FullStoreTest {
         script.upsertRows(1, 1);
         script.compactFully();
         acceptOnlyControlObjects();
-        byte[] emptyBatch = BatchCodec.encode(script.createUpserts(1));
+        script.owner.backgroundDelay = () -> Duration.ZERO;
 
-        List<CompletableFuture<Void>> writes = IntStream.rangeClosed(1, 300)
-                .mapToObj(number ->
-                        script.owner.host.write(SHARD, emptyBatch, ScriptedCluster.createRequestId("p", number)))
+        List<CompletableFuture<RequestOutcome>> writes = IntStream.rangeClosed(1, 300)
+                .mapToObj(script::logEmptyStatement)
                 .toList();
         script.simulator.advanceTime(Duration.ofSeconds(30));
 
@@ -251,8 +250,9 @@ class FullStoreTest {
         script.upsertRows(1, 1);
         script.cluster.bucket.setFaultScript(request ->
                 request.operation() == Operation.PUT && request.key().contains("/slots/") ? Fault.HOLD : Fault.NONE);
-        CompletableFuture<Void> write =
-                script.owner.host.write(SHARD, BatchCodec.encode(script.createUpserts(1, 1)), null);
+        CompletableFuture<?> write = script.logEmptyStatement(1);
+        script.waitUntil(() -> script.cluster.bucket.getHeldRequestCount() > 0);
+        script.simulator.advanceTime(Duration.ofSeconds(2));
         CompletableFuture<Void> truncation = script.owner.host.dropPartitions(
                 SHARD, PartitionRange.getDefaultInstance(), ScriptedCluster.createRequestId("p", 1));
 

@@ -92,7 +92,7 @@ class MutationConflictTest {
         // More rows arrive during every comparison.
         while (!statement.isDone() && writes.size() < 100) {
             if (writes.stream().filter(write -> !write.isDone()).count() < 4) {
-                writes.add(script.owner.host.write(SHARD, rows, null));
+                writes.add(script.owner.writer.writeRows(SHARD, rows, null));
             }
             script.simulator.advanceTime(Duration.ofMillis(1));
         }

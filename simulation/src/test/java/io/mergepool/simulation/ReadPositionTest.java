@@ -11,7 +11,6 @@ import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.memory.MemoryUse;
-import io.mergepool.protocol.DirectAppend;
 import io.mergepool.protocol.FetchPosition;
 import io.mergepool.protocol.LogFetch;
 import io.mergepool.protocol.LogRequest;
@@ -20,8 +19,6 @@ import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.HostContext;
-import io.mergepool.shard.ledger.LedgerStates;
-import io.mergepool.shard.wal.GroupLog;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
 import io.mergepool.storage.ShardRead;
@@ -67,19 +64,7 @@ class ReadPositionTest {
     /** Returns when the rows are acknowledged, which does not involve their owner. */
     private void commitRows(SimulatedNode sender, long value, long... ids) {
         RowBatch rows = script.createUpserts(value, ids);
-        DirectAppend append = DirectAppend.newBuilder()
-                .setTableId(SHARD.getTableId())
-                .setProducer(LedgerStates.createRequest(ScriptedCluster.createRequestId("reader", value)))
-                .addPieces(GroupLog.createPiece(SHARD.getShardIndex(), BatchCodec.encode(rows)))
-                .build();
-        for (int attemptCount = 1;
-                !simulator.waitForResult(sender.host
-                        .appendDirectly(0, append)
-                        .handle((response, error) -> error == null && response.getDeclinedShardIndexesCount() == 0));
-                attemptCount++) {
-            assertThat(attemptCount).isLessThan(200);
-            simulator.advanceTime(Duration.ofMillis(20));
-        }
+        simulator.waitForResult(sender.writer.commitRows(Map.of(SHARD, BatchCodec.encode(rows)), null));
         TestTable.applyChanges(script.expectedRows, TestTable.listChanges(rows));
     }
 
@@ -265,7 +250,7 @@ class ReadPositionTest {
         SimulatedNode successor = script.startNode("successor");
         script.waitUntil(() -> script.cluster.bucketChecker.isRevoked(script.owner.host.getNodeId()));
         script.cluster.bucket.setFaultScript(request ->
-                request.operation() == Operation.PUT && request.key().contains("/slots/") ? Fault.FAIL : Fault.NONE);
+                request.operation() == Operation.PUT && request.key().contains("/wal/") ? Fault.FAIL : Fault.NONE);
         network.blockLink("successor", "coordinator");
         var _ = successor.acquireShard(SHARD);
         script.waitUntil(() -> script.getManifest().getLog().getNextSlot() > pausedPosition.getNextSlot());
