@@ -5,6 +5,8 @@ import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.protocol.Checkpoint;
 import io.mergepool.protocol.ReportAttemptRequest.Outcome;
@@ -66,7 +68,9 @@ class CollectionFieldBugTest {
                 deposed.writer.writeRows(SHARD, BatchCodec.encode(script.createUpserts(3, 1)), null);
         simulator.advanceTime(COLLECTION_DURATION);
         script.cluster.bucket.releaseHeldRequests();
-        assertThatThrownBy(() -> simulator.waitForResult(write)).matches(error -> MergepoolException.hasCode(error, ErrorCode.UNAVAILABLE)); assertThat(simulator.waitForResult(deposed.host.getTermination())).isTrue();
+        assertThatThrownBy(() -> simulator.waitForResult(write))
+                .matches(error -> MergepoolException.hasCode(error, ErrorCode.UNAVAILABLE));
+        assertThat(simulator.waitForResult(deposed.host.getTermination())).isTrue();
     }
 
     @Test

@@ -14,6 +14,7 @@ import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
@@ -135,7 +136,9 @@ class FullStoreTest {
         acceptOnlyControlObjects();
         script.owner.backgroundDelay = () -> Duration.ZERO;
 
-List<CompletableFuture<RequestOutcome>> writes = IntStream.rangeClosed(1, 300).mapToObj(script::logEmptyStatement).toList();
+        List<CompletableFuture<RequestOutcome>> writes = IntStream.rangeClosed(1, 300)
+                .mapToObj(script::logEmptyStatement)
+                .toList();
         script.simulator.advanceTime(Duration.ofSeconds(30));
 
         assertThat(writes).allMatch(write -> write.state() == Future.State.SUCCESS);
@@ -248,7 +251,10 @@ List<CompletableFuture<RequestOutcome>> writes = IntStream.rangeClosed(1, 300).m
         script.upsertRows(1, 1);
         script.cluster.bucket.setFaultScript(request ->
                 request.operation() == Operation.PUT && request.key().contains("/slots/") ? Fault.HOLD : Fault.NONE);
-        CompletableFuture<?> write = script.logEmptyStatement(1); script.waitUntil(() -> script.cluster.bucket.getHeldRequestCount() > 0); script.simulator.advanceTime(Duration.ofSeconds(2));CompletableFuture<Void> truncation = script.owner.host.dropPartitions(
+        CompletableFuture<?> write = script.logEmptyStatement(1);
+        script.waitUntil(() -> script.cluster.bucket.getHeldRequestCount() > 0);
+        script.simulator.advanceTime(Duration.ofSeconds(2));
+        CompletableFuture<Void> truncation = script.owner.host.dropPartitions(
                 SHARD, PartitionRange.getDefaultInstance(), ScriptedCluster.createRequestId("p", 1));
 
         script.waitUntil(write::isCompletedExceptionally);

@@ -16,6 +16,7 @@ import io.mergepool.protocol.NodeLeaseState;
 import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
@@ -27,8 +28,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -390,16 +393,17 @@ class GroupLogTest {
         large.simulator.waitForResult(large.owner.host.releaseShard(SHARD));
         large.acquireOnNewNode("owner");
         SimulatedNode owner = large.owner;
-owner.backgroundDelay = () -> Duration.ZERO;
-RowBatch rows = large.createUpserts(1, LongStream.range(0, 40_000).toArray());
-large.writeRows(rows, null);
-Supplier<CompletableFuture<RequestOutcome>> rewriteRows = () -> owner.host.mutate(SHARD, large.cluster.table.createMutation(_ -> true, Optional::of), false, null);
-// The second statement leaves the shard closed, so the third needs no slot before its append.
-large.simulator.waitForResult(rewriteRows.get());
-large.simulator.waitForResult(rewriteRows.get());
-CompletableFuture<RequestOutcome> statement = rewriteRows.get();
-long entryBytes = BatchCodec.encode(rows).length;
-large.waitUntil(() -> owner.inFlightLogBytes > entryBytes / 2);
+        owner.backgroundDelay = () -> Duration.ZERO;
+        RowBatch rows = large.createUpserts(1, LongStream.range(0, 40_000).toArray());
+        large.writeRows(rows, null);
+        Supplier<CompletableFuture<RequestOutcome>> rewriteRows = () ->
+                owner.host.mutate(SHARD, large.cluster.table.createMutation(_ -> true, Optional::of), false, null);
+        // The second statement leaves the shard closed, so the third needs no slot before its append.
+        large.simulator.waitForResult(rewriteRows.get());
+        large.simulator.waitForResult(rewriteRows.get());
+        CompletableFuture<RequestOutcome> statement = rewriteRows.get();
+        long entryBytes = BatchCodec.encode(rows).length;
+        large.waitUntil(() -> owner.inFlightLogBytes > entryBytes / 2);
         large.cluster.network.blockLink("first", SimulatedNetwork.STORE_NAME);
         large.cluster.network.blockLink("owner", SimulatedNetwork.STORE_NAME);
         large.simulator.advanceTime(Duration.ofSeconds(4));

@@ -3,7 +3,6 @@ package io.mergepool.simulation;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.simulation.SimulatedBucket.Fault;
@@ -31,7 +30,8 @@ class IsolatedNodeTest {
     void releasesShardWhoseTruncationWaitsForWrite() {
         script.cluster.bucket.setFaultScript(request ->
                 request.operation() == Operation.PUT && request.key().contains("/slots/") ? Fault.HOLD : Fault.NONE);
-        var _ = script.logEmptyStatement(1); simulator.advanceTime(Duration.ofSeconds(2));
+        var _ = script.logEmptyStatement(1);
+        simulator.advanceTime(Duration.ofSeconds(2));
         CompletableFuture<Void> truncation = script.owner.host.dropPartitions(
                 SHARD, PartitionRange.getDefaultInstance(), ScriptedCluster.createRequestId("p", 1));
         script.waitUntil(() -> script.owner.host.getOwnedShards().isEmpty());

@@ -98,7 +98,8 @@ class RequestLedgerTest {
     void acknowledgesRepeatOfUnfetchedDirectAppendAtBacklogBound() {
         ScriptedCluster bounded = new ScriptedCluster(new BacklogBound(100, 1L << 32, 10_000));
         bounded.simulator.advanceTime(Duration.ofSeconds(1));
-        byte[] rows = BatchCodec.encode(bounded.createUpserts(1, LongStream.range(0, 100).toArray()));
+        byte[] rows = BatchCodec.encode(
+                bounded.createUpserts(1, LongStream.range(0, 100).toArray()));
         bounded.simulator.waitForResult(bounded.owner.writer.commitRows(Map.of(SHARD, rows), createRequestId("p", 1)));
 
         // No time passes, so the owner has yet to fetch the batch, which fills its backlog.

@@ -21,6 +21,7 @@ import io.mergepool.shard.ShardHostConfiguration;
 import io.mergepool.shard.compaction.JobConfiguration;
 import io.mergepool.shard.compaction.MergePolicyConfiguration;
 import io.mergepool.shard.ledger.RequestConfiguration;
+import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.shard.wal.LogConfiguration;
 import io.mergepool.shard.write.BacklogBound;
 import java.nio.ByteBuffer;
@@ -255,10 +256,15 @@ final class ScriptedCluster {
     }
 
     /** Makes the owner append an entry, by a statement that changes no row. */
-CompletableFuture<RequestOutcome> logEmptyStatement(long batchNumber) {
-return owner.host.mutate(SHARD, cluster.table.createMutation(_ -> false, Optional::of), false, createRequestId("empty-statements", batchNumber)); }
+    CompletableFuture<RequestOutcome> logEmptyStatement(long batchNumber) {
+        return owner.host.mutate(
+                SHARD,
+                cluster.table.createMutation(_ -> false, Optional::of),
+                false,
+                createRequestId("empty-statements", batchNumber));
+    }
 
-/** Flushes the acknowledged rows and requests their merge. */
+    /** Flushes the acknowledged rows and requests their merge. */
     void requestCompaction(boolean isFull) {
         long targetSequence = simulator
                 .waitForResult(owner.host.requestCompaction(SHARD, isFull, OptionalLong.empty()))

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -40,14 +41,16 @@ final class DemandResponder {
         }
     }
 
-    private final Function<ShardId, @Nullable ShardLog> findShard; private final Consumer<ShardLog> fetchRequester;
+    private final Function<ShardId, @Nullable ShardLog> findShard;
+    private final Consumer<ShardLog> fetchRequester;
 
     private final ListMultimap<Long, Reservation> reservationsByDemandId =
             MultimapBuilder.linkedHashKeys().arrayListValues().build();
     private final List<DemandAnswer> unsentAnswers = new ArrayList<>();
 
     /** @param fetchRequester includes a shard in the next fetch */
-DemandResponder(Function<ShardId, @Nullable ShardLog> findShard, Consumer<ShardLog> fetchRequester) { this.fetchRequester = fetchRequester;
+    DemandResponder(Function<ShardId, @Nullable ShardLog> findShard, Consumer<ShardLog> fetchRequester) {
+        this.fetchRequester = fetchRequester;
         this.findShard = findShard;
     }
 
@@ -108,7 +111,8 @@ DemandResponder(Function<ShardId, @Nullable ShardLog> findShard, Consumer<ShardL
                 new HashSet<>(Lists.transform(reservations, reservation -> reservation.demand));
         DemandAnswer.Builder answer = DemandAnswer.newBuilder().setDemandId(demand.getDemandId());
         List<Reservation> requested = new ArrayList<>();
-        boolean hasAllRequests = true; for (ShardDemand shardDemand : demand.getShardsList()) {
+        boolean hasAllRequests = true;
+        for (ShardDemand shardDemand : demand.getShardsList()) {
             ShardLog shard = findShard.apply(shardDemand.getShard());
             if (shard != null && shard.hasAttachment(shardDemand.getAttachment())) {
                 ShardHeadroom headroom = shard.findHeadroom().orElse(null);
@@ -116,9 +120,11 @@ DemandResponder(Function<ShardId, @Nullable ShardLog> findShard, Consumer<ShardL
                     return;
                 }
                 if (shard.getNextSlot() < committedEndSlot) {
-// The record may repeat one that the shard has yet to receive.
-hasAllRequests = false; fetchRequester.accept(shard); }
-answer.addGrants(shardDemand);
+                    // The record may repeat one that the shard has yet to receive.
+                    hasAllRequests = false;
+                    fetchRequester.accept(shard);
+                }
+                answer.addGrants(shardDemand);
                 if (!earlierGrants.contains(shardDemand)) {
                     requested.add(new Reservation(shard, headroom, shardDemand));
                 }

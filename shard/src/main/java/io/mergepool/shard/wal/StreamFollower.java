@@ -142,7 +142,7 @@ final class StreamFollower {
             fetch.setIsForStatus(fetch.getIsForStatus() || !reads.isEmpty());
             shardFetches.add(new ShardFetch(shard, position.getAttachment(), reads));
         }
-        if (isFull) {
+        if (isFull && !shards.isEmpty()) {
             // A response is filled in the order of the positions, so each shard is first in turn.
             shards.add(shards.removeFirst());
         }

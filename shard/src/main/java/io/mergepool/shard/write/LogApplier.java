@@ -103,9 +103,11 @@ public final class LogApplier implements ShardLog.Subscriber {
     }
 
     /** Returns whether the ledger may lack a request that was received. */
-boolean hasUncheckedBatches() { return !uncheckedDeliveries.isEmpty(); }
+    boolean hasUncheckedBatches() {
+        return !uncheckedDeliveries.isEmpty();
+    }
 
-boolean isBehind() {
+    boolean isBehind() {
         collectCommits();
         Delivery oldest = uncollectedDeliveries.isEmpty() ? uncheckedDeliveries.peek() : uncollectedDeliveries.peek();
         return oldest != null && context.hasElapsed(oldest.position.arrivalNanos(), MAX_PUBLICATION_LAG);

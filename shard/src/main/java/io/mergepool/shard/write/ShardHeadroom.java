@@ -32,7 +32,8 @@ public final class ShardHeadroom {
 
     /** Returns false while {@code request} has to wait for the shard to catch up, or for a read of its ledger. */
     public boolean canAnswerDemand(ProducerState request) {
-        return !shard.getApplier().isBehind() && !shard.getApplier().hasUncheckedBatches()
+        return !shard.getApplier().isBehind()
+                && !shard.getApplier().hasUncheckedBatches()
                 && shard.getMutationSequencer().prepareLedger(new RequestLookup(request)) == null;
     }
 
@@ -47,8 +48,7 @@ public final class ShardHeadroom {
                 .map(entry -> entry.getKey().estimateSize(entry.getValue()))
                 .reduce(BacklogSize.ZERO, BacklogSize::addSize);
         for (ShardHeadroom headroom : volumes.keySet()) {
-            Optional<MergepoolException> refusal =
-                    headroom.findRefusal(writeSize, request);
+            Optional<MergepoolException> refusal = headroom.findRefusal(writeSize, request);
             if (refusal.isPresent()) {
                 return refusal;
             }
