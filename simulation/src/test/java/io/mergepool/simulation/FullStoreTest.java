@@ -14,6 +14,7 @@ import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;

@@ -21,6 +21,7 @@ import io.mergepool.shard.ShardHostConfiguration;
 import io.mergepool.shard.compaction.JobConfiguration;
 import io.mergepool.shard.compaction.MergePolicyConfiguration;
 import io.mergepool.shard.ledger.RequestConfiguration;
+import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.shard.wal.LogConfiguration;
 import io.mergepool.shard.write.BacklogBound;
 import java.nio.ByteBuffer;
