@@ -14,7 +14,7 @@ besides the keys, and the owners evaluate the current version against those. The
 
 **Second fix.** That load still lost 1 of 3,286 orders, because each shard's snapshot is taken at its own time: the source's could precede
 both inserts, and the target's follow them. The planner now marks the target's scan, and all nodes take its snapshots
-[before any starts the read barrier of the sources](../docs/query-engine.md#snapshots-of-an-update-or-delete). A subquery on the target's table first read a
+before any starts the read barrier of the sources. A subquery on the target's table first read a
 second snapshot, which [was undone](bug-self-join-matches-own-version.md). Before that, five shapes of cleanup ran under a feed on three real nodes, one run each:
 
 | Fault | Rows wrongly changed before | After |
@@ -47,3 +47,5 @@ each. A `DELETE` can now end with `PARTLY_APPLIED` if a concurrent write changes
 All 6 cases of `rowInsertedBetweenSnapshotsOfTwoNodesIsNotDeleted` fail without the second fix, as do cases of `SnapshotOrderTest` and of
 `QuerySnapshotTest`, whose `valueThatMovesBetweenSourcesIsFound` is an expected failure, as is
 `SnapshotOrderTest.sourceScanOfTargetTableHasEveryEarlierWrite`.
+
+[Reads at one position](read-positions.md) have since replaced the rounds of snapshots, and ended the anomalies that those left.
